@@ -1,0 +1,40 @@
+package io.epochstream.client.cluster;
+
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.runtime.Cancellable;
+import java.util.function.Consumer;
+
+/**
+ * Sends requests and subscriptions to shard leaders. It owns routing, batching and resends, for the
+ * Java client and for each node's gateway alike.
+ *
+ * <p>All calls and callbacks are on one event loop, and no callback runs inline.
+ */
+public interface ClusterChannel {
+  /**
+   * Sends {@code request} and passes exactly one response to {@code callback}, never {@link
+   * Response.NotLeader}. Requests for one stream reach each leader in call order. A request is
+   * resent across failovers, unless it is not idempotent and may have been applied. In that case,
+   * or after the request timeout, it is refused with {@code UNAVAILABLE}.
+   */
+  void send(Request request, Consumer<Response> callback);
+
+  /** Follows {@code stream}, which need not exist, and resubscribes after each failover. */
+  Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
+
+  /** Closes all connections, and refuses pending requests with {@code UNAVAILABLE}. */
+  void close();
+
+  /** Receives the changes of one stream. */
+  interface Subscriber {
+    void onChange(StreamChange change);
+
+    /**
+     * Ends the subscription: it was refused, or no leader was reachable within the subscription
+     * timeout.
+     */
+    void onFailure(Response.Refused refusal);
+  }
+}

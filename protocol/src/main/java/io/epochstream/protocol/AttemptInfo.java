@@ -1,0 +1,15 @@
+package io.epochstream.protocol;
+
+/**
+ * An undecided attempt.
+ *
+ * @param reference the opaque text given at {@code open}, or empty
+ * @param idleMs the time since the attempt's last accepted write
+ */
+public record AttemptInfo(
+    AttemptId id,
+    boolean prepared,
+    String reference,
+    long startedAtMs,
+    long recordCount,
+    long idleMs) {}

@@ -1,0 +1,96 @@
+package io.epochstream.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The field encodings that all wire and disk formats share. Readers check each length before they
+ * allocate, and throw {@link MalformedDataException}.
+ */
+public final class Fields {
+  private Fields() {}
+
+  /** Writes {@code value} as unsigned LEB128. A negative value takes ten bytes. */
+  public static void writeVarLong(ByteBuf output, long value) {
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      output.writeByte((int) remaining | 0x80);
+      remaining >>>= 7;
+    }
+    output.writeByte((int) remaining);
+  }
+
+  public static long readVarLong(ByteBuf input) {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE && input.isReadable(); shift += 7) {
+      byte next = input.readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("unterminated varint at byte " + input.readerIndex());
+  }
+
+  /** Reads a varint between 0 and {@link Integer#MAX_VALUE}. */
+  public static int readVarInt(ByteBuf input) {
+    long value = readVarLong(input);
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedDataException("varint " + value + " is not a non-negative int");
+    }
+    return (int) value;
+  }
+
+  /** Reads a byte or element count, which cannot exceed the number of remaining bytes. */
+  public static int readLength(ByteBuf input) {
+    int length = readVarInt(input);
+    if (length > input.readableBytes()) {
+      throw new MalformedDataException(
+          "length " + length + " exceeds the remaining " + input.readableBytes() + " bytes");
+    }
+    return length;
+  }
+
+  public static boolean readBoolean(ByteBuf input) {
+    return readVarLong(input) != 0;
+  }
+
+  public static void writeBytes(ByteBuf output, byte[] value) {
+    writeVarLong(output, value.length);
+    output.writeBytes(value);
+  }
+
+  public static byte[] readBytes(ByteBuf input) {
+    byte[] value = new byte[readLength(input)];
+    input.readBytes(value);
+    return value;
+  }
+
+  public static void writeString(ByteBuf output, String value) {
+    writeBytes(output, value.getBytes(UTF_8));
+  }
+
+  public static String readString(ByteBuf input) {
+    return new String(readBytes(input), UTF_8);
+  }
+
+  public static void writeEpoch(ByteBuf output, Epoch epoch) {
+    writeVarLong(output, epoch.run());
+    writeVarLong(output, epoch.task());
+    writeVarLong(output, epoch.attempt());
+  }
+
+  public static Epoch readEpoch(ByteBuf input) {
+    return new Epoch(
+        readEpochComponent(input), readEpochComponent(input), readEpochComponent(input));
+  }
+
+  private static long readEpochComponent(ByteBuf input) {
+    long value = readVarLong(input);
+    if (value < 0 || value > Epoch.MAX_COMPONENT) {
+      throw new MalformedDataException("epoch component " + value + " is out of range");
+    }
+    return value;
+  }
+}

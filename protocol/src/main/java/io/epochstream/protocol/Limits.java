@@ -1,0 +1,15 @@
+package io.epochstream.protocol;
+
+/** The bounds past which a request is refused with {@link ErrorCode#LIMIT_EXCEEDED}. */
+public record Limits(
+    int maxNameBytes,
+    int maxRecordBytes,
+    int maxRequestBytes,
+    long maxStagedBytesPerAttempt,
+    int maxConcurrentTasks,
+    int maxPreparedAttemptsPerTask,
+    int maxActiveProducers,
+    int maxStreamsPerEventsConnection) {
+  public static final Limits DEFAULT =
+      new Limits(1024, 4 << 20, 16 << 20, 1L << 30, 4096, 64, 65_536, 100);
+}

@@ -1,0 +1,6 @@
+package io.epochstream.protocol;
+
+import com.google.common.net.HostAndPort;
+
+/** A node and its advertised address, which serves HTTP, clients and peers. Ids start at 1. */
+public record NodeInfo(int id, HostAndPort address, String machine, String zone) {}

@@ -1,0 +1,51 @@
+package io.epochstream.protocol;
+
+/** A linearizable request that changes nothing. An incarnation of 0 matches any. */
+public sealed interface Query extends Request {
+  /** A query about one stream. */
+  sealed interface StreamQuery extends Query {
+    String stream();
+
+    @Override
+    default long getRoutingHash() {
+      return StreamHash.hashName(stream());
+    }
+  }
+
+  /** One page of a listing, from one shard. A page may be empty and still have a successor. */
+  sealed interface ScanQuery extends Query {
+    ScanCursor cursor();
+
+    @Override
+    default long getRoutingHash() {
+      return cursor().hash();
+    }
+  }
+
+  /** Answered by {@link Response.Described}. */
+  record Describe(String stream) implements StreamQuery {}
+
+  /**
+   * Reads about {@code maxBytes} of committed records, at least one below the tail. Answered by
+   * {@link Response.Records}.
+   */
+  record Read(String stream, long incarnation, long offset, int maxBytes) implements StreamQuery {}
+
+  /**
+   * Reads an undecided attempt's records. Answered by {@link Response.StagedRecords}, or refused
+   * with {@link ErrorCode#NOT_OPEN} once the attempt is decided.
+   */
+  record ReadStaged(
+      String stream, long incarnation, String producer, Epoch epoch, long sequence, int maxBytes)
+      implements StreamQuery {}
+
+  /** Lists undecided attempts. Answered by {@link Response.AttemptPage}. */
+  record ListAttempts(
+      ScanCursor cursor, boolean includeOpen, boolean includePrepared, long minIdleMs, int limit)
+      implements ScanQuery {}
+
+  /** Lists streams in hash order. Answered by {@link Response.StreamPage}. */
+  record ListStreams(
+      ScanCursor cursor, String prefix, boolean includeClosed, long minIdleMs, int limit)
+      implements ScanQuery {}
+}

@@ -1,0 +1,66 @@
+package io.epochstream.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link Request}. */
+public sealed interface Response {
+  record Done() implements Response {}
+
+  /** Lists the stream's other prepared attempts, of all producers. */
+  record Opened(List<AttemptInfo> prepared) implements Response {}
+
+  record Appended(long nextSequence) implements Response {}
+
+  record Committed(long offset, long recordCount) implements Response {}
+
+  record Described(StreamInfo stream) implements Response {}
+
+  /**
+   * The result of a create or a plain append.
+   *
+   * @param duplicate whether the command had already taken effect
+   * @param producer the highest accepted position of the command's producer, if it named one
+   */
+  record Written(StreamInfo stream, boolean duplicate, @Nullable PlainProducer producer)
+      implements Response {}
+
+  record Records(StreamInfo stream, List<CommittedRecords> ranges) implements Response {}
+
+  record StagedRecords(RecordBatch records) implements Response {}
+
+  /** A page of attempts. {@code next} is null after the last page of the last shard. */
+  record AttemptPage(List<AttemptInfo> attempts, @Nullable ScanCursor next) implements Response {}
+
+  /** A page of streams. {@code next} is null after the last page of the last shard. */
+  record StreamPage(List<StreamInfo> streams, @Nullable ScanCursor next) implements Response {}
+
+  /**
+   * The node does not lead the request's shard.
+   *
+   * @param maybeApplied whether the command was proposed before leadership was lost
+   */
+  record NotLeader(boolean maybeApplied) implements Response {}
+
+  /**
+   * A refusal. Nothing was stored, except that the effect is unknown after {@link
+   * ErrorCode#UNAVAILABLE}.
+   *
+   * @param prepared the attempts that cause {@link ErrorCode#IN_DOUBT}
+   * @param stream the stream's metadata, with {@code STREAM_CLOSED}, {@code OFFSET_TRIMMED} and
+   *     {@code STREAM_REPLACED}
+   * @param producer a plain producer's highest accepted position (sequence -1 if none), with {@code
+   *     FENCED} and {@code SEQUENCE_GAP}
+   */
+  record Refused(
+      ErrorCode code,
+      String detail,
+      List<AttemptInfo> prepared,
+      @Nullable StreamInfo stream,
+      @Nullable PlainProducer producer)
+      implements Response {
+    public Refused(ErrorCode code, String detail) {
+      this(code, detail, List.of(), null, null);
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.epochstream.protocol;
+
+import java.util.List;
+
+/**
+ * A shard's hash range {@code [startHash, endHash)} and placement.
+ *
+ * @param replicaNodeIds the voters, with the preferred leader first
+ */
+public record ShardRoute(int id, long startHash, long endHash, List<Integer> replicaNodeIds) {}

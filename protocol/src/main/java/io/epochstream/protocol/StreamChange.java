@@ -1,0 +1,45 @@
+package io.epochstream.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard leader tells the subscribers of one stream: a {@link Snapshot}, then every later
+ * change in apply order. Only provisional subscribers get {@link Staged}, {@link Withdrawn} and a
+ * snapshot's attempts.
+ */
+public sealed interface StreamChange {
+  /**
+   * The linearizable state of the stream, which replaces all that the subscriber knew. It is sent
+   * first, after each resubscription, and when the stream is created or deleted.
+   *
+   * @param stream null if the stream does not exist
+   * @param attempts the visible undecided attempts that have records
+   */
+  record Snapshot(@Nullable StreamInfo stream, List<StagedAttempt> attempts)
+      implements StreamChange {}
+
+  record StagedAttempt(String producer, Epoch epoch, long recordCount) {}
+
+  record Staged(String producer, Epoch epoch, long sequence, RecordBatch records)
+      implements StreamChange {}
+
+  /**
+   * The attempt was withdrawn, or is prepared and hidden by a retry. A hidden one may still commit.
+   */
+  record Withdrawn(String producer, Epoch epoch) implements StreamChange {}
+
+  /**
+   * An attempt or a plain append committed.
+   *
+   * @param records all of its records, or null if they are large, not in memory, or were staged
+   *     visibly for a provisional subscriber; a subscriber that needs them then sends {@link
+   *     Query.Read}
+   */
+  record Committed(
+      String producer, Epoch epoch, long offset, long recordCount, @Nullable RecordBatch records)
+      implements StreamChange {}
+
+  /** The end marker. */
+  record Ended(long offset, String reason) implements StreamChange {}
+}

@@ -1,0 +1,31 @@
+package io.epochstream.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream's metadata.
+ *
+ * @param incarnation a number, from 1, that differs each time the name is reused
+ * @param firstOffset the trim point
+ * @param nextOffset the offset after the last committed record
+ * @param closed whether writes are refused; prepared attempts may still commit
+ * @param endReason the end marker's reason, or null while records may still commit
+ * @param reference the latest reference of the owning producer, or empty
+ * @param idleMs the time since the last accepted write
+ */
+public record StreamInfo(
+    String name,
+    long incarnation,
+    String contentType,
+    long firstOffset,
+    long nextOffset,
+    boolean closed,
+    @Nullable String endReason,
+    Expiry expiry,
+    String reference,
+    int undecidedAttemptCount,
+    long idleMs) {
+  public boolean hasEnded() {
+    return endReason != null;
+  }
+}

@@ -1,0 +1,24 @@
+package io.epochstream.replication;
+
+/** This node's replica of one Raft group. All calls and callbacks are on the shard loop. */
+public interface ReplicaGroup {
+  /**
+   * Appends {@code entry} to the log. Valid between {@link
+   * ReplicatedStateMachine#onLeadershipGained} and {@link ReplicatedStateMachine#onLeadershipLost}.
+   *
+   * <p>Within that interval the applied entries are exactly a prefix of the proposed ones, in order
+   * and as the same array instances. If an entry cannot be appended, leadership is reported lost.
+   * Entries still unapplied at that point may or may not commit. The caller keeps at most {@link
+   * #MAX_UNAPPLIED_PROPOSALS} entries unapplied.
+   */
+  void propose(byte[] entry);
+
+  /**
+   * Runs {@code callback} once a majority has confirmed, after this call, that this replica leads.
+   * The callback is dropped if leadership is lost first. Concurrent calls share a round trip, and
+   * callbacks run in call order.
+   */
+  void confirmLeadership(Runnable callback);
+
+  int MAX_UNAPPLIED_PROPOSALS = 64;
+}

@@ -1,0 +1,66 @@
+package io.epochstream.replication;
+
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * The state that one Raft group replicates. All calls and callbacks are on the shard loop. An
+ * exception from any method stops the node.
+ */
+public interface ReplicatedStateMachine {
+  /**
+   * Returns the index of the last entry in the state, or 0. After a start, replay resumes above it.
+   */
+  long getAppliedIndex();
+
+  /**
+   * Applies a committed entry. Indexes rise but may skip. An entry that Raft itself added is empty.
+   */
+  void apply(long index, byte[] entry);
+
+  /** This replica leads, and has applied the first entry of its term. */
+  void onLeadershipGained();
+
+  void onLeadershipLost();
+
+  /**
+   * Writes all applied state to the key-value store, then passes the applied index that it wrote to
+   * {@code callback}. After a following flush of the store, the log is no longer needed through
+   * that index.
+   */
+  void writeCheckpoint(LongConsumer callback);
+
+  /**
+   * Pins the state, at the current applied index or a later one, for transfer to another replica.
+   */
+  void openSnapshot(Consumer<SnapshotReader> callback);
+
+  /**
+   * Discards the state and starts to replace it. Until the installation finishes, the applied index
+   * is 0, also after a crash. A second call abandons the first installation.
+   */
+  SnapshotInstaller installSnapshot();
+
+  /** A pinned state, read as a sequence of opaque pages of about 1 MiB. */
+  interface SnapshotReader {
+    long getIndex();
+
+    /**
+     * Passes the next page to {@code callback}, or an empty array after the last. One read at a
+     * time.
+     */
+    void readPage(Consumer<byte[]> callback);
+
+    void close();
+  }
+
+  /** Receives the pages of a {@link SnapshotReader} in order, one at a time. */
+  interface SnapshotInstaller {
+    void writePage(byte[] page, Runnable callback);
+
+    /**
+     * Sets the applied index to {@code index}, and runs {@code callback} once the state is durable.
+     */
+    void finish(long index, Runnable callback);
+  }
+}

@@ -1,0 +1,22 @@
+package io.epochstream.runtime;
+
+import io.netty.buffer.ByteBuf;
+
+/** An ordered, bidirectional sequence of frames. All methods may be called from any thread. */
+public interface Connection {
+  /** Returns an empty buffer for {@link #send}. */
+  ByteBuf allocateFrame();
+
+  /**
+   * Sends and releases {@code frame}. Frames sent while connecting are queued, and frames sent
+   * after the close are dropped. Each call may cost a system call, so a caller packs many messages
+   * into one frame.
+   */
+  void send(ByteBuf frame);
+
+  /** Returns the number of bytes passed to {@link #send} that the socket has not yet accepted. */
+  long getPendingBytes();
+
+  /** Closes the connection. {@link ConnectionHandler#onClose} follows in a later task. */
+  void close();
+}

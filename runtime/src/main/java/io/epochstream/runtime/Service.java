@@ -1,0 +1,9 @@
+package io.epochstream.runtime;
+
+/** The framed protocols that a node serves on its port, beside HTTP. */
+public enum Service {
+  /** Requests and subscriptions from clients and gateways. */
+  CLIENT,
+  /** Replication traffic between nodes. */
+  PEER
+}

@@ -1,0 +1,29 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.runtime.Cancellable;
+import java.util.function.Consumer;
+
+/**
+ * The requests that this node's replica of one shard serves. All calls and callbacks are on the
+ * shard loop, and a callback may run inline.
+ */
+public interface ShardService {
+  /**
+   * Passes exactly one response to {@code callback}: {@link Response.NotLeader} unless this replica
+   * leads. Commands for one stream take effect in call order.
+   */
+  void submit(Request request, Consumer<Response> callback);
+
+  Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
+
+  /** Receives the changes of one stream. */
+  interface Subscriber {
+    void onChange(StreamChange change);
+
+    /** Ends the subscription, because this replica does not lead or no longer leads. */
+    void onNotLeader();
+  }
+}

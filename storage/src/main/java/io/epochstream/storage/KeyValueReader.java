@@ -1,0 +1,18 @@
+package io.epochstream.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** Blocking reads from a {@link KeyValueStore} or one of its snapshots. */
+public interface KeyValueReader {
+  byte @Nullable [] get(Table table, byte[] key);
+
+  /** Visits the rows in {@code [fromKey, toKey)} in ascending key order. */
+  void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor);
+
+  /** Receives the rows of a scan. */
+  @FunctionalInterface
+  interface RowVisitor {
+    /** Returns false to end the scan. */
+    boolean visitRow(byte[] key, byte[] value);
+  }
+}
