@@ -1,0 +1,211 @@
+package io.epochstream.client.tail;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscription and its cursors. It tracks the tail offset and each visible attempt's record
+ * count, and keeps no records: a cursor that misses an event reads it from the shard.
+ */
+final class StreamFeed implements ClusterChannel.Subscriber {
+  /** The events that a read returned, or its refusal. */
+  record Page(List<TailEvent> events, long sizeBytes, Response.@Nullable Refused refusal) {}
+
+  private final ClusterChannel channel;
+  private final String stream;
+  private final Runnable onClosed;
+  private final Cancellable subscription;
+  private final Set<TailCursor> cursors = new LinkedHashSet<>(2);
+  private final Map<AttemptKey, Long> stagedCounts = new LinkedHashMap<>(2);
+  private final Map<Query, List<Consumer<Page>>> pendingReads = new HashMap<>(2);
+
+  /** A copy of {@link #cursors} to iterate over, since listeners open and cancel cursors. */
+  private @Nullable List<TailCursor> cursorList;
+
+  private @Nullable StreamInfo snapshot;
+  private long snapshotCount;
+  private long nextOffset;
+  private TailEvent.@Nullable End end;
+  private boolean closed;
+
+  StreamFeed(ClusterChannel channel, String stream, TailView view, Runnable onClosed) {
+    this.channel = channel;
+    this.stream = stream;
+    this.onClosed = onClosed;
+    this.subscription = channel.subscribe(stream, view == TailView.PROVISIONAL, this);
+  }
+
+  String getStream() {
+    return stream;
+  }
+
+  /** Returns 0 before the first snapshot and while the stream does not exist. */
+  long getIncarnation() {
+    return snapshot == null ? 0 : snapshot.incarnation();
+  }
+
+  long getSnapshotCount() {
+    return snapshotCount;
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  Map<AttemptKey, Long> getStagedCounts() {
+    return stagedCounts;
+  }
+
+  TailEvent.@Nullable End getEnd() {
+    return end;
+  }
+
+  void addCursor(TailCursor cursor) {
+    cursors.add(cursor);
+    cursorList = null;
+  }
+
+  void removeCursor(TailCursor cursor) {
+    cursors.remove(cursor);
+    cursorList = null;
+    if (cursors.isEmpty()) {
+      close();
+    }
+  }
+
+  void describeStream(Consumer<Response> callback) {
+    channel.send(new Query.Describe(stream), callback);
+  }
+
+  /** Sends a read, or joins an equal one in flight, which is safe because records never change. */
+  void readPage(Query query, Consumer<Page> callback) {
+    List<Consumer<Page>> callbacks =
+        pendingReads.computeIfAbsent(query, unused -> new ArrayList<>());
+    callbacks.add(callback);
+    if (callbacks.size() == 1) {
+      channel.send(
+          query,
+          response -> {
+            pendingReads.remove(query);
+            Page page = createPage(query, response);
+            callbacks.forEach(waiting -> waiting.accept(page));
+          });
+    }
+  }
+
+  private Page createPage(Query query, Response response) {
+    if (response instanceof Response.Refused refusal) {
+      return new Page(List.of(), 0, refusal);
+    }
+    if (query instanceof Query.ReadStaged read) {
+      RecordBatch records = ((Response.StagedRecords) response).records();
+      TailEvent event =
+          new TailEvent.Provisional(
+              stream, read.producer(), read.epoch(), read.sequence(), records);
+      return new Page(
+          records.getRecordCount() == 0 ? List.of() : List.of(event), records.getSizeBytes(), null);
+    }
+    List<TailEvent> events = new ArrayList<>();
+    long sizeBytes = 0;
+    for (CommittedRecords range : ((Response.Records) response).ranges()) {
+      events.add(
+          new TailEvent.Records(
+              stream, range.offset(), range.producer(), range.epoch(), range.records()));
+      sizeBytes += range.records().getSizeBytes();
+    }
+    return new Page(events, sizeBytes, null);
+  }
+
+  @Override
+  public void onChange(StreamChange change) {
+    if (change instanceof StreamChange.Staged staged) {
+      AttemptKey key = new AttemptKey(staged.producer(), staged.epoch());
+      stagedCounts.put(key, staged.sequence() + staged.records().getRecordCount());
+      var event =
+          new TailEvent.Provisional(
+              stream, key.producer(), key.epoch(), staged.sequence(), staged.records());
+      getCursors().forEach(cursor -> cursor.onStaged(key, event));
+    } else if (change instanceof StreamChange.Committed committed) {
+      applyCommit(committed);
+    } else if (change instanceof StreamChange.Withdrawn withdrawn) {
+      AttemptKey key = new AttemptKey(withdrawn.producer(), withdrawn.epoch());
+      stagedCounts.remove(key);
+      var event = new TailEvent.Withdraw(stream, key.producer(), key.epoch());
+      getCursors().forEach(cursor -> cursor.onWithdrawn(key, event));
+    } else if (change instanceof StreamChange.Ended ended) {
+      stagedCounts.clear();
+      end = new TailEvent.End(stream, ended.offset(), ended.reason());
+      getCursors().forEach(TailCursor::advance);
+    } else {
+      applySnapshot((StreamChange.Snapshot) change);
+    }
+  }
+
+  private void applyCommit(StreamChange.Committed change) {
+    if (change.recordCount() == 0) {
+      return;
+    }
+    AttemptKey key = new AttemptKey(change.producer(), change.epoch());
+    stagedCounts.remove(key);
+    nextOffset = change.offset() + change.recordCount();
+    var commit =
+        new TailEvent.Commit(
+            stream, key.producer(), key.epoch(), change.offset(), change.recordCount());
+    RecordBatch batch = change.records();
+    TailEvent.Records records =
+        batch == null
+            ? null
+            : new TailEvent.Records(stream, change.offset(), key.producer(), key.epoch(), batch);
+    getCursors().forEach(cursor -> cursor.onCommitted(key, commit, records));
+  }
+
+  private void applySnapshot(StreamChange.Snapshot change) {
+    StreamInfo info = change.stream();
+    snapshot = info;
+    snapshotCount++;
+    nextOffset = info == null ? 0 : info.nextOffset();
+    String endReason = info == null ? null : info.endReason();
+    end = endReason == null ? null : new TailEvent.End(stream, nextOffset, endReason);
+    stagedCounts.clear();
+    for (StreamChange.StagedAttempt attempt : change.attempts()) {
+      stagedCounts.put(new AttemptKey(attempt.producer(), attempt.epoch()), attempt.recordCount());
+    }
+    getCursors().forEach(cursor -> cursor.onSnapshot(info));
+  }
+
+  @Override
+  public void onFailure(Response.Refused refusal) {
+    close();
+    getCursors().forEach(cursor -> cursor.fail(refusal));
+  }
+
+  private List<TailCursor> getCursors() {
+    if (cursorList == null) {
+      cursorList = List.copyOf(cursors);
+    }
+    return cursorList;
+  }
+
+  private void close() {
+    if (!closed) {
+      closed = true;
+      subscription.cancel();
+      onClosed.run();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.epochstream.client.tail;
+
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.RecordBatch;
+
+/**
+ * What a {@link TailCursor} delivers. Cursors of one hub that are at the same position receive the
+ * same instance, so a consumer can cache its encoding by identity.
+ */
+public sealed interface TailEvent {
+  String stream();
+
+  /**
+   * Committed records, which replace any provisional copy of their attempt. A large attempt arrives
+   * as several events.
+   */
+  record Records(String stream, long offset, String producer, Epoch epoch, RecordBatch records)
+      implements TailEvent {}
+
+  /** The end marker, which is the cursor's last event. */
+  record End(String stream, long offset, String reason) implements TailEvent {}
+
+  /** Staged records, which continue those of the attempt that were already delivered. */
+  record Provisional(
+      String stream, String producer, Epoch epoch, long sequence, RecordBatch records)
+      implements TailEvent {}
+
+  /** All {@code recordCount} records of the attempt were delivered, and are now committed. */
+  record Commit(String stream, String producer, Epoch epoch, long offset, long recordCount)
+      implements TailEvent {}
+
+  /** The consumer must drop the attempt's provisional records. */
+  record Withdraw(String stream, String producer, Epoch epoch) implements TailEvent {}
+
+  /** The consumer must drop all provisional records. The surviving ones follow. */
+  record Reset(String stream) implements TailEvent {}
+
+  /** Sent once: every record that was committed when the cursor opened has been delivered. */
+  record CaughtUp(String stream, long offset) implements TailEvent {}
+}

@@ -1,0 +1,55 @@
+package io.epochstream.client.tail;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Opens cursors, and shares one subscription among all cursors of a stream and view.
+ *
+ * <p>All calls are on the channel's event loop, and no listener is called inline.
+ */
+public final class TailHub {
+  private record FeedKey(String stream, TailView view) {}
+
+  private final EventLoop loop;
+  private final ClusterChannel channel;
+  private final Map<FeedKey, StreamFeed> feeds = new HashMap<>();
+
+  public TailHub(EventLoop loop, ClusterChannel channel) {
+    this.loop = loop;
+    this.channel = channel;
+  }
+
+  /** Follows {@code stream} from {@code start}, and waits for it if it does not exist yet. */
+  public TailCursor openCursor(
+      String stream, TailView view, TailPosition start, TailListener listener) {
+    return addCursor(new FeedKey(stream, view), start, false, listener);
+  }
+
+  /**
+   * Like {@link #openCursor}, for a consumer that may hold provisional records from an earlier
+   * cursor: in the provisional view the first event is a {@link TailEvent.Reset}.
+   */
+  public TailCursor resumeCursor(
+      String stream, TailView view, TailPosition start, TailListener listener) {
+    return addCursor(new FeedKey(stream, view), start, view == TailView.PROVISIONAL, listener);
+  }
+
+  public int getSubscriptionCount() {
+    return feeds.size();
+  }
+
+  private TailCursor addCursor(
+      FeedKey key, TailPosition start, boolean reset, TailListener listener) {
+    StreamFeed feed =
+        feeds.computeIfAbsent(
+            key,
+            unused -> new StreamFeed(channel, key.stream(), key.view(), () -> feeds.remove(key)));
+    TailCursor cursor = new TailCursor(loop, feed, start, reset, listener);
+    feed.addCursor(cursor);
+    cursor.describeStream();
+    return cursor;
+  }
+}

@@ -1,0 +1,27 @@
+package io.epochstream.client.tail;
+
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consumer of one cursor. Callbacks run on the hub's loop, and may call the cursor and the hub.
+ */
+public interface TailListener {
+  /**
+   * Reports that the start position is valid and resolved. It precedes all events, and is also
+   * called on a paused cursor.
+   *
+   * @param stream linearizable metadata, or null if the cursor waits for the stream's creation
+   */
+  default void onStart(@Nullable StreamInfo stream) {}
+
+  void onEvent(TailEvent event);
+
+  /**
+   * Ends the cursor: with {@code OFFSET_TRIMMED}, {@code STREAM_REPLACED}, {@code STREAM_NOT_FOUND}
+   * after a delete, {@code INVALID_REQUEST} beyond the tail, or a retryable code, after which
+   * {@link TailHub#resumeCursor} continues from {@link TailCursor#getPosition}.
+   */
+  void onFailure(Response.Refused refusal);
+}

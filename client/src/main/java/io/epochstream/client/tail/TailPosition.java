@@ -1,0 +1,62 @@
+package io.epochstream.client.tail;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position in the committed records of a stream.
+ *
+ * @param incarnation the incarnation that {@code offset} belongs to, or 0 for the current one
+ * @param offset the offset of the next record to deliver
+ */
+public record TailPosition(long incarnation, long offset) {
+  /** The earliest retained record. */
+  public static final TailPosition START = new TailPosition(0, 0);
+
+  /** The tail when the cursor opens, or {@link #START} if the stream does not exist yet. */
+  public static final TailPosition NOW = new TailPosition(0, -1);
+
+  public TailPosition {
+    checkArgument(
+        incarnation >= 0 && offset >= (incarnation == 0 ? -1 : 0),
+        "incarnation %s and offset %s must not be negative",
+        incarnation,
+        offset);
+  }
+
+  /** Returns the offset that this position denotes in {@code stream}. */
+  public long resolveOffset(StreamInfo stream) {
+    if (equals(START)) {
+      return stream.firstOffset();
+    }
+    return equals(NOW) ? stream.nextOffset() : offset;
+  }
+
+  /** Returns why {@code stream} cannot be read from this position, or null if it can. */
+  public Response.@Nullable Refused findRefusal(StreamInfo stream) {
+    long resolvedOffset = resolveOffset(stream);
+    ErrorCode code;
+    String detail;
+    if (incarnation != 0 && incarnation != stream.incarnation()) {
+      code = ErrorCode.STREAM_REPLACED;
+      detail =
+          "the offset belongs to incarnation %d, but the stream is at incarnation %d"
+              .formatted(incarnation, stream.incarnation());
+    } else if (resolvedOffset < stream.firstOffset()) {
+      code = ErrorCode.OFFSET_TRIMMED;
+      detail =
+          "offset %d is trimmed; the earliest offset is %d".formatted(offset, stream.firstOffset());
+    } else if (resolvedOffset > stream.nextOffset()) {
+      code = ErrorCode.INVALID_REQUEST;
+      detail = "offset %d is beyond the tail offset %d".formatted(offset, stream.nextOffset());
+    } else {
+      return null;
+    }
+    return new Response.Refused(code, detail, List.of(), stream, null);
+  }
+}
