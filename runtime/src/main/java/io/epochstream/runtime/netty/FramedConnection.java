@@ -1,0 +1,138 @@
+package io.epochstream.runtime.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Connection} over a Netty channel, with a four-byte length before each frame. */
+public final class FramedConnection implements Connection {
+  public static final int MAX_FRAME_BYTES = 64 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
+
+  private final NettyEventLoop loop;
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final ArrayDeque<ByteBuf> framesBeforeConnect = new ArrayDeque<>(1);
+  private @Nullable ConnectionHandler handler;
+  private @Nullable Channel channel;
+  private boolean closed;
+
+  FramedConnection(NettyEventLoop loop, @Nullable ConnectionHandler handler) {
+    this.loop = loop;
+    this.handler = handler;
+  }
+
+  /**
+   * Serves an accepted {@code channel} whose preamble has been read. Must be called on {@code
+   * loop}.
+   */
+  public static void accept(
+      NettyEventLoop loop,
+      Channel channel,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    FramedConnection connection = new FramedConnection(loop, null);
+    connection.handler = handlerFactory.apply(connection);
+    connection.attachChannel(channel);
+  }
+
+  void attachChannel(Channel connectedChannel) {
+    if (closed) {
+      connectedChannel.close();
+      return;
+    }
+    channel = connectedChannel;
+    connectedChannel
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            new FrameDispatcher());
+    connectedChannel.closeFuture().addListener(future -> close());
+    while (!framesBeforeConnect.isEmpty()) {
+      writeFrame(framesBeforeConnect.remove());
+    }
+    connectedChannel.flush();
+  }
+
+  @Override
+  public ByteBuf allocateFrame() {
+    return ByteBufAllocator.DEFAULT.ioBuffer();
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    pendingBytes.addAndGet(frame.readableBytes());
+    if (loop.isCurrentThread()) {
+      writeFrame(frame);
+    } else {
+      loop.execute(() -> writeFrame(frame));
+    }
+  }
+
+  private void writeFrame(ByteBuf frame) {
+    int size = frame.readableBytes();
+    if (closed) {
+      pendingBytes.addAndGet(-size);
+      frame.release();
+    } else if (channel == null) {
+      framesBeforeConnect.add(frame);
+    } else {
+      channel.write(channel.alloc().ioBuffer(Integer.BYTES).writeInt(size), channel.voidPromise());
+      channel.writeAndFlush(frame).addListener(future -> pendingBytes.addAndGet(-size));
+    }
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return pendingBytes.get();
+  }
+
+  @Override
+  public void close() {
+    if (!loop.isCurrentThread()) {
+      loop.execute(this::close);
+      return;
+    }
+    if (closed) {
+      return;
+    }
+    closed = true;
+    while (!framesBeforeConnect.isEmpty()) {
+      writeFrame(framesBeforeConnect.remove());
+    }
+    if (channel != null) {
+      channel.close();
+    }
+    loop.execute(() -> requireNonNull(handler).onClose());
+  }
+
+  private final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      if (!closed) {
+        requireNonNull(handler).onFrame(frame);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!closed && !(cause instanceof IOException)) {
+        LOG.warn("Closing the connection with {}", context.channel().remoteAddress(), cause);
+      }
+      FramedConnection.this.close();
+    }
+  }
+}

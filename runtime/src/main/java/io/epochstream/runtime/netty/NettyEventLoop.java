@@ -1,0 +1,98 @@
+package io.epochstream.runtime.netty;
+
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An {@link EventLoop} on a daemon thread of its own, which also serves Netty channels. */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final io.netty.channel.EventLoop delegate;
+  private final Consumer<Throwable> failureHandler;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /** Creates a loop that logs the exceptions of its tasks. */
+  public NettyEventLoop(String threadName) {
+    this(threadName, failure -> LOG.error("A task failed on event loop {}", threadName, failure));
+  }
+
+  /** Creates a loop that passes the exceptions of its tasks to {@code failureHandler}. */
+  public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    delegate =
+        new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory(threadName, true),
+                NettyTransport.createIoHandlerFactory())
+            .next();
+  }
+
+  /** Returns the Netty loop, with which channels register. */
+  public io.netty.channel.EventLoop getDelegate() {
+    return delegate;
+  }
+
+  public boolean isCurrentThread() {
+    return delegate.inEventLoop();
+  }
+
+  /** Queues {@code task}, or drops it if the loop has terminated. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      delegate.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException e) {
+      LOG.trace("Dropped a task that was submitted after termination", e);
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Future<?> future = delegate.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      failureHandler.accept(failure);
+    }
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Closes the loop's channels and stops its thread. Waits for that, unless called on the loop. */
+  @Override
+  public void close() {
+    var termination = delegate.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (!isCurrentThread()) {
+      termination.awaitUninterruptibly(2 * SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

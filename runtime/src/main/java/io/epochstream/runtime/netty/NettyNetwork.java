@@ -1,0 +1,66 @@
+package io.epochstream.runtime.netty;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.Network;
+import io.epochstream.runtime.Service;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** Opens TCP connections that belong to one {@link NettyEventLoop}. */
+public final class NettyNetwork implements Network {
+  private static final int CONNECT_TIMEOUT_MS = 3000;
+
+  /** The JDK's name lookup blocks, so it stays off the event loops. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("name-resolver", true));
+
+  private final NettyEventLoop loop;
+
+  public NettyNetwork(NettyEventLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public Connection connect(HostAndPort address, Service service, ConnectionHandler handler) {
+    FramedConnection connection = new FramedConnection(loop, handler);
+    Executor executor = InetAddresses.isInetAddress(address.getHost()) ? loop : RESOLVER;
+    executor.execute(() -> openChannel(address, service, connection));
+    return connection;
+  }
+
+  private void openChannel(HostAndPort address, Service service, FramedConnection connection) {
+    InetSocketAddress resolved = new InetSocketAddress(address.getHost(), address.getPort());
+    if (resolved.isUnresolved() || loop.getDelegate().isShuttingDown()) {
+      connection.close();
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop.getDelegate())
+            .channel(NettyTransport.getSocketChannelClass())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(resolved);
+    connecting.addListener(
+        future -> {
+          if (future.isSuccess()) {
+            connecting.channel().write(Unpooled.copyInt(Preamble.encode(service)));
+            connection.attachChannel(connecting.channel());
+          } else {
+            connection.close();
+          }
+        });
+  }
+}

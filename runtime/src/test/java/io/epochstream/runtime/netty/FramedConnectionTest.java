@@ -1,0 +1,138 @@
+package io.epochstream.runtime.netty;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.Service;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FramedConnectionTest {
+  private final NettyEventLoop acceptLoop = new NettyEventLoop("accept");
+  private final NettyEventLoop serverLoop = new NettyEventLoop("server");
+  private final NettyEventLoop clientLoop = new NettyEventLoop("client");
+  private PortListener listener;
+  private HostAndPort address;
+
+  @BeforeEach
+  void startEchoServer() throws IOException {
+    listener =
+        PortListener.bind(
+            acceptLoop,
+            HostAndPort.fromParts("127.0.0.1", 0),
+            service ->
+                service == null
+                    ? new PortListener.Endpoint(
+                        serverLoop,
+                        channel ->
+                            channel
+                                .pipeline()
+                                .addLast(
+                                    new ChannelInboundHandlerAdapter() {
+                                      @Override
+                                      public void channelRead(
+                                          ChannelHandlerContext context, Object message) {
+                                        context.writeAndFlush(message);
+                                      }
+                                    }))
+                    : PortListener.Endpoint.ofFramed(serverLoop, this::createEchoHandler));
+    address = HostAndPort.fromParts("127.0.0.1", listener.getPort());
+  }
+
+  private ConnectionHandler createEchoHandler(Connection connection) {
+    return new RecordingHandler() {
+      @Override
+      public void onFrame(ByteBuf frame) {
+        checkState(serverLoop.isCurrentThread());
+        connection.send(connection.allocateFrame().writeBytes(frame));
+      }
+    };
+  }
+
+  @AfterEach
+  void closeLoops() {
+    List.of(clientLoop, acceptLoop, serverLoop).forEach(NettyEventLoop::close);
+  }
+
+  @Test
+  void deliversFramesSentWhileConnectingInOrder() throws InterruptedException {
+    Random random = new Random(1);
+    for (int round = 0; round < 50; round++) {
+      RecordingHandler handler = new RecordingHandler();
+      Connection connection = new NettyNetwork(clientLoop).connect(address, Service.PEER, handler);
+      List<byte[]> sent = new ArrayList<>();
+      for (int i = 0; i < 20; i++) {
+        byte[] frame = new byte[random.nextInt(1 << random.nextInt(20))];
+        random.nextBytes(frame);
+        sent.add(frame);
+        connection.send(connection.allocateFrame().writeBytes(frame));
+      }
+      for (byte[] expected : sent) {
+        assertThat(handler.frames.take()).isEqualTo(expected);
+      }
+      connection.close();
+      handler.closed.await();
+      assertThat(connection.getPendingBytes()).isZero();
+    }
+  }
+
+  @Test
+  void reportsRefusedConnectionAsClose() throws InterruptedException {
+    listener.close();
+    RecordingHandler handler = new RecordingHandler();
+    new NettyNetwork(clientLoop).connect(address, Service.CLIENT, handler);
+    assertThat(handler.closed.await(30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void passesBytesWithoutPreambleUnchanged() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.getPort())) {
+      socket.getOutputStream().write("GET / HTTP/1.1".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(14))
+          .asString(UTF_8)
+          .isEqualTo("GET / HTTP/1.1");
+    }
+  }
+
+  @Test
+  void closesConnectionWithUnknownFramingVersion() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.getPort())) {
+      socket.getOutputStream().write(new byte[] {Preamble.FIRST_BYTE, 0x53, 9, 1});
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  private static class RecordingHandler implements ConnectionHandler {
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final CountDownLatch closed = new CountDownLatch(1);
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      frames.add(ByteBufUtil.getBytes(frame));
+    }
+
+    @Override
+    public void onClose() {
+      closed.countDown();
+    }
+  }
+}
