@@ -1,0 +1,278 @@
+package io.epochstream.client;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one attempt without blocking. Call every method on the client's event loop.
+ *
+ * <p>The first refused write fails the attempt for good: {@link #prepare} can then no longer
+ * succeed, so the worker cannot report a completion with missing output. A writer that is dropped
+ * needs no cleanup.
+ */
+public final class AsyncAttemptWriter {
+  private static final long MIN_IN_DOUBT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_IN_DOUBT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long IN_DOUBT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final AsyncClient client;
+  private final AttemptId id;
+  private final long startedAtMs;
+  private final AttemptListener listener;
+
+  /** One callback for all appends, which lets the channel merge them. */
+  private final Consumer<Response> appendCallback = this::onAppendResponse;
+
+  /** The end sequence, then the buffer cost, of each unacknowledged append. */
+  private final LongArrayFIFOQueue pendingAppends = new LongArrayFIFOQueue();
+
+  private long nextSequence;
+  private long acknowledgedSequence;
+  private boolean predecessorsSettled;
+  private boolean waitingForBuffer;
+  private boolean prepared;
+  private boolean aborted;
+  private @Nullable Preparation preparation;
+  private @Nullable EpochStreamException failure;
+
+  private record Preparation(
+      Command.Prepare command, long startNanos, CompletableFuture<Void> result) {}
+
+  AsyncAttemptWriter(
+      AsyncClient client, Command.Open open, boolean singleProducer, AttemptListener listener) {
+    this.client = client;
+    this.id = open.attempt();
+    this.startedAtMs = open.startedAtMs();
+    this.predecessorsSettled = singleProducer;
+    this.listener = listener;
+  }
+
+  /** Returns the attempt's identity. Store its writer id with the engine's completion. */
+  public AttemptId getId() {
+    return id;
+  }
+
+  /** Returns the number of records appended so far. */
+  public long getRecordCount() {
+    return nextSequence;
+  }
+
+  /** Appends a copy of one record, as {@link #tryAppend(RecordBatch)} does. */
+  public boolean tryAppend(byte[] record) {
+    return tryAppend(RecordBatch.of(List.of(record)));
+  }
+
+  /**
+   * Queues {@code records}.
+   *
+   * @return false if the client's buffer is full; nothing was queued, and {@link
+   *     AttemptListener#onWritable} follows
+   * @throws EpochStreamException if the attempt has failed
+   */
+  public boolean tryAppend(RecordBatch records) {
+    if (failure != null) {
+      throw failure;
+    }
+    checkState(preparation == null && !aborted, "append after prepare or abort of %s", id);
+    if (records.getRecordCount() == 0) {
+      return true;
+    }
+    int costBytes = BufferBudget.getCostBytes(records);
+    if (!client.getBudget().tryAcquireBytes(costBytes)) {
+      if (!waitingForBuffer) {
+        waitingForBuffer = true;
+        client.getBudget().addWaiter(this::onBufferAvailable);
+      }
+      return false;
+    }
+    client.send(new Command.Append(id, nextSequence, records), appendCallback);
+    nextSequence += records.getRecordCount();
+    pendingAppends.enqueue(nextSequence);
+    pendingAppends.enqueue(costBytes);
+    return true;
+  }
+
+  /**
+   * Seals the attempt, after delivering the known outcomes of the stream's other prepared attempts.
+   * Report completion to the engine only after the future succeeds.
+   *
+   * @param close whether the attempt's commit also closes the stream
+   */
+  public CompletableFuture<Void> prepare(boolean close) {
+    checkState(!aborted, "prepare after abort of %s", id);
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (preparation != null) {
+      checkState(
+          preparation.command().close() == close, "%s was prepared with close=%s", id, !close);
+      return preparation.result();
+    }
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    preparation =
+        new Preparation(
+            new Command.Prepare(id, nextSequence, close), client.getLoop().nanoTime(), result);
+    sendPrepareIfReady();
+    return result;
+  }
+
+  /** Publishes the records. Call it once the engine has recorded the attempt's completion. */
+  public CompletableFuture<Response.Committed> commit() {
+    checkState(prepared, "commit before prepare of %s has succeeded", id);
+    return sendOutcome(new Command.Commit(id), Response.Committed.class);
+  }
+
+  /**
+   * Withdraws the records. Call it only if the attempt cannot complete, never after an unclear
+   * reply from the engine.
+   */
+  public CompletableFuture<Void> abort() {
+    aborted = true;
+    if (preparation != null) {
+      failAttempt(new Response.Refused(ErrorCode.FENCED, id + " was aborted by its writer"));
+    }
+    return sendOutcome(new Command.Abort(id, startedAtMs), Response.Done.class)
+        .thenAccept(done -> {});
+  }
+
+  private <T extends Response> CompletableFuture<T> sendOutcome(
+      Command outcome, Class<T> responseType) {
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    client.send(outcome, response::complete);
+    return response.thenApply(result -> StreamAdmin.requireSuccess(result, responseType));
+  }
+
+  void onOpenResponse(Response response) {
+    if (response instanceof Response.Refused refusal) {
+      failAttempt(refusal);
+      return;
+    }
+    settleAttempts(
+        ((Response.Opened) response).prepared(),
+        allDecided -> {
+          if (!predecessorsSettled) {
+            predecessorsSettled = true;
+            sendPrepareIfReady();
+          }
+        });
+    listener.onOpened();
+  }
+
+  private void onAppendResponse(Response response) {
+    if (response instanceof Response.Refused refusal) {
+      failAttempt(refusal);
+    } else {
+      acknowledgeRecords(Math.min(nextSequence, ((Response.Appended) response).nextSequence()));
+    }
+  }
+
+  private void acknowledgeRecords(long sequence) {
+    if (sequence > acknowledgedSequence) {
+      acknowledgedSequence = sequence;
+      releaseBuffer(sequence);
+      listener.onAcknowledged(sequence);
+    }
+  }
+
+  private void releaseBuffer(long endSequence) {
+    long releasedBytes = 0;
+    while (!pendingAppends.isEmpty() && pendingAppends.firstLong() <= endSequence) {
+      pendingAppends.dequeueLong();
+      releasedBytes += pendingAppends.dequeueLong();
+    }
+    client.getBudget().releaseBytes(releasedBytes);
+  }
+
+  private void onBufferAvailable() {
+    waitingForBuffer = false;
+    if (failure == null && preparation == null && !aborted) {
+      listener.onWritable();
+    }
+  }
+
+  private void sendPrepareIfReady() {
+    Preparation pending = preparation;
+    if (pending != null && predecessorsSettled && failure == null) {
+      client.send(pending.command(), response -> onPrepareResponse(pending, response));
+    }
+  }
+
+  private void onPrepareResponse(Preparation pending, Response response) {
+    if (failure != null) {
+      return;
+    }
+    if (!(response instanceof Response.Refused refusal)) {
+      prepared = true;
+      acknowledgeRecords(nextSequence);
+      pending.result().complete(null);
+      return;
+    }
+    long elapsedNanos = client.getLoop().nanoTime() - pending.startNanos();
+    if (refusal.code() != ErrorCode.IN_DOUBT || elapsedNanos > IN_DOUBT_TIMEOUT_NANOS) {
+      failAttempt(refusal);
+      return;
+    }
+    settleAttempts(
+        refusal.prepared(),
+        allDecided -> {
+          if (allDecided) {
+            sendPrepareIfReady();
+          } else {
+            // Another client or a resolver may deliver the outcome in the meantime.
+            long backoffNanos =
+                Longs.constrainToRange(
+                    elapsedNanos, MIN_IN_DOUBT_BACKOFF_NANOS, MAX_IN_DOUBT_BACKOFF_NANOS);
+            client.getLoop().schedule(backoffNanos, this::sendPrepareIfReady);
+          }
+        });
+  }
+
+  private void settleAttempts(List<AttemptInfo> attempts, Consumer<Boolean> continuation) {
+    var unused =
+        client
+            .getOutcomeDelivery()
+            .settleAttempts(attempts)
+            .whenComplete(
+                (allDecided, error) -> {
+                  if (error == null) {
+                    continuation.accept(allDecided);
+                  } else {
+                    failAttempt(
+                        OutcomeDelivery.unwrapFailure(error) instanceof EpochStreamException cause
+                            ? cause.getRefusal()
+                            : new Response.Refused(
+                                ErrorCode.UNAVAILABLE, "outcome delivery failed: " + error));
+                  }
+                });
+  }
+
+  private void failAttempt(Response.Refused refusal) {
+    // An acknowledged prepare covers every earlier write, so a refused resend of one is irrelevant.
+    if (failure != null || prepared) {
+      return;
+    }
+    EpochStreamException exception = EpochStreamException.fromRefusal(refusal);
+    failure = exception;
+    releaseBuffer(nextSequence);
+    try {
+      listener.onFailure(exception);
+    } finally {
+      if (preparation != null) {
+        preparation.result().completeExceptionally(exception);
+      }
+    }
+  }
+}

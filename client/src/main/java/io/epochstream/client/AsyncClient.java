@@ -1,0 +1,91 @@
+package io.epochstream.client;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The non-blocking client. It owns no thread and no idle timer, so thousands can share one event
+ * loop. Call every method on that loop; futures complete there. {@link EpochStreamClient} is the
+ * thread-safe, blocking form.
+ */
+public final class AsyncClient implements AutoCloseable {
+  public static final int DEFAULT_MAX_BUFFER_BYTES = 32 << 20;
+
+  private final EventLoop loop;
+  private final ClusterChannel channel;
+  private final StreamAdmin admin;
+  private final OutcomeDelivery outcomeDelivery;
+  private final BufferBudget budget;
+
+  /** Creates a client whose {@code outcomeSource} runs on {@code loop}, and so must not block. */
+  public AsyncClient(EventLoop loop, ClusterChannel channel, OutcomeSource outcomeSource) {
+    this(loop, channel, outcomeSource, loop, DEFAULT_MAX_BUFFER_BYTES);
+  }
+
+  /**
+   * Creates a client that owns {@code channel}.
+   *
+   * @param outcomeExecutor runs the calls to {@code outcomeSource}
+   * @param maxBufferBytes the bound on unacknowledged records, over all attempts
+   */
+  public AsyncClient(
+      EventLoop loop,
+      ClusterChannel channel,
+      OutcomeSource outcomeSource,
+      Executor outcomeExecutor,
+      long maxBufferBytes) {
+    this.loop = loop;
+    this.channel = channel;
+    this.admin = new StreamAdmin(loop, channel);
+    this.outcomeDelivery = new OutcomeDelivery(loop, admin, outcomeSource, outcomeExecutor);
+    this.budget = new BufferBudget(maxBufferBytes);
+  }
+
+  /** Sends {@code open} and returns at once. Appends may follow without waiting for the reply. */
+  public AsyncAttemptWriter openAttempt(AttemptSpec spec, AttemptListener listener) {
+    return openAttempt(spec.createOpenCommand(loop.getRandom()), spec.singleProducer(), listener);
+  }
+
+  AsyncAttemptWriter openAttempt(
+      Command.Open open, boolean singleProducer, AttemptListener listener) {
+    AsyncAttemptWriter writer = new AsyncAttemptWriter(this, open, singleProducer, listener);
+    channel.send(open, writer::onOpenResponse);
+    return writer;
+  }
+
+  /** Sends any request, with the guarantees of {@link ClusterChannel#send}. */
+  public void send(Request request, Consumer<Response> callback) {
+    channel.send(request, callback);
+  }
+
+  public StreamAdmin getAdmin() {
+    return admin;
+  }
+
+  public ClusterChannel getChannel() {
+    return channel;
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  OutcomeDelivery getOutcomeDelivery() {
+    return outcomeDelivery;
+  }
+
+  BufferBudget getBudget() {
+    return budget;
+  }
+
+  /** Closes the connections. Pending operations fail with {@link UnavailableException}. */
+  @Override
+  public void close() {
+    channel.close();
+  }
+}

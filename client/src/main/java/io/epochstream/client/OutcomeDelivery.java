@@ -1,0 +1,137 @@
+package io.epochstream.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.EventLoop;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries an engine's decisions to the store, for writers and the resolver alike. Futures complete
+ * on the event loop.
+ */
+final class OutcomeDelivery {
+  private static final Logger logger = LoggerFactory.getLogger(OutcomeDelivery.class);
+
+  private final EventLoop loop;
+  private final StreamAdmin admin;
+  private final OutcomeSource source;
+  private final Executor sourceExecutor;
+
+  OutcomeDelivery(
+      EventLoop loop, StreamAdmin admin, OutcomeSource source, Executor sourceExecutor) {
+    this.loop = loop;
+    this.admin = admin;
+    this.source = source;
+    this.sourceExecutor = sourceExecutor;
+  }
+
+  /** Returns the exception that a dependent stage wrapped in {@code error}. */
+  static Throwable unwrapFailure(Throwable error) {
+    return error instanceof CompletionException && error.getCause() != null
+        ? error.getCause()
+        : error;
+  }
+
+  /**
+   * Commits or aborts {@code attempt} if the engine has decided it, and returns the engine's
+   * answer. The future fails if the store could not be reached.
+   */
+  CompletableFuture<Outcome> settleAttempt(AttemptInfo attempt) {
+    return querySource(() -> source.getOutcome(attempt), Outcome.UNKNOWN, attempt.id())
+        .thenCompose(
+            outcome ->
+                sendOutcome(attempt.id(), outcome)
+                    .handle(
+                        (result, error) -> {
+                          if (error != null) {
+                            checkDeliveryFailure(attempt.id(), outcome, unwrapFailure(error));
+                          }
+                          return outcome;
+                        }));
+  }
+
+  /**
+   * Settles {@code attempts} in list order, and returns whether the engine had decided them all.
+   */
+  CompletableFuture<Boolean> settleAttempts(List<AttemptInfo> attempts) {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+    for (AttemptInfo attempt : attempts) {
+      result =
+          result.thenCompose(
+              allDecided ->
+                  settleAttempt(attempt).thenApply(outcome -> allDecided && isDecided(outcome)));
+    }
+    return result;
+  }
+
+  static boolean isDecided(Outcome outcome) {
+    return outcome == Outcome.COMPLETED || outcome == Outcome.FAILED;
+  }
+
+  /**
+   * Closes this incarnation of {@code stream} if its workflow has ended; returns whether it did.
+   */
+  CompletableFuture<Boolean> closeIfWorkflowEnded(StreamInfo stream) {
+    if (stream.closed()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return querySource(
+            () -> source.getEndReason(stream.name(), stream.reference()),
+            Optional.<String>empty(),
+            stream.name())
+        .thenCompose(
+            reason ->
+                reason.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : admin
+                        .closeStream(stream.name(), stream.incarnation(), reason.get())
+                        .thenApply(StreamInfo::closed));
+  }
+
+  private CompletableFuture<?> sendOutcome(AttemptId attempt, Outcome outcome) {
+    return switch (outcome) {
+      case COMPLETED -> admin.commitAttempt(attempt);
+      // A listed attempt's open has arrived, so the abort needs no start time to fence it.
+      case FAILED -> admin.abortAttempt(attempt, 0);
+      case RUNNING, UNKNOWN -> CompletableFuture.completedFuture(outcome);
+    };
+  }
+
+  /** Throws unless {@code error} shows that the attempt is no longer undecided. */
+  private static void checkDeliveryFailure(AttemptId attempt, Outcome outcome, Throwable error) {
+    if (!(error instanceof EpochStreamException refusal) || refusal.getCode().isRetryable()) {
+      throw new CompletionException(error);
+    }
+    switch (refusal.getCode()) {
+      case OUTCOME_CONFLICT, NOT_PREPARED ->
+          logger.error(
+              "The store refused outcome {} of {}: {}", outcome, attempt, refusal.getMessage());
+      case UNAUTHENTICATED, FORBIDDEN, INVALID_REQUEST -> throw refusal;
+      default -> logger.debug("{} is already decided: {}", attempt, refusal.getMessage());
+    }
+  }
+
+  private <T> CompletableFuture<T> querySource(Supplier<T> query, T fallback, Object subject) {
+    return CompletableFuture.completedFuture(query)
+        .thenApplyAsync(call -> requireNonNull(call.get(), "OutcomeSource result"), sourceExecutor)
+        .handleAsync(
+            (answer, error) -> {
+              if (error == null) {
+                return answer;
+              }
+              logger.warn("The OutcomeSource failed for {}", subject, unwrapFailure(error));
+              return fallback;
+            },
+            loop);
+  }
+}

@@ -1,0 +1,107 @@
+package io.epochstream.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Inspects and administers streams and attempts. Thread-safe. Futures complete on the client's
+ * event loop, and a refusal fails them with an {@link EpochStreamException}.
+ */
+public final class StreamAdmin {
+  /** Matches every incarnation of a stream name. */
+  public static final long ANY_INCARNATION = 0;
+
+  private static final int PAGE_SIZE = 1000;
+
+  private final EventLoop loop;
+  private final ClusterChannel channel;
+
+  StreamAdmin(EventLoop loop, ClusterChannel channel) {
+    this.loop = loop;
+    this.channel = channel;
+  }
+
+  public CompletableFuture<StreamInfo> describeStream(String stream) {
+    return requestStreamInfo(new Query.Describe(stream));
+  }
+
+  /** Refuses further writes. The end marker follows once no prepared attempt remains. */
+  public CompletableFuture<StreamInfo> closeStream(String stream, long incarnation, String reason) {
+    return requestStreamInfo(
+        new Command.Close(stream, incarnation, requireNonNull(reason, "reason")));
+  }
+
+  /** Drops the records below {@code offset}. */
+  public CompletableFuture<StreamInfo> trimStream(String stream, long incarnation, long offset) {
+    return requestStreamInfo(new Command.Trim(stream, incarnation, offset));
+  }
+
+  /** Deletes a stream, including its prepared attempts. */
+  public CompletableFuture<Void> deleteStream(String stream, long incarnation) {
+    return requestDone(new Command.Delete(stream, incarnation));
+  }
+
+  /** Returns one page of the streams whose names start with {@code prefix}. */
+  public CompletableFuture<Response.StreamPage> listStreams(String prefix, ScanCursor cursor) {
+    return sendRequest(
+        new Query.ListStreams(cursor, requireNonNull(prefix, "prefix"), true, 0, PAGE_SIZE),
+        Response.StreamPage.class);
+  }
+
+  /** Returns one page of the open and prepared attempts that have been idle for {@code minIdle}. */
+  public CompletableFuture<Response.AttemptPage> listAttempts(Duration minIdle, ScanCursor cursor) {
+    return sendRequest(
+        new Query.ListAttempts(cursor, true, true, minIdle.toMillis(), PAGE_SIZE),
+        Response.AttemptPage.class);
+  }
+
+  /** Publishes a prepared attempt. Call it only if the engine recorded the attempt's completion. */
+  public CompletableFuture<Response.Committed> commitAttempt(AttemptId attempt) {
+    return sendRequest(new Command.Commit(attempt), Response.Committed.class);
+  }
+
+  /**
+   * Withdraws an attempt. Call it only if the attempt can no longer complete in the engine.
+   *
+   * @param startedAtMs the attempt's start time, or 0 if unknown; needed to fence in a stream that
+   *     does not exist yet
+   */
+  public CompletableFuture<Void> abortAttempt(AttemptId attempt, long startedAtMs) {
+    return requestDone(new Command.Abort(attempt, startedAtMs));
+  }
+
+  /** Sends any request whose successful response has the type {@code responseType}. */
+  public <T extends Response> CompletableFuture<T> sendRequest(
+      Request request, Class<T> responseType) {
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    return CompletableFuture.runAsync(() -> channel.send(request, response::complete), loop)
+        .thenCompose(sent -> response)
+        .thenApply(result -> requireSuccess(result, responseType));
+  }
+
+  static <T extends Response> T requireSuccess(Response response, Class<T> responseType) {
+    if (response instanceof Response.Refused refusal) {
+      throw EpochStreamException.fromRefusal(refusal);
+    }
+    return responseType.cast(response);
+  }
+
+  private CompletableFuture<StreamInfo> requestStreamInfo(Request request) {
+    return sendRequest(request, Response.Described.class).thenApply(Response.Described::stream);
+  }
+
+  private CompletableFuture<Void> requestDone(Command command) {
+    return sendRequest(command, Response.Done.class).thenAccept(done -> {});
+  }
+}

@@ -1,0 +1,93 @@
+package io.epochstream.protocol.wire;
+
+import static io.epochstream.protocol.Fields.readEpoch;
+import static io.epochstream.protocol.Fields.readString;
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeEpoch;
+import static io.epochstream.protocol.Fields.writeString;
+import static io.epochstream.protocol.Fields.writeVarLong;
+import static io.epochstream.protocol.wire.ValueCodec.readList;
+import static io.epochstream.protocol.wire.ValueCodec.readOptional;
+import static io.epochstream.protocol.wire.ValueCodec.writeList;
+import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
+
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.StreamChange;
+import io.netty.buffer.ByteBuf;
+
+/** Encodes a {@link StreamChange} as a tag and its components in declaration order. */
+final class ChangeCodec {
+  private static final int STAGED = 1;
+  private static final int COMMITTED = 2;
+  private static final int WITHDRAWN = 3;
+  private static final int SNAPSHOT = 4;
+  private static final int ENDED = 5;
+
+  private ChangeCodec() {}
+
+  static void writeChange(ByteBuf output, StreamChange change) {
+    if (change instanceof StreamChange.Staged staged) {
+      output.writeByte(STAGED);
+      writeString(output, staged.producer());
+      writeEpoch(output, staged.epoch());
+      writeVarLong(output, staged.sequence());
+      staged.records().writeTo(output);
+    } else if (change instanceof StreamChange.Committed committed) {
+      output.writeByte(COMMITTED);
+      writeString(output, committed.producer());
+      writeEpoch(output, committed.epoch());
+      writeVarLong(output, committed.offset());
+      writeVarLong(output, committed.recordCount());
+      writeOptional(output, committed.records(), (buffer, records) -> records.writeTo(buffer));
+    } else if (change instanceof StreamChange.Withdrawn withdrawn) {
+      output.writeByte(WITHDRAWN);
+      writeString(output, withdrawn.producer());
+      writeEpoch(output, withdrawn.epoch());
+    } else if (change instanceof StreamChange.Snapshot snapshot) {
+      output.writeByte(SNAPSHOT);
+      writeOptional(output, snapshot.stream(), ValueCodec::writeStreamInfo);
+      writeList(output, snapshot.attempts(), ChangeCodec::writeStagedAttempt);
+    } else if (change instanceof StreamChange.Ended ended) {
+      output.writeByte(ENDED);
+      writeVarLong(output, ended.offset());
+      writeString(output, ended.reason());
+    } else {
+      throw new IllegalArgumentException("no encoding for " + change);
+    }
+  }
+
+  static StreamChange readChange(ByteBuf input) {
+    int tag = readVarInt(input);
+    return switch (tag) {
+      case STAGED ->
+          new StreamChange.Staged(
+              readString(input), readEpoch(input), readVarLong(input), RecordBatch.readFrom(input));
+      case COMMITTED ->
+          new StreamChange.Committed(
+              readString(input),
+              readEpoch(input),
+              readVarLong(input),
+              readVarLong(input),
+              readOptional(input, RecordBatch::readFrom));
+      case WITHDRAWN -> new StreamChange.Withdrawn(readString(input), readEpoch(input));
+      case SNAPSHOT ->
+          new StreamChange.Snapshot(
+              readOptional(input, ValueCodec::readStreamInfo),
+              readList(input, ChangeCodec::readStagedAttempt));
+      case ENDED -> new StreamChange.Ended(readVarLong(input), readString(input));
+      default -> throw new MalformedDataException("unknown change tag " + tag);
+    };
+  }
+
+  private static void writeStagedAttempt(ByteBuf output, StreamChange.StagedAttempt attempt) {
+    writeString(output, attempt.producer());
+    writeEpoch(output, attempt.epoch());
+    writeVarLong(output, attempt.recordCount());
+  }
+
+  private static StreamChange.StagedAttempt readStagedAttempt(ByteBuf input) {
+    return new StreamChange.StagedAttempt(readString(input), readEpoch(input), readVarLong(input));
+  }
+}

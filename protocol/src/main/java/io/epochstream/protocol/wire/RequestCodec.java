@@ -1,0 +1,242 @@
+package io.epochstream.protocol.wire;
+
+import static io.epochstream.protocol.Fields.readBoolean;
+import static io.epochstream.protocol.Fields.readEpoch;
+import static io.epochstream.protocol.Fields.readString;
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeEpoch;
+import static io.epochstream.protocol.Fields.writeString;
+import static io.epochstream.protocol.Fields.writeVarLong;
+import static io.epochstream.protocol.wire.ValueCodec.readAttemptId;
+import static io.epochstream.protocol.wire.ValueCodec.readExpiry;
+import static io.epochstream.protocol.wire.ValueCodec.readList;
+import static io.epochstream.protocol.wire.ValueCodec.readOptional;
+import static io.epochstream.protocol.wire.ValueCodec.readScanCursor;
+import static io.epochstream.protocol.wire.ValueCodec.writeAttemptId;
+import static io.epochstream.protocol.wire.ValueCodec.writeExpiry;
+import static io.epochstream.protocol.wire.ValueCodec.writeList;
+import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
+import static io.epochstream.protocol.wire.ValueCodec.writeScanCursor;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Encodes a {@link Request} as a tag and its components in declaration order. The encoding is
+ * self-contained, so it also suits log entries. Tags are never reused.
+ */
+public final class RequestCodec {
+  private static final int APPEND = 1;
+  private static final int OPEN = 2;
+  private static final int PREPARE = 3;
+  private static final int COMMIT = 4;
+  private static final int ABORT = 5;
+  private static final int CLOSE = 6;
+  private static final int DELETE = 7;
+  private static final int TRIM = 8;
+  private static final int RENEW_TTL = 9;
+  private static final int CREATE = 10;
+  private static final int PLAIN_APPEND = 11;
+
+  private static final int DESCRIBE = 64;
+  private static final int READ = 65;
+  private static final int READ_STAGED = 66;
+  private static final int LIST_ATTEMPTS = 67;
+  private static final int LIST_STREAMS = 68;
+
+  private RequestCodec() {}
+
+  public static void writeRequest(ByteBuf output, Request request) {
+    if (request instanceof Command command) {
+      writeCommand(output, command);
+    } else {
+      writeQuery(output, (Query) request);
+    }
+  }
+
+  public static Request readRequest(ByteBuf input) {
+    int tag = readVarInt(input);
+    return tag < DESCRIBE ? readCommandFields(input, tag) : readQueryFields(input, tag);
+  }
+
+  public static Command readCommand(ByteBuf input) {
+    return readCommandFields(input, readVarInt(input));
+  }
+
+  public static void writeCommand(ByteBuf output, Command command) {
+    if (command instanceof Command.Append append) {
+      output.writeByte(APPEND);
+      writeAttemptId(output, append.attempt());
+      writeVarLong(output, append.sequence());
+      append.records().writeTo(output);
+    } else if (command instanceof Command.Open open) {
+      output.writeByte(OPEN);
+      writeAttemptId(output, open.attempt());
+      writeVarLong(output, open.startedAtMs());
+      writeList(output, open.concurrentTasks(), Fields::writeVarLong);
+      writeVarLong(output, open.timeoutMs());
+      writeString(output, open.contentType());
+      writeString(output, open.reference());
+    } else if (command instanceof Command.Prepare prepare) {
+      output.writeByte(PREPARE);
+      writeAttemptId(output, prepare.attempt());
+      writeVarLong(output, prepare.recordCount());
+      output.writeBoolean(prepare.close());
+    } else if (command instanceof Command.Commit commit) {
+      output.writeByte(COMMIT);
+      writeAttemptId(output, commit.attempt());
+    } else if (command instanceof Command.Abort abort) {
+      output.writeByte(ABORT);
+      writeAttemptId(output, abort.attempt());
+      writeVarLong(output, abort.startedAtMs());
+    } else if (command instanceof Command.Close close) {
+      output.writeByte(CLOSE);
+      writeString(output, close.stream());
+      writeVarLong(output, close.incarnation());
+      writeString(output, close.reason());
+    } else if (command instanceof Command.Delete delete) {
+      output.writeByte(DELETE);
+      writeString(output, delete.stream());
+      writeVarLong(output, delete.incarnation());
+    } else if (command instanceof Command.Trim trim) {
+      output.writeByte(TRIM);
+      writeString(output, trim.stream());
+      writeVarLong(output, trim.incarnation());
+      writeVarLong(output, trim.offset());
+    } else if (command instanceof Command.RenewTtl renew) {
+      output.writeByte(RENEW_TTL);
+      writeString(output, renew.stream());
+    } else if (command instanceof Command.Create create) {
+      output.writeByte(CREATE);
+      writeString(output, create.stream());
+      writeString(output, create.contentType());
+      writeExpiry(output, create.expiry());
+      create.records().writeTo(output);
+      output.writeBoolean(create.close());
+    } else if (command instanceof Command.PlainAppend append) {
+      output.writeByte(PLAIN_APPEND);
+      writeString(output, append.stream());
+      writeString(output, append.contentType());
+      append.records().writeTo(output);
+      output.writeBoolean(append.close());
+      writeOptional(output, append.streamSequence(), Fields::writeString);
+      writeOptional(output, append.producer(), ValueCodec::writePlainProducer);
+    } else {
+      throw new IllegalArgumentException("no encoding for " + command);
+    }
+  }
+
+  private static Command readCommandFields(ByteBuf input, int tag) {
+    return switch (tag) {
+      case APPEND ->
+          new Command.Append(readAttemptId(input), readVarLong(input), RecordBatch.readFrom(input));
+      case OPEN ->
+          new Command.Open(
+              readAttemptId(input),
+              readVarLong(input),
+              readList(input, Fields::readVarLong),
+              readVarLong(input),
+              readString(input),
+              readString(input));
+      case PREPARE ->
+          new Command.Prepare(readAttemptId(input), readVarLong(input), readBoolean(input));
+      case COMMIT -> new Command.Commit(readAttemptId(input));
+      case ABORT -> new Command.Abort(readAttemptId(input), readVarLong(input));
+      case CLOSE -> new Command.Close(readString(input), readVarLong(input), readString(input));
+      case DELETE -> new Command.Delete(readString(input), readVarLong(input));
+      case TRIM -> new Command.Trim(readString(input), readVarLong(input), readVarLong(input));
+      case RENEW_TTL -> new Command.RenewTtl(readString(input));
+      case CREATE ->
+          new Command.Create(
+              readString(input),
+              readString(input),
+              readExpiry(input),
+              RecordBatch.readFrom(input),
+              readBoolean(input));
+      case PLAIN_APPEND ->
+          new Command.PlainAppend(
+              readString(input),
+              readString(input),
+              RecordBatch.readFrom(input),
+              readBoolean(input),
+              readOptional(input, Fields::readString),
+              readOptional(input, ValueCodec::readPlainProducer));
+      default -> throw new MalformedDataException("unknown command tag " + tag);
+    };
+  }
+
+  private static void writeQuery(ByteBuf output, Query query) {
+    if (query instanceof Query.Describe describe) {
+      output.writeByte(DESCRIBE);
+      writeString(output, describe.stream());
+    } else if (query instanceof Query.Read read) {
+      output.writeByte(READ);
+      writeString(output, read.stream());
+      writeVarLong(output, read.incarnation());
+      writeVarLong(output, read.offset());
+      writeVarLong(output, read.maxBytes());
+    } else if (query instanceof Query.ReadStaged read) {
+      output.writeByte(READ_STAGED);
+      writeString(output, read.stream());
+      writeVarLong(output, read.incarnation());
+      writeString(output, read.producer());
+      writeEpoch(output, read.epoch());
+      writeVarLong(output, read.sequence());
+      writeVarLong(output, read.maxBytes());
+    } else if (query instanceof Query.ListAttempts list) {
+      output.writeByte(LIST_ATTEMPTS);
+      writeScanCursor(output, list.cursor());
+      output.writeBoolean(list.includeOpen());
+      output.writeBoolean(list.includePrepared());
+      writeVarLong(output, list.minIdleMs());
+      writeVarLong(output, list.limit());
+    } else if (query instanceof Query.ListStreams list) {
+      output.writeByte(LIST_STREAMS);
+      writeScanCursor(output, list.cursor());
+      writeString(output, list.prefix());
+      output.writeBoolean(list.includeClosed());
+      writeVarLong(output, list.minIdleMs());
+      writeVarLong(output, list.limit());
+    } else {
+      throw new IllegalArgumentException("no encoding for " + query);
+    }
+  }
+
+  private static Query readQueryFields(ByteBuf input, int tag) {
+    return switch (tag) {
+      case DESCRIBE -> new Query.Describe(readString(input));
+      case READ ->
+          new Query.Read(
+              readString(input), readVarLong(input), readVarLong(input), (int) readVarLong(input));
+      case READ_STAGED ->
+          new Query.ReadStaged(
+              readString(input),
+              readVarLong(input),
+              readString(input),
+              readEpoch(input),
+              readVarLong(input),
+              (int) readVarLong(input));
+      case LIST_ATTEMPTS ->
+          new Query.ListAttempts(
+              readScanCursor(input),
+              readBoolean(input),
+              readBoolean(input),
+              readVarLong(input),
+              (int) readVarLong(input));
+      case LIST_STREAMS ->
+          new Query.ListStreams(
+              readScanCursor(input),
+              readString(input),
+              readBoolean(input),
+              readVarLong(input),
+              (int) readVarLong(input));
+      default -> throw new MalformedDataException("unknown query tag " + tag);
+    };
+  }
+}

@@ -1,0 +1,154 @@
+package io.epochstream.protocol.wire;
+
+import static io.epochstream.protocol.Fields.readBoolean;
+import static io.epochstream.protocol.Fields.readEpoch;
+import static io.epochstream.protocol.Fields.readString;
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeEpoch;
+import static io.epochstream.protocol.Fields.writeString;
+import static io.epochstream.protocol.Fields.writeVarLong;
+import static io.epochstream.protocol.wire.ValueCodec.readList;
+import static io.epochstream.protocol.wire.ValueCodec.readOptional;
+import static io.epochstream.protocol.wire.ValueCodec.readStreamInfo;
+import static io.epochstream.protocol.wire.ValueCodec.writeList;
+import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
+import static io.epochstream.protocol.wire.ValueCodec.writeStreamInfo;
+
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.netty.buffer.ByteBuf;
+
+/** Encodes a {@link Response} as a tag and its components in declaration order. */
+public final class ResponseCodec {
+  private static final int DONE = 1;
+  private static final int OPENED = 2;
+  private static final int APPENDED = 3;
+  private static final int COMMITTED = 4;
+  private static final int DESCRIBED = 5;
+  private static final int WRITTEN = 6;
+  private static final int RECORDS = 7;
+  private static final int STAGED_RECORDS = 8;
+  private static final int ATTEMPT_PAGE = 9;
+  private static final int STREAM_PAGE = 10;
+  private static final int NOT_LEADER = 11;
+  private static final int REFUSED = 12;
+
+  private ResponseCodec() {}
+
+  public static void writeResponse(ByteBuf output, Response response) {
+    if (response instanceof Response.Done) {
+      output.writeByte(DONE);
+    } else if (response instanceof Response.Opened opened) {
+      output.writeByte(OPENED);
+      writeList(output, opened.prepared(), ValueCodec::writeAttemptInfo);
+    } else if (response instanceof Response.Appended appended) {
+      output.writeByte(APPENDED);
+      writeVarLong(output, appended.nextSequence());
+    } else if (response instanceof Response.Committed committed) {
+      output.writeByte(COMMITTED);
+      writeVarLong(output, committed.offset());
+      writeVarLong(output, committed.recordCount());
+    } else if (response instanceof Response.Described described) {
+      output.writeByte(DESCRIBED);
+      writeStreamInfo(output, described.stream());
+    } else if (response instanceof Response.Written written) {
+      output.writeByte(WRITTEN);
+      writeStreamInfo(output, written.stream());
+      output.writeBoolean(written.duplicate());
+      writeOptional(output, written.producer(), ValueCodec::writePlainProducer);
+    } else if (response instanceof Response.Records records) {
+      output.writeByte(RECORDS);
+      writeStreamInfo(output, records.stream());
+      writeList(output, records.ranges(), ResponseCodec::writeRange);
+    } else if (response instanceof Response.StagedRecords staged) {
+      output.writeByte(STAGED_RECORDS);
+      staged.records().writeTo(output);
+    } else if (response instanceof Response.AttemptPage page) {
+      output.writeByte(ATTEMPT_PAGE);
+      writeList(output, page.attempts(), ValueCodec::writeAttemptInfo);
+      writeOptional(output, page.next(), ValueCodec::writeScanCursor);
+    } else if (response instanceof Response.StreamPage page) {
+      output.writeByte(STREAM_PAGE);
+      writeList(output, page.streams(), ValueCodec::writeStreamInfo);
+      writeOptional(output, page.next(), ValueCodec::writeScanCursor);
+    } else if (response instanceof Response.NotLeader notLeader) {
+      output.writeByte(NOT_LEADER);
+      output.writeBoolean(notLeader.maybeApplied());
+    } else if (response instanceof Response.Refused refused) {
+      output.writeByte(REFUSED);
+      writeErrorCode(output, refused.code());
+      writeString(output, refused.detail());
+      writeList(output, refused.prepared(), ValueCodec::writeAttemptInfo);
+      writeOptional(output, refused.stream(), ValueCodec::writeStreamInfo);
+      writeOptional(output, refused.producer(), ValueCodec::writePlainProducer);
+    } else {
+      throw new IllegalArgumentException("no encoding for " + response);
+    }
+  }
+
+  public static Response readResponse(ByteBuf input) {
+    int tag = readVarInt(input);
+    return switch (tag) {
+      case DONE -> new Response.Done();
+      case OPENED -> new Response.Opened(readList(input, ValueCodec::readAttemptInfo));
+      case APPENDED -> new Response.Appended(readVarLong(input));
+      case COMMITTED -> new Response.Committed(readVarLong(input), readVarLong(input));
+      case DESCRIBED -> new Response.Described(readStreamInfo(input));
+      case WRITTEN ->
+          new Response.Written(
+              readStreamInfo(input),
+              readBoolean(input),
+              readOptional(input, ValueCodec::readPlainProducer));
+      case RECORDS ->
+          new Response.Records(readStreamInfo(input), readList(input, ResponseCodec::readRange));
+      case STAGED_RECORDS -> new Response.StagedRecords(RecordBatch.readFrom(input));
+      case ATTEMPT_PAGE ->
+          new Response.AttemptPage(
+              readList(input, ValueCodec::readAttemptInfo),
+              readOptional(input, ValueCodec::readScanCursor));
+      case STREAM_PAGE ->
+          new Response.StreamPage(
+              readList(input, ValueCodec::readStreamInfo),
+              readOptional(input, ValueCodec::readScanCursor));
+      case NOT_LEADER -> new Response.NotLeader(readBoolean(input));
+      case REFUSED ->
+          new Response.Refused(
+              readErrorCode(input),
+              readString(input),
+              readList(input, ValueCodec::readAttemptInfo),
+              readOptional(input, ValueCodec::readStreamInfo),
+              readOptional(input, ValueCodec::readPlainProducer));
+      default -> throw new MalformedDataException("unknown response tag " + tag);
+    };
+  }
+
+  private static void writeRange(ByteBuf output, CommittedRecords range) {
+    writeVarLong(output, range.offset());
+    writeString(output, range.producer());
+    writeEpoch(output, range.epoch());
+    range.records().writeTo(output);
+  }
+
+  private static CommittedRecords readRange(ByteBuf input) {
+    return new CommittedRecords(
+        readVarLong(input), readString(input), readEpoch(input), RecordBatch.readFrom(input));
+  }
+
+  private static void writeErrorCode(ByteBuf output, ErrorCode code) {
+    writeVarLong(output, code.getWireId());
+  }
+
+  private static ErrorCode readErrorCode(ByteBuf input) {
+    int wireId = readVarInt(input);
+    for (ErrorCode code : ErrorCode.values()) {
+      if (code.getWireId() == wireId) {
+        return code;
+      }
+    }
+    throw new MalformedDataException("unknown error code " + wireId);
+  }
+}

@@ -1,0 +1,212 @@
+package io.epochstream.protocol.wire;
+
+import static io.epochstream.protocol.Fields.readBoolean;
+import static io.epochstream.protocol.Fields.readEpoch;
+import static io.epochstream.protocol.Fields.readLength;
+import static io.epochstream.protocol.Fields.readString;
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeEpoch;
+import static io.epochstream.protocol.Fields.writeString;
+import static io.epochstream.protocol.Fields.writeVarLong;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamInfo;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The encodings of the value types that several messages share. */
+public final class ValueCodec {
+  private ValueCodec() {}
+
+  public static <T> void writeList(ByteBuf output, List<T> items, BiConsumer<ByteBuf, T> writer) {
+    writeVarLong(output, items.size());
+    for (T item : items) {
+      writer.accept(output, item);
+    }
+  }
+
+  public static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> reader) {
+    int size = readLength(input);
+    // Grows with the decoded items, so that a false size allocates nothing.
+    List<T> items = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      items.add(reader.apply(input));
+    }
+    return List.copyOf(items);
+  }
+
+  static <T> void writeOptional(ByteBuf output, @Nullable T value, BiConsumer<ByteBuf, T> writer) {
+    output.writeBoolean(value != null);
+    if (value != null) {
+      writer.accept(output, value);
+    }
+  }
+
+  static <T> @Nullable T readOptional(ByteBuf input, Function<ByteBuf, T> reader) {
+    return readBoolean(input) ? reader.apply(input) : null;
+  }
+
+  public static void writeAttemptId(ByteBuf output, AttemptId attempt) {
+    writeString(output, attempt.stream());
+    writeString(output, attempt.producer());
+    writeEpoch(output, attempt.epoch());
+    writeString(output, attempt.writer());
+  }
+
+  public static AttemptId readAttemptId(ByteBuf input) {
+    return new AttemptId(readString(input), readString(input), readEpoch(input), readString(input));
+  }
+
+  static void writeAttemptInfo(ByteBuf output, AttemptInfo attempt) {
+    writeAttemptId(output, attempt.id());
+    output.writeBoolean(attempt.prepared());
+    writeString(output, attempt.reference());
+    writeVarLong(output, attempt.startedAtMs());
+    writeVarLong(output, attempt.recordCount());
+    writeVarLong(output, attempt.idleMs());
+  }
+
+  static AttemptInfo readAttemptInfo(ByteBuf input) {
+    return new AttemptInfo(
+        readAttemptId(input),
+        readBoolean(input),
+        readString(input),
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input));
+  }
+
+  static void writeExpiry(ByteBuf output, Expiry expiry) {
+    // The bias of one encodes UNSET in a single byte.
+    writeVarLong(output, expiry.ttlMs() + 1);
+    writeVarLong(output, expiry.expiresAtMs() + 1);
+  }
+
+  static Expiry readExpiry(ByteBuf input) {
+    return new Expiry(readVarLong(input) - 1, readVarLong(input) - 1);
+  }
+
+  static void writePlainProducer(ByteBuf output, PlainProducer producer) {
+    writeString(output, producer.id());
+    writeVarLong(output, producer.epoch());
+    writeVarLong(output, producer.sequence());
+  }
+
+  static PlainProducer readPlainProducer(ByteBuf input) {
+    return new PlainProducer(readString(input), readVarLong(input), readVarLong(input));
+  }
+
+  public static void writeStreamInfo(ByteBuf output, StreamInfo stream) {
+    writeString(output, stream.name());
+    writeVarLong(output, stream.incarnation());
+    writeString(output, stream.contentType());
+    writeVarLong(output, stream.firstOffset());
+    writeVarLong(output, stream.nextOffset());
+    output.writeBoolean(stream.closed());
+    writeOptional(output, stream.endReason(), Fields::writeString);
+    writeExpiry(output, stream.expiry());
+    writeString(output, stream.reference());
+    writeVarLong(output, stream.undecidedAttemptCount());
+    writeVarLong(output, stream.idleMs());
+  }
+
+  public static StreamInfo readStreamInfo(ByteBuf input) {
+    return new StreamInfo(
+        readString(input),
+        readVarLong(input),
+        readString(input),
+        readVarLong(input),
+        readVarLong(input),
+        readBoolean(input),
+        readOptional(input, Fields::readString),
+        readExpiry(input),
+        readString(input),
+        readVarInt(input),
+        readVarLong(input));
+  }
+
+  static void writeScanCursor(ByteBuf output, ScanCursor cursor) {
+    writeVarLong(output, cursor.hash());
+    writeString(output, cursor.position());
+  }
+
+  static ScanCursor readScanCursor(ByteBuf input) {
+    return new ScanCursor(readVarLong(input), readString(input));
+  }
+
+  static void writeShardLeader(ByteBuf output, ShardLeader leader) {
+    writeVarLong(output, leader.shardId());
+    writeVarLong(output, leader.term());
+    writeVarLong(output, leader.nodeId());
+  }
+
+  static ShardLeader readShardLeader(ByteBuf input) {
+    return new ShardLeader(readVarInt(input), readVarLong(input), readVarInt(input));
+  }
+
+  public static void writeRoutingTable(ByteBuf output, RoutingTable table) {
+    writeString(output, table.clusterId());
+    writeVarLong(output, table.version());
+    writeList(output, table.nodes(), ValueCodec::writeNode);
+    writeList(output, table.shards(), ValueCodec::writeShardRoute);
+  }
+
+  public static RoutingTable readRoutingTable(ByteBuf input) {
+    try {
+      return new RoutingTable(
+          readString(input),
+          readVarLong(input),
+          readList(input, ValueCodec::readNode),
+          readList(input, ValueCodec::readShardRoute));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid routing table: " + e.getMessage());
+    }
+  }
+
+  private static void writeNode(ByteBuf output, NodeInfo node) {
+    writeVarLong(output, node.id());
+    writeString(output, node.address().getHost());
+    writeVarLong(output, node.address().getPort());
+    writeString(output, node.machine());
+    writeString(output, node.zone());
+  }
+
+  private static NodeInfo readNode(ByteBuf input) {
+    return new NodeInfo(
+        readVarInt(input),
+        HostAndPort.fromParts(readString(input), readVarInt(input)),
+        readString(input),
+        readString(input));
+  }
+
+  private static void writeShardRoute(ByteBuf output, ShardRoute shard) {
+    writeVarLong(output, shard.id());
+    writeVarLong(output, shard.startHash());
+    writeVarLong(output, shard.endHash());
+    writeList(output, shard.replicaNodeIds(), (buffer, nodeId) -> writeVarLong(buffer, nodeId));
+  }
+
+  private static ShardRoute readShardRoute(ByteBuf input) {
+    return new ShardRoute(
+        readVarInt(input),
+        readVarLong(input),
+        readVarLong(input),
+        readList(input, Fields::readVarInt));
+  }
+}
