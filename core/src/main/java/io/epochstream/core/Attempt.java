@@ -1,0 +1,96 @@
+package io.epochstream.core;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Epoch;
+
+/** An undecided attempt. Only the state machine modifies it. */
+public final class Attempt {
+  /** The phases in their only order. The ordinals are part of the row format. */
+  enum Phase {
+    OPEN,
+    PREPARED,
+    HIDDEN
+  }
+
+  /** The values that {@code open} fixes, which copies share. */
+  record Identity(
+      String producer,
+      Epoch epoch,
+      String writer,
+      String reference,
+      long number,
+      long startedAtMs,
+      long deadlineMs) {}
+
+  final Identity identity;
+  Phase phase = Phase.OPEN;
+  boolean closesStream;
+  long recordCount;
+  long stagedBytes;
+  long lastWriteMs;
+
+  Attempt(Identity identity, long lastWriteMs) {
+    this.identity = identity;
+    this.lastWriteMs = lastWriteMs;
+  }
+
+  Attempt copy() {
+    Attempt copy = new Attempt(identity, lastWriteMs);
+    copy.phase = phase;
+    copy.closesStream = closesStream;
+    copy.recordCount = recordCount;
+    copy.stagedBytes = stagedBytes;
+    return copy;
+  }
+
+  public String getProducer() {
+    return identity.producer();
+  }
+
+  public Epoch getEpoch() {
+    return identity.epoch();
+  }
+
+  public String getWriter() {
+    return identity.writer();
+  }
+
+  /** Returns a number that is unique within the stream's incarnation, for storage keys. */
+  public long getNumber() {
+    return identity.number();
+  }
+
+  /** Returns the number of staged records, which is also the next sequence. */
+  public long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns the size of the staged records with their length prefixes. */
+  public long getStagedBytes() {
+    return stagedBytes;
+  }
+
+  public long getLastWriteMs() {
+    return lastWriteMs;
+  }
+
+  public boolean isPrepared() {
+    return phase != Phase.OPEN;
+  }
+
+  /** Returns whether the attempt is prepared and a retry of its task has started. */
+  public boolean isHidden() {
+    return phase == Phase.HIDDEN;
+  }
+
+  public AttemptInfo getInfo(String streamName, long nowMs) {
+    return new AttemptInfo(
+        new AttemptId(streamName, getProducer(), getEpoch(), getWriter()),
+        isPrepared(),
+        identity.reference(),
+        identity.startedAtMs(),
+        recordCount,
+        Math.max(0, nowMs - lastWriteMs));
+  }
+}

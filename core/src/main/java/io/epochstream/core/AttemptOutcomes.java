@@ -1,0 +1,182 @@
+package io.epochstream.core;
+
+import com.google.common.collect.Iterables;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes commit and abort. The store follows the engine's decision, and never guesses one that it
+ * has dropped.
+ */
+final class AttemptOutcomes {
+  private final ShardState shard;
+  private final AttemptTransitions transitions;
+  private final StreamLifecycle lifecycle;
+
+  AttemptOutcomes(ShardState shard, AttemptTransitions transitions, StreamLifecycle lifecycle) {
+    this.shard = shard;
+    this.transitions = transitions;
+    this.lifecycle = lifecycle;
+  }
+
+  Response executeCommit(Command.Commit command, StreamState stream) {
+    if (!stream.exists()) {
+      return Refusals.refuseNotFound(stream);
+    }
+    AttemptId id = command.attempt();
+    ProducerState producer = stream.producers.get(id.producer());
+    Attempt attempt = producer.attempts.get(id.epoch());
+    if (attempt == null) {
+      return canOpen(id, stream, producer)
+          ? Refusals.refuseNotOpen(id)
+          : answerLateCommit(id, stream, producer);
+    }
+    if (!attempt.getWriter().equals(id.writer())) {
+      return Refusals.refuseWriter(id);
+    }
+    if (!attempt.isPrepared()) {
+      return Refusals.refuseAttempt(ErrorCode.NOT_PREPARED, id, "is not prepared");
+    }
+
+    long offset = transitions.commitAttempt(stream, producer, attempt);
+    transitions.recordWrite(stream, producer);
+    if (attempt.closesStream && !stream.isClosed()) {
+      lifecycle.closeStream(stream, StreamStateMachine.REASON_COMPLETED, producer.outcomes, null);
+    } else {
+      lifecycle.endIfDecided(stream);
+    }
+    return new Response.Committed(offset, attempt.recordCount);
+  }
+
+  Response executeAbort(Command.Abort command, StreamState stream) {
+    AttemptId id = command.attempt();
+    if (command.startedAtMs() != 0
+        && command.startedAtMs() <= lifecycle.getStartThresholdMs(stream)) {
+      // The threshold already fences it, and its epoch means nothing in this incarnation.
+      return StreamStateMachine.DONE;
+    }
+    ProducerState producer = stream.producers.get(id.producer());
+    Attempt attempt = producer.attempts.get(id.epoch());
+    if (attempt == null) {
+      return canOpen(id, stream, producer)
+          ? fenceUnopenedAttempt(command, stream, producer)
+          : answerLateAbort(id, stream, producer);
+    }
+    if (!attempt.getWriter().equals(id.writer())) {
+      return Refusals.refuseWriter(id);
+    }
+
+    transitions.withdrawAttempt(stream, producer, attempt);
+    transitions.recordWrite(stream, producer);
+    lifecycle.endIfDecided(stream);
+    return StreamStateMachine.DONE;
+  }
+
+  private static boolean canOpen(AttemptId id, StreamState stream, ProducerState producer) {
+    return !stream.isClosed() && producer.fences.isAboveFence(id.epoch());
+  }
+
+  private Response fenceUnopenedAttempt(
+      Command.Abort command, StreamState stream, ProducerState producer) {
+    AttemptId id = command.attempt();
+    if (command.startedAtMs() == 0 && !stream.exists()) {
+      return Refusals.refuseNotFound(stream);
+    }
+    if (command.startedAtMs() == 0 && stream.header.replacesTombstone) {
+      return Refusals.refuseAttempt(
+          ErrorCode.NOT_OPEN,
+          id,
+          "has not been opened, and without startedAtMs it may belong to a deleted incarnation");
+    }
+    Refused refusal = lifecycle.checkStartTime(id, command.startedAtMs());
+    if (refusal != null) {
+      return refusal;
+    }
+    int maxTasks = shard.getSettings().limits().maxConcurrentTasks();
+    if (!producer.fences.isTaskWritable(id.epoch())
+        && producer.fences.getWritableTaskCount() >= maxTasks) {
+      return Refusals.refuseLimit(id, maxTasks, "concurrent tasks");
+    }
+
+    if (!stream.exists()) {
+      lifecycle.createStream(
+          stream,
+          StreamHeader.WriteMode.UNCONFIGURED,
+          ContentKind.DEFAULT_CONTENT_TYPE,
+          Expiry.NEVER);
+    }
+    stream.header.highestStartedAtMs =
+        Math.max(stream.header.highestStartedAtMs, command.startedAtMs());
+    producer.fences.raiseFence(id.epoch());
+    transitions.enforceFences(stream, producer, id.epoch());
+    transitions.recordWrite(stream, producer);
+    return StreamStateMachine.DONE;
+  }
+
+  private static Response answerLateCommit(
+      AttemptId id, StreamState stream, ProducerState producer) {
+    Outcome outcome = findDecidingOutcome(id, stream, producer);
+    if (outcome != null && isCommitOf(outcome, id)) {
+      return new Response.Committed(outcome.offset(), outcome.recordCount());
+    }
+    if (outcome != null || producer.fences.isTaskWritable(id.epoch())) {
+      return Refusals.refuseAttempt(
+          ErrorCode.OUTCOME_CONFLICT,
+          id,
+          "cannot commit: the execution by writer '"
+              + id.writer()
+              + "' was withdrawn or never opened");
+    }
+    return refuseAlreadyResolved(id);
+  }
+
+  private static Response answerLateAbort(
+      AttemptId id, StreamState stream, ProducerState producer) {
+    Outcome outcome = findDecidingOutcome(id, stream, producer);
+    if (outcome != null && isCommitOf(outcome, id)) {
+      return Refusals.refuseAttempt(
+          ErrorCode.OUTCOME_CONFLICT,
+          id,
+          "cannot abort: it committed at offset " + outcome.offset());
+    }
+    // A commit removes its task's fence entry, so no attempt of a writable task has committed.
+    return outcome != null || producer.fences.isTaskWritable(id.epoch())
+        ? StreamStateMachine.DONE
+        : refuseAlreadyResolved(id);
+  }
+
+  /**
+   * Returns the outcome of the epoch itself, or the commit of another attempt of its task, if
+   * either is retained.
+   */
+  private static @Nullable Outcome findDecidingOutcome(
+      AttemptId id, StreamState stream, ProducerState producer) {
+    for (Outcome outcome : Iterables.concat(producer.outcomes, stream.header.finalOutcomes)) {
+      boolean isDeciding =
+          outcome.isCommitted()
+              ? outcome.epoch().isSameTask(id.epoch())
+              : outcome.epoch().equals(id.epoch());
+      if (isDeciding && outcome.producer().equals(id.producer())) {
+        return outcome;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isCommitOf(Outcome outcome, AttemptId id) {
+    return outcome.isCommitted()
+        && outcome.epoch().equals(id.epoch())
+        && outcome.hasWriter(id.writer());
+  }
+
+  private static Refused refuseAlreadyResolved(AttemptId id) {
+    return Refusals.refuseAttempt(
+        ErrorCode.ALREADY_RESOLVED, id, "is not undecided, and its outcome is no longer retained");
+  }
+}

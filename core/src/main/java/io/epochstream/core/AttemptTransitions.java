@@ -1,0 +1,104 @@
+package io.epochstream.core;
+
+import io.epochstream.protocol.Epoch;
+import java.util.function.Predicate;
+
+/**
+ * The transitions of attempts that several commands share. Each keeps the stream's counters and
+ * reports its effects.
+ */
+final class AttemptTransitions {
+  private final ShardState shard;
+  private final StreamEffects effects;
+
+  AttemptTransitions(ShardState shard, StreamEffects effects) {
+    this.shard = shard;
+    this.effects = effects;
+  }
+
+  /** Records an accepted write, which restarts the stream's idle time and TTL. */
+  void recordWrite(StreamState stream) {
+    stream.header.lastWriteMs = shard.getTimeMs();
+    stream.header.ttlRenewedAtMs = shard.getTimeMs();
+    stream.markChanged();
+  }
+
+  /** Records an accepted write that changed {@code producer}. */
+  void recordWrite(StreamState stream, ProducerState producer) {
+    recordWrite(stream);
+    markProducerChanged(stream, producer);
+  }
+
+  private void markProducerChanged(StreamState stream, ProducerState producer) {
+    stream.producers.markChanged(producer);
+    effects.onProducerChanged(stream, producer);
+  }
+
+  /**
+   * Enforces fences that were just raised to {@code epoch}. An unprepared attempt below a fence can
+   * never complete, so it is withdrawn. A prepared one may have completed, so it is at most hidden.
+   */
+  void enforceFences(StreamState stream, ProducerState producer, Epoch epoch) {
+    Predicate<Attempt> isFenced =
+        attempt ->
+            attempt.getEpoch().isSameTask(epoch)
+                || !producer.fences.isTaskWritable(attempt.getEpoch());
+    for (Attempt attempt : producer.selectAttempts(isFenced)) {
+      if (!attempt.isPrepared()) {
+        withdrawAttempt(stream, producer, attempt);
+      } else if (!attempt.isHidden() && attempt.getEpoch().isSameTask(epoch)) {
+        attempt.phase = Attempt.Phase.HIDDEN;
+        effects.onAttemptHidden(stream, attempt);
+      }
+    }
+  }
+
+  /** Withdraws the matching attempts of all producers. */
+  void withdrawAttempts(StreamState stream, Predicate<Attempt> filter) {
+    for (Attempt attempt : stream.listAttempts()) {
+      if (filter.test(attempt)) {
+        ProducerState producer = stream.producers.get(attempt.getProducer());
+        withdrawAttempt(stream, producer, attempt);
+        markProducerChanged(stream, producer);
+      }
+    }
+  }
+
+  void withdrawAttempt(StreamState stream, ProducerState producer, Attempt attempt) {
+    removeAttempt(stream, producer, attempt, Outcome.WITHDRAWN);
+    effects.onAttemptWithdrawn(stream, attempt);
+  }
+
+  /** Publishes {@code attempt}, finishes its task, and returns the offset of its first record. */
+  long commitAttempt(StreamState stream, ProducerState producer, Attempt attempt) {
+    Epoch epoch = attempt.getEpoch();
+    for (Attempt sibling :
+        producer.selectAttempts(
+            other -> other.getEpoch().isSameTask(epoch) && !other.getEpoch().equals(epoch))) {
+      withdrawAttempt(stream, producer, sibling);
+    }
+    long offset = stream.header.nextOffset;
+    stream.header.nextOffset += attempt.recordCount;
+    producer.fences.finishTask(epoch);
+    removeAttempt(stream, producer, attempt, offset);
+    effects.onAttemptCommitted(stream, attempt, offset);
+    return offset;
+  }
+
+  private static void removeAttempt(
+      StreamState stream, ProducerState producer, Attempt attempt, long offset) {
+    StreamHeader header = stream.header;
+    producer.attempts.remove(attempt.getEpoch());
+    if (attempt.isPrepared()) {
+      stream.producers.updatePreparedIndex(producer);
+    }
+    if (--header.undecidedAttemptCount == 0) {
+      header.attemptDeadlineMs = StreamState.NO_DEADLINE;
+    }
+    Outcome outcome = Outcome.of(attempt, offset);
+    producer.outcomes = outcome.appendTo(producer.outcomes);
+    if (stream.isClosed()) {
+      header.finalOutcomes = outcome.appendTo(header.finalOutcomes);
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.epochstream.core;
+
+import com.google.common.math.LongMath;
+import io.epochstream.core.StreamHeader.WriteMode;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes open, append and prepare.
+ *
+ * <p>Each looks for the writer's undecided attempt before it checks a fence, so a pipeline that is
+ * resent after a failover succeeds even if a successor or a close has arrived in between. All
+ * checks precede the first mutation.
+ */
+final class AttemptWrites {
+  /** Bounds the size of a reply. A client that resolves the listed attempts gets the next ones. */
+  static final int MAX_LISTED_ATTEMPTS = 1024;
+
+  private static final Response NOTHING_PREPARED = new Response.Opened(List.of());
+
+  private final ShardState shard;
+  private final StreamEffects effects;
+  private final AttemptTransitions transitions;
+  private final StreamLifecycle lifecycle;
+
+  AttemptWrites(
+      ShardState shard,
+      StreamEffects effects,
+      AttemptTransitions transitions,
+      StreamLifecycle lifecycle) {
+    this.shard = shard;
+    this.effects = effects;
+    this.transitions = transitions;
+    this.lifecycle = lifecycle;
+  }
+
+  Response executeOpen(Command.Open command, StreamState stream) {
+    AttemptId id = command.attempt();
+    ProducerState producer = stream.producers.get(id.producer());
+    Attempt existing = producer.attempts.get(id.epoch());
+    if (existing != null) {
+      return existing.getWriter().equals(id.writer())
+          ? buildOpenReply(stream, existing)
+          : Refusals.refuseWriter(id);
+    }
+    Refused refusal = checkOpen(command, stream, producer);
+    if (refusal != null) {
+      return refusal;
+    }
+    Limits limits = shard.getSettings().limits();
+    if (!producer.isActive() && stream.getActiveProducerCount() >= limits.maxActiveProducers()) {
+      return Refusals.refuseLimit(
+          id, limits.maxActiveProducers(), "producers with an undecided attempt");
+    }
+    TaskFences fences = producer.fences.computeAfterOpen(id.epoch(), command.concurrentTasks());
+    if (fences.getWritableTaskCount() > limits.maxConcurrentTasks()) {
+      return Refusals.refuseLimit(id, limits.maxConcurrentTasks(), "concurrent tasks");
+    }
+
+    if (stream.header.writeMode == WriteMode.UNCONFIGURED) {
+      lifecycle.createStream(stream, WriteMode.ATTEMPTS, command.contentType(), Expiry.NEVER);
+    }
+    producer.fences = fences;
+    transitions.enforceFences(stream, producer, id.epoch());
+    Attempt attempt = addAttempt(command, stream.header, producer);
+    transitions.recordWrite(stream, producer);
+    return buildOpenReply(stream, attempt);
+  }
+
+  private @Nullable Refused checkOpen(
+      Command.Open command, StreamState stream, ProducerState producer) {
+    AttemptId id = command.attempt();
+    if (stream.isClosed()) {
+      return Refusals.refuseClosed(stream, shard.getTimeMs());
+    }
+    long thresholdMs = lifecycle.getStartThresholdMs(stream);
+    if (command.startedAtMs() <= thresholdMs) {
+      return Refusals.refuseAttempt(
+          ErrorCode.FENCED,
+          id,
+          "may belong to a deleted stream: startedAtMs "
+              + command.startedAtMs()
+              + " is not after the threshold "
+              + thresholdMs);
+    }
+    if (!producer.fences.isAboveFence(id.epoch())) {
+      return Refusals.refuseFenced(id, producer);
+    }
+    if (stream.header.writeMode != WriteMode.UNCONFIGURED
+        && !stream.header.matchesContentType(command.contentType())) {
+      return Refusals.refuseContentType(stream, command.contentType());
+    }
+    return lifecycle.checkStartTime(id, command.startedAtMs());
+  }
+
+  private Attempt addAttempt(Command.Open command, StreamHeader header, ProducerState producer) {
+    AttemptId id = command.attempt();
+    long timeoutMs =
+        command.timeoutMs() == 0
+            ? shard.getSettings().defaultAttemptTimeoutMs()
+            : command.timeoutMs();
+    long deadlineMs = LongMath.saturatedAdd(shard.getTimeMs(), timeoutMs);
+    var identity =
+        new Attempt.Identity(
+            producer.getName(),
+            id.epoch(),
+            id.writer(),
+            command.reference(),
+            header.nextAttemptNumber++,
+            command.startedAtMs(),
+            deadlineMs);
+    Attempt attempt = new Attempt(identity, shard.getTimeMs());
+    producer.attempts.put(id.epoch(), attempt);
+    header.writeMode = WriteMode.ATTEMPTS;
+    header.undecidedAttemptCount++;
+    header.attemptDeadlineMs = Math.min(header.attemptDeadlineMs, deadlineMs);
+    header.highestStartedAtMs = Math.max(header.highestStartedAtMs, command.startedAtMs());
+    if (!command.reference().isEmpty() && id.producer().equals(AttemptId.DEFAULT_PRODUCER)) {
+      header.reference = command.reference();
+    }
+    return attempt;
+  }
+
+  private Response buildOpenReply(StreamState stream, Attempt opened) {
+    if (stream.getUndecidedAttemptCount() == 1) {
+      return NOTHING_PREPARED;
+    }
+    List<Attempt> prepared = stream.producers.listAttempts(/* onlyPrepared= */ true);
+    prepared.remove(opened);
+    return new Response.Opened(describeAttempts(stream, prepared));
+  }
+
+  private List<AttemptInfo> describeAttempts(StreamState stream, List<Attempt> attempts) {
+    return attempts.stream()
+        .limit(MAX_LISTED_ATTEMPTS)
+        .map(attempt -> attempt.getInfo(stream.getName(), shard.getTimeMs()))
+        .toList();
+  }
+
+  Response executeAppend(Command.Append command, StreamState stream) {
+    AttemptId id = command.attempt();
+    ProducerState producer = stream.producers.get(id.producer());
+    Attempt attempt = producer.attempts.get(id.epoch());
+    if (attempt == null || !attempt.getWriter().equals(id.writer())) {
+      return refuseWrite(id, stream, producer);
+    }
+    long nextSequence = attempt.recordCount;
+    if (command.sequence() > nextSequence && !attempt.isPrepared()) {
+      return Refusals.refuseAttempt(
+          ErrorCode.SEQUENCE_GAP,
+          id,
+          "expects sequence " + nextSequence + ", not " + command.sequence());
+    }
+    long storedCount = nextSequence - command.sequence();
+    int batchCount = command.records().getRecordCount();
+    if (storedCount >= batchCount) {
+      return new Response.Appended(nextSequence);
+    }
+    if (attempt.isPrepared()) {
+      return refusePrepared(id, attempt);
+    }
+    RecordBatch records = command.records().slice((int) storedCount, batchCount);
+    long maxStagedBytes = shard.getSettings().limits().maxStagedBytesPerAttempt();
+    if (attempt.stagedBytes + records.getSizeBytes() > maxStagedBytes) {
+      return Refusals.refuseLimit(id, maxStagedBytes, "staged bytes");
+    }
+
+    attempt.recordCount += records.getRecordCount();
+    attempt.stagedBytes += records.getSizeBytes();
+    attempt.lastWriteMs = shard.getTimeMs();
+    effects.onRecordsStaged(stream, attempt, nextSequence, records);
+    transitions.recordWrite(stream, producer);
+    return new Response.Appended(attempt.recordCount);
+  }
+
+  Response executePrepare(Command.Prepare command, StreamState stream) {
+    AttemptId id = command.attempt();
+    ProducerState producer = stream.producers.get(id.producer());
+    Attempt attempt = producer.attempts.get(id.epoch());
+    if (attempt == null || !attempt.getWriter().equals(id.writer())) {
+      return refuseWrite(id, stream, producer);
+    }
+    if (attempt.isPrepared()) {
+      boolean isIdentical =
+          command.recordCount() == attempt.recordCount && command.close() == attempt.closesStream;
+      return isIdentical ? StreamStateMachine.DONE : refusePrepared(id, attempt);
+    }
+    if (command.recordCount() != attempt.recordCount) {
+      ErrorCode code =
+          command.recordCount() > attempt.recordCount
+              ? ErrorCode.SEQUENCE_GAP
+              : ErrorCode.INVALID_REQUEST;
+      return Refusals.refuseAttempt(
+          code,
+          id,
+          "has "
+              + attempt.recordCount
+              + " staged records, but recordCount is "
+              + command.recordCount());
+    }
+    List<Attempt> inDoubt =
+        producer.selectAttempts(
+            other -> other.isPrepared() && !producer.fences.isTaskWritable(other.getEpoch()));
+    if (!inDoubt.isEmpty()) {
+      Refused refusal =
+          Refusals.refuseAttempt(
+              ErrorCode.IN_DOUBT,
+              id,
+              "cannot prepare until the superseded attempt "
+                  + inDoubt.get(0).getEpoch()
+                  + " has an outcome ("
+                  + inDoubt.size()
+                  + " in doubt)");
+      return new Refused(
+          refusal.code(), refusal.detail(), describeAttempts(stream, inDoubt), null, null);
+    }
+
+    attempt.phase = Attempt.Phase.PREPARED;
+    attempt.closesStream = command.close();
+    attempt.lastWriteMs = shard.getTimeMs();
+    stream.producers.updatePreparedIndex(producer);
+    transitions.recordWrite(stream, producer);
+    return StreamStateMachine.DONE;
+  }
+
+  /** Explains why the writer of {@code id} has no undecided attempt. */
+  private Refused refuseWrite(AttemptId id, StreamState stream, ProducerState producer) {
+    if (!stream.exists()) {
+      return Refusals.refuseNotFound(stream);
+    }
+    if (producer.attempts.containsKey(id.epoch())) {
+      return Refusals.refuseWriter(id);
+    }
+    if (stream.isClosed()) {
+      return Refusals.refuseClosed(stream, shard.getTimeMs());
+    }
+    return producer.fences.isAboveFence(id.epoch())
+        ? Refusals.refuseNotOpen(id)
+        : Refusals.refuseFenced(id, producer);
+  }
+
+  private static Refused refusePrepared(AttemptId id, Attempt attempt) {
+    return Refusals.refuseAttempt(
+        ErrorCode.ALREADY_PREPARED,
+        id,
+        "is already prepared with recordCount "
+            + attempt.recordCount
+            + " and close "
+            + attempt.closesStream);
+  }
+}

@@ -1,0 +1,53 @@
+package io.epochstream.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
+import io.epochstream.protocol.Epoch;
+import java.util.List;
+
+/**
+ * How a recent attempt was decided. Outcomes only select the reply to a repeated or contradicting
+ * command; no fence depends on them, so the oldest can be dropped.
+ *
+ * @param writerHash a fingerprint of the writer id, which keeps rows small whatever the id's length
+ * @param offset the offset of the first record, or {@link #WITHDRAWN}
+ */
+record Outcome(String producer, Epoch epoch, long writerHash, long offset, long recordCount) {
+  static final long WITHDRAWN = -1;
+  static final int HISTORY_LENGTH = 8;
+
+  static Outcome of(Attempt attempt, long offset) {
+    return new Outcome(
+        attempt.getProducer(),
+        attempt.getEpoch(),
+        hashWriter(attempt.getWriter()),
+        offset,
+        attempt.recordCount);
+  }
+
+  private static long hashWriter(String writer) {
+    return Hashing.farmHashFingerprint64().hashString(writer, UTF_8).asLong();
+  }
+
+  boolean isCommitted() {
+    return offset != WITHDRAWN;
+  }
+
+  boolean hasWriter(String writer) {
+    return writerHash == hashWriter(writer);
+  }
+
+  /**
+   * Returns the last {@link #HISTORY_LENGTH} elements of {@code history} followed by this outcome.
+   */
+  ImmutableList<Outcome> appendTo(ImmutableList<Outcome> history) {
+    List<Outcome> retained =
+        history.subList(Math.max(0, history.size() + 1 - HISTORY_LENGTH), history.size());
+    return ImmutableList.<Outcome>builderWithExpectedSize(retained.size() + 1)
+        .addAll(retained)
+        .add(this)
+        .build();
+  }
+}

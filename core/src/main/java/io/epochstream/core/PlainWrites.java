@@ -1,0 +1,184 @@
+package io.epochstream.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import io.epochstream.core.StreamHeader.WriteMode;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the create and append of the Durable Streams protocol, whose records commit at once. */
+final class PlainWrites {
+  private final ShardState shard;
+  private final StreamEffects effects;
+  private final AttemptTransitions transitions;
+  private final StreamLifecycle lifecycle;
+
+  PlainWrites(
+      ShardState shard,
+      StreamEffects effects,
+      AttemptTransitions transitions,
+      StreamLifecycle lifecycle) {
+    this.shard = shard;
+    this.effects = effects;
+    this.transitions = transitions;
+    this.lifecycle = lifecycle;
+  }
+
+  Response executeCreate(Command.Create command, StreamState stream) {
+    if (stream.header.writeMode != WriteMode.UNCONFIGURED || stream.isClosed()) {
+      return compareConfiguration(command, stream);
+    }
+    lifecycle.createStream(stream, WriteMode.PLAIN, command.contentType(), command.expiry());
+    commitRecords(stream, command.records());
+    if (command.close()) {
+      lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, ImmutableList.of(), null);
+    }
+    return buildReply(stream, /* duplicate= */ false, null);
+  }
+
+  private Response compareConfiguration(Command.Create command, StreamState stream) {
+    if (!stream.header.matchesContentType(command.contentType())) {
+      return Refusals.refuseContentType(stream, command.contentType());
+    }
+    if (!stream.header.expiry.equals(command.expiry())) {
+      return Refusals.refuseStream(
+          ErrorCode.STREAM_CONFLICT,
+          stream,
+          "has " + stream.header.expiry + ", not " + command.expiry());
+    }
+    if (stream.isClosed() != command.close()) {
+      return Refusals.refuseStream(
+          ErrorCode.STREAM_CONFLICT,
+          stream,
+          "exists and is " + (stream.isClosed() ? "closed" : "not closed"));
+    }
+    return buildReply(stream, /* duplicate= */ true, null);
+  }
+
+  Response executeAppend(Command.PlainAppend command, StreamState stream) {
+    if (!stream.exists()) {
+      return Refusals.refuseNotFound(stream);
+    }
+    StreamHeader header = stream.header;
+    PlainProducer position = command.producer();
+    boolean hasRecords = command.records().getRecordCount() > 0;
+    if (header.closure != null) {
+      boolean isRepeatedClose =
+          position == null ? !hasRecords : position.equals(header.closure.plainProducer());
+      return isRepeatedClose
+          ? buildReply(stream, /* duplicate= */ true, position)
+          : Refusals.refuseClosed(stream, shard.getTimeMs());
+    }
+    if (hasRecords && header.writeMode == WriteMode.ATTEMPTS) {
+      return Refusals.refuseStream(
+          ErrorCode.STREAM_CONFLICT,
+          stream,
+          "is written by attempts, whose fences a plain append would bypass");
+    }
+    if (hasRecords && !header.matchesContentType(command.contentType())) {
+      return Refusals.refuseContentType(stream, command.contentType());
+    }
+    // A resend repeats its Stream-Seq, so duplicates must be recognized before that is checked.
+    Response reply = position == null ? null : checkPosition(stream, position);
+    if (reply != null) {
+      return reply;
+    }
+    String sequence = command.streamSequence();
+    if (sequence != null
+        && header.streamSequence != null
+        && Arrays.compareUnsigned(sequence.getBytes(UTF_8), header.streamSequence.getBytes(UTF_8))
+            <= 0) {
+      return Refusals.refuseStream(
+          ErrorCode.STREAM_CONFLICT,
+          stream,
+          "expects a Stream-Seq above '" + header.streamSequence + "', not '" + sequence + "'");
+    }
+    applyAppend(command, stream);
+    return buildReply(stream, /* duplicate= */ false, position);
+  }
+
+  /** Returns null if {@code position} is its producer's next one, and otherwise the reply. */
+  private @Nullable Response checkPosition(StreamState stream, PlainProducer position) {
+    PlainProducer accepted = stream.producers.get(position.id()).plainPosition;
+    if (accepted == null) {
+      accepted = new PlainProducer(position.id(), position.epoch(), -1);
+    }
+    if (position.epoch() < accepted.epoch()) {
+      return refusePosition(
+          ErrorCode.FENCED,
+          accepted,
+          "has epoch " + accepted.epoch() + ", above " + position.epoch());
+    }
+    if (position.epoch() > accepted.epoch()) {
+      return position.sequence() == 0
+          ? null
+          : refusePosition(
+              ErrorCode.INVALID_REQUEST,
+              accepted,
+              "must start epoch "
+                  + position.epoch()
+                  + " at sequence 0, not "
+                  + position.sequence());
+    }
+    if (position.sequence() <= accepted.sequence()) {
+      return buildReply(stream, /* duplicate= */ true, accepted);
+    }
+    long expected = accepted.sequence() + 1;
+    return position.sequence() == expected
+        ? null
+        : refusePosition(
+            ErrorCode.SEQUENCE_GAP,
+            accepted,
+            "expects sequence " + expected + ", not " + position.sequence());
+  }
+
+  private static Refused refusePosition(ErrorCode code, PlainProducer accepted, String predicate) {
+    return new Refused(
+        code, "producer '" + accepted.id() + "' " + predicate, List.of(), null, accepted);
+  }
+
+  private void applyAppend(Command.PlainAppend command, StreamState stream) {
+    if (stream.header.writeMode == WriteMode.UNCONFIGURED) {
+      stream.header.writeMode = WriteMode.PLAIN;
+    }
+    if (command.streamSequence() != null) {
+      stream.header.streamSequence = command.streamSequence();
+    }
+    commitRecords(stream, command.records());
+    PlainProducer position = command.producer();
+    if (position == null) {
+      transitions.recordWrite(stream);
+    } else {
+      ProducerState producer = stream.producers.get(position.id());
+      producer.plainPosition = position;
+      transitions.recordWrite(stream, producer);
+    }
+    if (command.close()) {
+      ProducerState producer =
+          stream.producers.get(requireNonNull(StreamState.findProducerName(command)));
+      lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, producer.outcomes, position);
+    }
+  }
+
+  private void commitRecords(StreamState stream, RecordBatch records) {
+    if (records.getRecordCount() > 0) {
+      long offset = stream.header.nextOffset;
+      stream.header.nextOffset += records.getRecordCount();
+      effects.onPlainRecordsCommitted(stream, stream.header.nextAttemptNumber++, offset, records);
+    }
+  }
+
+  private Response buildReply(
+      StreamState stream, boolean duplicate, @Nullable PlainProducer position) {
+    return new Response.Written(stream.getInfo(shard.getTimeMs()), duplicate, position);
+  }
+}

@@ -1,0 +1,75 @@
+package io.epochstream.core;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response.Refused;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that each record of a JSON stream is exactly one JSON value. Readers get records spliced
+ * into arrays without parsing, so one invalid record would corrupt or forge its neighbors.
+ *
+ * <p>The check needs the stream's content type, so it runs at the leader, once, before the command
+ * is logged.
+ */
+public final class RecordValidator {
+  private RecordValidator() {}
+
+  /**
+   * Returns the refusal of the records of {@code command}, or null if they are valid or it has
+   * none.
+   */
+  public static @Nullable Refused validate(Command command, StreamState stream) {
+    boolean acceptsJson =
+        stream.exists() && !stream.isClosed() && stream.getContentKind() == ContentKind.JSON;
+    if (command instanceof Command.Append append) {
+      return acceptsJson ? validateJson(append.records()) : null;
+    }
+    if (command instanceof Command.PlainAppend append) {
+      // The state machine refuses another content type, and that refusal takes precedence.
+      return acceptsJson && stream.header.matchesContentType(append.contentType())
+          ? validateJson(append.records())
+          : null;
+    }
+    if (command instanceof Command.Create create
+        && ContentKind.of(create.contentType()) == ContentKind.JSON) {
+      return validateJson(create.records());
+    }
+    return null;
+  }
+
+  private static @Nullable Refused validateJson(RecordBatch records) {
+    JsonVisitor visitor = new JsonVisitor();
+    records.forEachRecord(visitor);
+    return visitor.refusal;
+  }
+
+  private static final class JsonVisitor implements RecordBatch.RecordVisitor {
+    private int recordIndex;
+    private @Nullable Refused refusal;
+
+    @Override
+    public void visitRecord(byte[] array, int offset, int length) {
+      if (refusal != null) {
+        return;
+      }
+      int errorIndex = JsonSyntax.findError(array, offset, offset + length);
+      if (errorIndex != JsonSyntax.VALID) {
+        refusal =
+            new Refused(
+                ErrorCode.INVALID_REQUEST,
+                "record "
+                    + recordIndex
+                    + " is not one UTF-8 JSON value nested at most "
+                    + JsonSyntax.MAX_DEPTH
+                    + " deep: error at byte "
+                    + (errorIndex - offset)
+                    + " of "
+                    + length);
+      }
+      recordIndex++;
+    }
+  }
+}

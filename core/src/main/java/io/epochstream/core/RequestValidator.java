@@ -1,0 +1,266 @@
+package io.epochstream.core;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.StreamHash;
+import java.util.IntSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks everything about a request that needs no stream state: names, text, sizes and ranges. It
+ * is stateless and thread-safe, so it runs on the I/O loops. {@link StreamStateMachine} relies on
+ * these checks.
+ */
+public final class RequestValidator {
+  /** Content types are sent back in an HTTP header, so they are limited to printable ASCII. */
+  private static final CharMatcher HEADER_TEXT = CharMatcher.inRange(' ', '~');
+
+  /** Carries the first violation out of the nested checks. It never leaves this class. */
+  private static final class ViolationException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private final ErrorCode code;
+
+    ViolationException(ErrorCode code, String detail) {
+      super(detail, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+      this.code = code;
+    }
+
+    ViolationException(String detail) {
+      this(ErrorCode.INVALID_REQUEST, detail);
+    }
+
+    Refused toRefusal() {
+      return new Refused(code, requireNonNull(getMessage()));
+    }
+  }
+
+  private final Limits limits;
+
+  public RequestValidator(Limits limits) {
+    this.limits = limits;
+  }
+
+  /** Returns the refusal of {@code request}, or null if it is valid. */
+  public @Nullable Refused validate(Request request) {
+    try {
+      if (request instanceof Command command) {
+        checkCommand(command);
+      } else {
+        checkQuery((Query) request);
+      }
+      return null;
+    } catch (ViolationException violation) {
+      return violation.toRefusal();
+    }
+  }
+
+  /** Returns the refusal of a stream name, or null if it is valid. */
+  public @Nullable Refused validateStreamName(String name) {
+    try {
+      checkName("stream", name);
+      return null;
+    } catch (ViolationException violation) {
+      return violation.toRefusal();
+    }
+  }
+
+  private void checkCommand(Command command) throws ViolationException {
+    checkName("stream", command.stream());
+    if (command instanceof Command.AttemptCommand attemptCommand) {
+      checkAttemptCommand(attemptCommand);
+    } else if (command instanceof Command.PlainAppend append) {
+      checkPlainAppend(append);
+    } else if (command instanceof Command.Create create) {
+      checkContentType(create.contentType());
+      checkExpiry(create.expiry());
+      checkRecords(create.records());
+    } else if (command instanceof Command.Close close) {
+      checkAtLeast("incarnation", close.incarnation(), 0);
+      checkText("reason", close.reason());
+    } else if (command instanceof Command.Delete delete) {
+      checkAtLeast("incarnation", delete.incarnation(), 0);
+    } else if (command instanceof Command.Trim trim) {
+      checkAtLeast("incarnation", trim.incarnation(), 0);
+      checkAtLeast("offset", trim.offset(), 0);
+    }
+  }
+
+  private void checkAttemptCommand(Command.AttemptCommand command) throws ViolationException {
+    checkName("producer", command.attempt().producer());
+    checkName("writer", command.attempt().writer());
+    if (command instanceof Command.Append append) {
+      checkAtLeast("sequence", append.sequence(), 0);
+      checkRecords(append.records());
+    } else if (command instanceof Command.Open open) {
+      checkOpen(open);
+    } else if (command instanceof Command.Prepare prepare) {
+      checkAtLeast("recordCount", prepare.recordCount(), 0);
+    } else if (command instanceof Command.Abort abort) {
+      checkAtLeast("startedAtMs", abort.startedAtMs(), 0);
+    }
+  }
+
+  private void checkOpen(Command.Open open) throws ViolationException {
+    checkAtLeast("startedAtMs", open.startedAtMs(), 1);
+    checkAtLeast("timeoutMs", open.timeoutMs(), 0);
+    checkContentType(open.contentType());
+    checkText("reference", open.reference());
+    checkLimit(
+        "concurrentTasks", open.concurrentTasks().size(), limits.maxConcurrentTasks(), "elements");
+    long ownTask = open.attempt().epoch().task();
+    for (long task : open.concurrentTasks()) {
+      if (task < 0 || task >= ownTask) {
+        throw new ViolationException(
+            "concurrentTasks contains "
+                + task
+                + ", expected a non-negative task below the epoch's task "
+                + ownTask);
+      }
+    }
+  }
+
+  private void checkPlainAppend(Command.PlainAppend append) throws ViolationException {
+    if (append.records().getRecordCount() > 0) {
+      checkContentType(append.contentType());
+      checkRecords(append.records());
+    } else if (append.close()) {
+      checkText("contentType", append.contentType());
+    } else {
+      throw new ViolationException(
+          "an append that does not close the stream needs at least one record");
+    }
+    String streamSequence = append.streamSequence();
+    if (streamSequence != null) {
+      checkText("Stream-Seq", streamSequence);
+    }
+    PlainProducer producer = append.producer();
+    if (producer != null) {
+      checkName("Producer-Id", producer.id());
+      checkSafeInteger("Producer-Epoch", producer.epoch());
+      checkSafeInteger("Producer-Seq", producer.sequence());
+    }
+  }
+
+  private static void checkExpiry(Expiry expiry) throws ViolationException {
+    checkAtLeast("ttlMs", expiry.ttlMs(), Expiry.UNSET);
+    checkAtLeast("expiresAtMs", expiry.expiresAtMs(), Expiry.UNSET);
+    if (expiry.ttlMs() != Expiry.UNSET && expiry.expiresAtMs() != Expiry.UNSET) {
+      throw new ViolationException(
+          "ttlMs "
+              + expiry.ttlMs()
+              + " and expiresAtMs "
+              + expiry.expiresAtMs()
+              + " cannot both be set");
+    }
+  }
+
+  private void checkQuery(Query query) throws ViolationException {
+    if (query instanceof Query.StreamQuery streamQuery) {
+      checkName("stream", streamQuery.stream());
+    } else if (query.getRoutingHash() < 0 || query.getRoutingHash() >= StreamHash.END) {
+      throw new ViolationException(
+          "cursor hash is " + query.getRoutingHash() + ", expected 0 to " + (StreamHash.END - 1));
+    }
+    if (query instanceof Query.Read read) {
+      checkAtLeast("incarnation", read.incarnation(), 0);
+      checkAtLeast("offset", read.offset(), 0);
+      checkAtLeast("maxBytes", read.maxBytes(), 0);
+    } else if (query instanceof Query.ReadStaged read) {
+      checkName("producer", read.producer());
+      checkAtLeast("incarnation", read.incarnation(), 0);
+      checkAtLeast("sequence", read.sequence(), 0);
+      checkAtLeast("maxBytes", read.maxBytes(), 0);
+    } else if (query instanceof Query.ListAttempts list) {
+      checkAtLeast("minIdleMs", list.minIdleMs(), 0);
+      checkAtLeast("limit", list.limit(), 1);
+    } else if (query instanceof Query.ListStreams list) {
+      checkText("prefix", list.prefix());
+      checkAtLeast("minIdleMs", list.minIdleMs(), 0);
+      checkAtLeast("limit", list.limit(), 1);
+    }
+  }
+
+  private void checkRecords(RecordBatch records) throws ViolationException {
+    checkLimit("records", records.getSizeBytes(), limits.maxRequestBytes(), "bytes");
+    if (records.getSizeBytes() > limits.maxRecordBytes()) {
+      var lengths = new IntSummaryStatistics();
+      records.forEachRecord((array, offset, length) -> lengths.accept(length));
+      checkLimit("a record", lengths.getMax(), limits.maxRecordBytes(), "bytes");
+    }
+  }
+
+  private void checkContentType(String contentType) throws ViolationException {
+    checkName("contentType", contentType);
+    if (!HEADER_TEXT.matchesAllOf(contentType) || contentType.charAt(0) == ' ') {
+      throw new ViolationException(
+          "contentType '" + contentType + "' must be printable ASCII without a leading space");
+    }
+  }
+
+  /**
+   * Names appear in logs, terminals and error messages, so they may not contain control characters.
+   */
+  private void checkName(String field, String name) throws ViolationException {
+    if (name.isEmpty()) {
+      throw new ViolationException(field + " must not be empty");
+    }
+    checkText(field, name);
+    for (int index = 0; index < name.length(); index++) {
+      if (Character.isISOControl(name.charAt(index))) {
+        throw new ViolationException(
+            "%s contains the control character U+%04X at index %s"
+                .formatted(field, (int) name.charAt(index), index));
+      }
+    }
+  }
+
+  /**
+   * An unpaired surrogate has no UTF-8 form, so it would differ between the leader's memory and the
+   * log.
+   */
+  private void checkText(String field, String text) throws ViolationException {
+    int sizeBytes;
+    try {
+      sizeBytes = Utf8.encodedLength(text);
+    } catch (IllegalArgumentException e) {
+      throw new ViolationException(field + " is not valid Unicode: " + e.getMessage());
+    }
+    checkLimit(field, sizeBytes, limits.maxNameBytes(), "bytes");
+  }
+
+  private static void checkLimit(String field, long size, long limit, String unit)
+      throws ViolationException {
+    if (size > limit) {
+      throw new ViolationException(
+          ErrorCode.LIMIT_EXCEEDED,
+          field + " has " + size + " " + unit + ", above the limit of " + limit);
+    }
+  }
+
+  private static void checkAtLeast(String field, long value, long minimum)
+      throws ViolationException {
+    if (value < minimum) {
+      throw new ViolationException(field + " is " + value + ", expected at least " + minimum);
+    }
+  }
+
+  private static void checkSafeInteger(String field, long value) throws ViolationException {
+    if (value < 0 || value > Epoch.MAX_COMPONENT) {
+      throw new ViolationException(
+          field + " is " + value + ", expected 0 to " + Epoch.MAX_COMPONENT);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.epochstream.core;
+
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeVarLong;
+
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The disk format of the state machine's rows. Each row starts with a format version. Equal states
+ * have equal bytes. Decoders throw {@link MalformedDataException}.
+ */
+public final class RowCodec {
+  private static final int FORMAT_VERSION = 1;
+  private static final int INITIAL_CAPACITY_BYTES = 320;
+
+  private RowCodec() {}
+
+  /** Returns the row of a live stream or a tombstone, or null if the name needs no row. */
+  public static byte @Nullable [] encodeStream(StreamState stream) {
+    if (!stream.exists() && stream.header.startThresholdMs == 0) {
+      return null;
+    }
+    return encodeRow(stream, StreamRowFormat::writeStream);
+  }
+
+  /**
+   * Returns the state of {@code name} without its producers. {@code row} is null if there is none.
+   */
+  public static StreamState decodeStream(String name, byte @Nullable [] row) {
+    return row == null
+        ? new StreamState(name)
+        : decodeRow("stream", row, input -> StreamRowFormat.readStream(input, name));
+  }
+
+  public static byte[] encodeProducer(ProducerState producer) {
+    return encodeRow(producer, ProducerRowFormat::writeProducer);
+  }
+
+  public static ProducerState decodeProducer(byte[] row) {
+    return decodeRow("producer", row, ProducerRowFormat::readProducer);
+  }
+
+  public static byte[] encodeShard(ShardState shard) {
+    return encodeRow(shard, RowCodec::writeShard);
+  }
+
+  private static void writeShard(ByteBuf output, ShardState shard) {
+    writeSettings(output, shard.getSettings());
+    writeVarLong(output, shard.getTimeMs());
+    writeVarLong(output, shard.getLastIncarnation());
+    writeVarLong(output, shard.getPurgeHorizonMs());
+  }
+
+  public static ShardState decodeShard(byte[] row) {
+    return decodeRow(
+        "shard",
+        row,
+        input ->
+            new ShardState(
+                readSettings(input), readVarLong(input), readVarLong(input), readVarLong(input)));
+  }
+
+  /** Writes {@code settings} with their own format version, for a log entry or a row. */
+  public static void writeSettings(ByteBuf output, ShardSettings settings) {
+    Limits limits = settings.limits();
+    output.writeByte(FORMAT_VERSION);
+    writeVarLong(output, limits.maxNameBytes());
+    writeVarLong(output, limits.maxRecordBytes());
+    writeVarLong(output, limits.maxRequestBytes());
+    writeVarLong(output, limits.maxStagedBytesPerAttempt());
+    writeVarLong(output, limits.maxConcurrentTasks());
+    writeVarLong(output, limits.maxPreparedAttemptsPerTask());
+    writeVarLong(output, limits.maxActiveProducers());
+    writeVarLong(output, limits.maxStreamsPerEventsConnection());
+    writeVarLong(output, settings.defaultAttemptTimeoutMs());
+    writeVarLong(output, settings.retentionAfterCloseMs());
+    writeVarLong(output, settings.clockSkewMarginMs());
+    writeVarLong(output, settings.tombstoneGraceMs());
+    writeVarLong(output, settings.maxFutureStartMs());
+  }
+
+  public static ShardSettings readSettings(ByteBuf input) {
+    checkVersion("settings", input);
+    Limits limits =
+        new Limits(
+            readVarInt(input),
+            readVarInt(input),
+            readVarInt(input),
+            readVarLong(input),
+            readVarInt(input),
+            readVarInt(input),
+            readVarInt(input),
+            readVarInt(input));
+    return new ShardSettings(
+        limits,
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input));
+  }
+
+  private static <T> byte[] encodeRow(T value, BiConsumer<ByteBuf, T> writer) {
+    ByteBuf output = Unpooled.buffer(INITIAL_CAPACITY_BYTES);
+    try {
+      output.writeByte(FORMAT_VERSION);
+      writer.accept(output, value);
+      return ByteBufUtil.getBytes(output);
+    } finally {
+      output.release();
+    }
+  }
+
+  private static <T> T decodeRow(String kind, byte[] row, Function<ByteBuf, T> reader) {
+    ByteBuf input = Unpooled.wrappedBuffer(row);
+    checkVersion(kind + " row", input);
+    T value;
+    try {
+      value = reader.apply(input);
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new MalformedDataException(kind + " row of " + row.length + " bytes is invalid: " + e);
+    }
+    if (input.isReadable()) {
+      throw new MalformedDataException(
+          kind + " row has " + input.readableBytes() + " trailing bytes");
+    }
+    return value;
+  }
+
+  private static void checkVersion(String subject, ByteBuf input) {
+    long version = readVarLong(input);
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          subject + " format version is " + version + ", expected " + FORMAT_VERSION);
+    }
+  }
+}

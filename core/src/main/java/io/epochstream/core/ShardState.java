@@ -1,0 +1,60 @@
+package io.epochstream.core;
+
+/** The replicated state that the streams of one shard share. Owned by the shard loop. */
+public final class ShardState {
+  private ShardSettings settings;
+  private long timeMs;
+  private long lastIncarnation;
+  private long purgeHorizonMs;
+
+  /** Creates the state of a shard that has applied nothing. */
+  public ShardState() {
+    this(ShardSettings.DEFAULT, 0, 0, 0);
+  }
+
+  ShardState(ShardSettings settings, long timeMs, long lastIncarnation, long purgeHorizonMs) {
+    this.settings = settings;
+    this.timeMs = timeMs;
+    this.lastIncarnation = lastIncarnation;
+    this.purgeHorizonMs = purgeHorizonMs;
+  }
+
+  /** Returns an independent copy, for the leader's speculative execution or for a split. */
+  public ShardState copy() {
+    return new ShardState(settings, timeMs, lastIncarnation, purgeHorizonMs);
+  }
+
+  public ShardSettings getSettings() {
+    return settings;
+  }
+
+  public void setSettings(ShardSettings settings) {
+    this.settings = settings;
+  }
+
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  /** Moves the time to {@code nowMs}, unless it is later already. */
+  public void advanceTime(long nowMs) {
+    timeMs = Math.max(timeMs, nowMs);
+  }
+
+  /** Returns the latest threshold of any folded tombstone, or 0. */
+  public long getPurgeHorizonMs() {
+    return purgeHorizonMs;
+  }
+
+  void raisePurgeHorizon(long thresholdMs) {
+    purgeHorizonMs = Math.max(purgeHorizonMs, thresholdMs);
+  }
+
+  long getLastIncarnation() {
+    return lastIncarnation;
+  }
+
+  long allocateIncarnation() {
+    return ++lastIncarnation;
+  }
+}

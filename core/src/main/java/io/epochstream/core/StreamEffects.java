@@ -1,0 +1,62 @@
+package io.epochstream.core;
+
+import io.epochstream.protocol.RecordBatch;
+
+/**
+ * Receives what a command did, in order, to drive storage and subscribers. The state holds no
+ * payload: records exist only in these calls.
+ *
+ * <p>Calls happen in the middle of a command. An implementation must not run another command, and
+ * must encode rows only after the command has returned.
+ */
+public interface StreamEffects {
+  /** Ignores all effects, as speculative execution does. */
+  StreamEffects NONE = new StreamEffects() {};
+
+  /**
+   * The stream was created. If an abort created it, the call repeats once its content type is
+   * known.
+   */
+  default void onCreated(StreamState stream) {}
+
+  /**
+   * New records were staged from {@code sequence} on. {@code records} is not empty and excludes
+   * stored sequences.
+   */
+  default void onRecordsStaged(
+      StreamState stream, Attempt attempt, long sequence, RecordBatch records) {}
+
+  /** A retry hid a prepared attempt from provisional readers. It may still commit. */
+  default void onAttemptHidden(StreamState stream, Attempt attempt) {}
+
+  /** The attempt can never commit, so its records can be deleted. */
+  default void onAttemptWithdrawn(StreamState stream, Attempt attempt) {}
+
+  /** The attempt's records, possibly none, now start at {@code offset}. */
+  default void onAttemptCommitted(StreamState stream, Attempt attempt, long offset) {}
+
+  /**
+   * At least one record committed without an attempt. {@code attemptNumber} comes from the same
+   * counter as {@link Attempt#getNumber}.
+   */
+  default void onPlainRecordsCommitted(
+      StreamState stream, long attemptNumber, long offset, RecordBatch records) {}
+
+  /** The producer's row must be written. */
+  default void onProducerChanged(StreamState stream, ProducerState producer) {}
+
+  /** The records in {@code [fromOffset, toOffset)} can be deleted. */
+  default void onTrimmed(StreamState stream, long fromOffset, long toOffset) {}
+
+  /**
+   * The end marker was placed. All producer rows of the incarnation can be deleted, including
+   * unwritten ones.
+   */
+  default void onEnded(StreamState stream, long offset, String reason) {}
+
+  /**
+   * All records and producer rows of {@code incarnation} can be deleted. Its attempts were
+   * withdrawn first.
+   */
+  default void onDeleted(StreamState stream, long incarnation) {}
+}

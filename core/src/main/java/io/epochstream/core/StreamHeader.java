@@ -1,0 +1,113 @@
+package io.epochstream.core;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.math.LongMath;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.PlainProducer;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of a stream's own row. Its size does not depend on the number of producers. */
+final class StreamHeader {
+  /** What has written to the stream. The ordinals are part of the row format. */
+  enum WriteMode {
+    /** An abort created the stream to hold a fence. The first write chooses the content type. */
+    UNCONFIGURED,
+    PLAIN,
+    /** An attempt has opened, so plain appends are refused. */
+    ATTEMPTS
+  }
+
+  /**
+   * How a stream was closed.
+   *
+   * @param plainProducer the position of the plain append that closed it, whose resend must succeed
+   */
+  record Closure(String reason, long closedAtMs, @Nullable PlainProducer plainProducer) {}
+
+  /** 0 if the stream does not exist. */
+  final long incarnation;
+
+  /**
+   * Attempts that started at or before this time are refused. For an absent stream, a positive
+   * value is its tombstone.
+   */
+  final long startThresholdMs;
+
+  /** Whether the name had a tombstone when this incarnation was created. */
+  boolean replacesTombstone;
+
+  WriteMode writeMode = WriteMode.UNCONFIGURED;
+  String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
+  ContentKind contentKind = ContentKind.JSON;
+  Expiry expiry = Expiry.NEVER;
+  String reference = "";
+  @Nullable String streamSequence;
+  long firstOffset;
+  long nextOffset;
+  long nextAttemptNumber;
+  long highestStartedAtMs;
+  long lastWriteMs;
+  long ttlRenewedAtMs;
+  int undecidedAttemptCount;
+
+  /** A lower bound on the deadlines of the unprepared attempts. Maintenance makes it exact. */
+  long attemptDeadlineMs = StreamState.NO_DEADLINE;
+
+  long retentionDeadlineMs = StreamState.NO_DEADLINE;
+  @Nullable Closure closure;
+
+  /** The last outcomes of a closed stream, which outlive the producer rows. */
+  ImmutableList<Outcome> finalOutcomes = ImmutableList.of();
+
+  StreamHeader(long incarnation, long startThresholdMs) {
+    this.incarnation = incarnation;
+    this.startThresholdMs = startThresholdMs;
+  }
+
+  StreamHeader copy() {
+    StreamHeader copy = new StreamHeader(incarnation, startThresholdMs);
+    copy.replacesTombstone = replacesTombstone;
+    copy.writeMode = writeMode;
+    copy.contentType = contentType;
+    copy.contentKind = contentKind;
+    copy.expiry = expiry;
+    copy.reference = reference;
+    copy.streamSequence = streamSequence;
+    copy.firstOffset = firstOffset;
+    copy.nextOffset = nextOffset;
+    copy.nextAttemptNumber = nextAttemptNumber;
+    copy.highestStartedAtMs = highestStartedAtMs;
+    copy.lastWriteMs = lastWriteMs;
+    copy.ttlRenewedAtMs = ttlRenewedAtMs;
+    copy.undecidedAttemptCount = undecidedAttemptCount;
+    copy.attemptDeadlineMs = attemptDeadlineMs;
+    copy.retentionDeadlineMs = retentionDeadlineMs;
+    copy.closure = closure;
+    copy.finalOutcomes = finalOutcomes;
+    return copy;
+  }
+
+  void setContentType(String value) {
+    // Streams of the default type keep sharing one String.
+    if (!value.equals(contentType)) {
+      contentType = value;
+      contentKind = ContentKind.of(value);
+    }
+  }
+
+  boolean matchesContentType(String value) {
+    return value.equals(contentType)
+        || ContentKind.getMediaType(value).equals(ContentKind.getMediaType(contentType));
+  }
+
+  long getExpiryDeadlineMs() {
+    long ttlDeadlineMs =
+        expiry.ttlMs() == Expiry.UNSET
+            ? StreamState.NO_DEADLINE
+            : LongMath.saturatedAdd(ttlRenewedAtMs, expiry.ttlMs());
+    return expiry.expiresAtMs() == Expiry.UNSET
+        ? ttlDeadlineMs
+        : Math.min(ttlDeadlineMs, expiry.expiresAtMs());
+  }
+}

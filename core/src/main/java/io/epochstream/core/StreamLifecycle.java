@@ -1,0 +1,210 @@
+package io.epochstream.core;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.math.LongMath;
+import io.epochstream.core.StreamHeader.WriteMode;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a name through its states: absent, open, closed, ended, tombstone, and absent again.
+ *
+ * <p>Each state hands a fence to the next, so a zombie is refused however long it was paused:
+ * epochs while the stream is open, then the closed flag, then the tombstone's start time threshold,
+ * and finally the shard's purge horizon.
+ */
+final class StreamLifecycle {
+  private final ShardState shard;
+  private final StreamEffects effects;
+  private final AttemptTransitions transitions;
+
+  StreamLifecycle(ShardState shard, StreamEffects effects, AttemptTransitions transitions) {
+    this.shard = shard;
+    this.effects = effects;
+    this.transitions = transitions;
+  }
+
+  /** Returns the time at or before which a started attempt may belong to an earlier incarnation. */
+  long getStartThresholdMs(StreamState stream) {
+    long thresholdMs = stream.header.startThresholdMs;
+    return stream.exists() ? thresholdMs : Math.max(thresholdMs, shard.getPurgeHorizonMs());
+  }
+
+  /**
+   * Refuses a start time that would keep the name's tombstone, and block its reuse, far into the
+   * future.
+   */
+  @Nullable Refused checkStartTime(AttemptId id, long startedAtMs) {
+    long maxFutureStartMs = shard.getSettings().maxFutureStartMs();
+    if (startedAtMs - shard.getTimeMs() <= maxFutureStartMs) {
+      return null;
+    }
+    return Refusals.refuseAttempt(
+        ErrorCode.INVALID_REQUEST,
+        id,
+        "has startedAtMs "
+            + startedAtMs
+            + ", more than "
+            + maxFutureStartMs
+            + " ms after the shard's time "
+            + shard.getTimeMs());
+  }
+
+  /**
+   * Configures a stream that is {@link WriteMode#UNCONFIGURED}, and starts an incarnation first if
+   * it is absent.
+   */
+  void createStream(StreamState stream, WriteMode writeMode, String contentType, Expiry expiry) {
+    if (!stream.exists()) {
+      StreamHeader header =
+          new StreamHeader(shard.allocateIncarnation(), getStartThresholdMs(stream));
+      header.replacesTombstone = stream.header.startThresholdMs > 0;
+      stream.header = header;
+      stream.producers.reset(header.incarnation, 0, 0);
+    }
+    stream.header.writeMode = writeMode;
+    stream.header.setContentType(contentType);
+    stream.header.expiry = expiry;
+    transitions.recordWrite(stream);
+    effects.onCreated(stream);
+  }
+
+  Response executeClose(Command.Close command, StreamState stream) {
+    Refused refusal = Refusals.checkIncarnation(stream, command.incarnation(), shard.getTimeMs());
+    if (refusal != null) {
+      return refusal;
+    }
+    if (!stream.isClosed()) {
+      transitions.recordWrite(stream);
+      String reason =
+          command.reason().isEmpty() ? StreamStateMachine.REASON_CLOSED : command.reason();
+      closeStream(stream, reason, stream.producers.get(AttemptId.DEFAULT_PRODUCER).outcomes, null);
+    }
+    return new Response.Described(stream.getInfo(shard.getTimeMs()));
+  }
+
+  /**
+   * Closes an open stream, which keeps {@code recentOutcomes} after its producer rows are dropped.
+   */
+  void closeStream(
+      StreamState stream,
+      String reason,
+      ImmutableList<Outcome> recentOutcomes,
+      @Nullable PlainProducer plainProducer) {
+    transitions.withdrawAttempts(stream, attempt -> !attempt.isPrepared());
+    stream.header.closure = new StreamHeader.Closure(reason, shard.getTimeMs(), plainProducer);
+    stream.header.finalOutcomes = recentOutcomes;
+    endIfDecided(stream);
+  }
+
+  /** Places the end marker if the stream is closed and its last attempt has just been decided. */
+  void endIfDecided(StreamState stream) {
+    StreamHeader header = stream.header;
+    StreamHeader.Closure closure = header.closure;
+    if (closure == null || header.undecidedAttemptCount > 0) {
+      return;
+    }
+    long retentionMs = shard.getSettings().retentionAfterCloseMs();
+    if (retentionMs != Expiry.UNSET) {
+      header.retentionDeadlineMs = LongMath.saturatedAdd(shard.getTimeMs(), retentionMs);
+    }
+    effects.onEnded(stream, header.nextOffset, closure.reason());
+    stream.producers.reset(0, 0, 0);
+  }
+
+  Response executeDelete(Command.Delete command, StreamState stream) {
+    Refused refusal = Refusals.checkIncarnation(stream, command.incarnation(), shard.getTimeMs());
+    if (refusal != null) {
+      return refusal;
+    }
+    deleteStream(stream);
+    return StreamStateMachine.DONE;
+  }
+
+  private void deleteStream(StreamState stream) {
+    transitions.withdrawAttempts(stream, attempt -> true);
+    StreamHeader deleted = stream.header;
+    ShardSettings settings = shard.getSettings();
+    long closedAtMs = deleted.closure == null ? shard.getTimeMs() : deleted.closure.closedAtMs();
+    long thresholdMs =
+        Math.max(
+            Math.max(deleted.startThresholdMs, deleted.highestStartedAtMs),
+            LongMath.saturatedAdd(closedAtMs, settings.clockSkewMarginMs()));
+    stream.header = new StreamHeader(0, thresholdMs);
+    stream.header.retentionDeadlineMs =
+        LongMath.saturatedAdd(thresholdMs, settings.tombstoneGraceMs());
+    stream.markChanged();
+    effects.onDeleted(stream, deleted.incarnation);
+    stream.producers.reset(0, 0, 0);
+  }
+
+  Response executeTrim(Command.Trim command, StreamState stream) {
+    Refused refusal = Refusals.checkIncarnation(stream, command.incarnation(), shard.getTimeMs());
+    if (refusal != null) {
+      return refusal;
+    }
+    if (command.offset() > stream.getNextOffset()) {
+      return Refusals.refuseStream(
+          ErrorCode.INVALID_REQUEST,
+          stream,
+          "cannot be trimmed to offset "
+              + command.offset()
+              + ", beyond its tail "
+              + stream.getNextOffset());
+    }
+    long fromOffset = stream.getFirstOffset();
+    if (command.offset() > fromOffset) {
+      stream.header.firstOffset = command.offset();
+      stream.markChanged();
+      effects.onTrimmed(stream, fromOffset, command.offset());
+    }
+    return new Response.Described(stream.getInfo(shard.getTimeMs()));
+  }
+
+  Response executeRenewTtl(StreamState stream) {
+    if (!stream.exists()) {
+      return Refusals.refuseNotFound(stream);
+    }
+    StreamHeader header = stream.header;
+    if (header.expiry.ttlMs() != Expiry.UNSET && header.ttlRenewedAtMs < shard.getTimeMs()) {
+      header.ttlRenewedAtMs = shard.getTimeMs();
+      stream.markChanged();
+    }
+    return StreamStateMachine.DONE;
+  }
+
+  /** Takes every step that is due, so that the next deadline is in the future. */
+  void runMaintenance(StreamState stream) {
+    long nowMs = shard.getTimeMs();
+    while (stream.getNextDeadlineMs() <= nowMs) {
+      stream.markChanged();
+      if (!stream.exists()) {
+        shard.raisePurgeHorizon(stream.header.startThresholdMs);
+        stream.header = new StreamHeader(0, 0);
+      } else if (stream.hasEnded()) {
+        deleteStream(stream);
+      } else if (stream.header.getExpiryDeadlineMs() <= nowMs) {
+        closeStream(stream, StreamStateMachine.REASON_EXPIRED, ImmutableList.of(), null);
+      } else {
+        withdrawTimedOutAttempts(stream, nowMs);
+      }
+    }
+  }
+
+  private void withdrawTimedOutAttempts(StreamState stream, long nowMs) {
+    transitions.withdrawAttempts(
+        stream, attempt -> !attempt.isPrepared() && attempt.identity.deadlineMs() <= nowMs);
+    stream.header.attemptDeadlineMs =
+        stream.listAttempts().stream()
+            .filter(attempt -> !attempt.isPrepared())
+            .mapToLong(attempt -> attempt.identity.deadlineMs())
+            .min()
+            .orElse(StreamState.NO_DEADLINE);
+  }
+}

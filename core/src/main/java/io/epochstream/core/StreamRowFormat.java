@@ -1,0 +1,147 @@
+package io.epochstream.core;
+
+import static io.epochstream.protocol.Fields.readBoolean;
+import static io.epochstream.protocol.Fields.readString;
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeString;
+import static io.epochstream.protocol.Fields.writeVarLong;
+
+import com.google.common.collect.ImmutableList;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Fields;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a stream row. A tombstone is a row with incarnation 0, and ends after the first
+ * three fields.
+ */
+final class StreamRowFormat {
+  private static final ImmutableList<StreamHeader.WriteMode> WRITE_MODES =
+      ImmutableList.copyOf(StreamHeader.WriteMode.values());
+
+  private StreamRowFormat() {}
+
+  static void writeStream(ByteBuf output, StreamState stream) {
+    StreamHeader header = stream.header;
+    writeVarLong(output, header.incarnation);
+    writeVarLong(output, header.startThresholdMs);
+    writeOptionalTime(output, header.retentionDeadlineMs, StreamState.NO_DEADLINE);
+    if (!stream.exists()) {
+      return;
+    }
+    output.writeBoolean(header.replacesTombstone);
+    output.writeByte(WRITE_MODES.indexOf(header.writeMode));
+    writeOptionalString(
+        output,
+        header.contentType.equals(ContentKind.DEFAULT_CONTENT_TYPE) ? null : header.contentType);
+    writeOptionalTime(output, header.expiry.ttlMs(), Expiry.UNSET);
+    writeOptionalTime(output, header.expiry.expiresAtMs(), Expiry.UNSET);
+    writeString(output, header.reference);
+    writeOptionalString(output, header.streamSequence);
+    writeVarLong(output, header.firstOffset);
+    writeVarLong(output, header.nextOffset);
+    writeVarLong(output, header.nextAttemptNumber);
+    writeVarLong(output, header.highestStartedAtMs);
+    writeVarLong(output, header.lastWriteMs);
+    writeVarLong(output, header.ttlRenewedAtMs - header.lastWriteMs);
+    writeVarLong(output, header.undecidedAttemptCount);
+    writeOptionalTime(output, header.attemptDeadlineMs, StreamState.NO_DEADLINE);
+    output.writeBoolean(header.closure != null);
+    if (header.closure != null) {
+      writeClosure(output, header.closure);
+      writeFinalOutcomes(output, header.finalOutcomes);
+    }
+    writeVarLong(output, stream.getProducerRowCount());
+    writeVarLong(output, stream.getActiveProducerCount());
+  }
+
+  static StreamState readStream(ByteBuf input, String name) {
+    StreamHeader header = new StreamHeader(readVarLong(input), readVarLong(input));
+    header.retentionDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
+    StreamState stream = new StreamState(name, header, new ProducerTable());
+    if (!stream.exists()) {
+      return stream;
+    }
+    header.replacesTombstone = readBoolean(input);
+    header.writeMode = WRITE_MODES.get(readVarInt(input));
+    if (readBoolean(input)) {
+      header.setContentType(readString(input));
+    }
+    header.expiry =
+        new Expiry(readOptionalTime(input, Expiry.UNSET), readOptionalTime(input, Expiry.UNSET));
+    header.reference = readString(input);
+    header.streamSequence = readBoolean(input) ? readString(input) : null;
+    header.firstOffset = readVarLong(input);
+    header.nextOffset = readVarLong(input);
+    header.nextAttemptNumber = readVarLong(input);
+    header.highestStartedAtMs = readVarLong(input);
+    header.lastWriteMs = readVarLong(input);
+    header.ttlRenewedAtMs = header.lastWriteMs + readVarLong(input);
+    header.undecidedAttemptCount = readVarInt(input);
+    header.attemptDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
+    if (readBoolean(input)) {
+      header.closure = readClosure(input);
+      header.finalOutcomes = readFinalOutcomes(input);
+    }
+    stream.producers.reset(
+        stream.hasEnded() ? 0 : header.incarnation, readVarLong(input), readVarInt(input));
+    return stream;
+  }
+
+  private static void writeClosure(ByteBuf output, StreamHeader.Closure closure) {
+    writeString(output, closure.reason());
+    writeVarLong(output, closure.closedAtMs());
+    ProducerRowFormat.writePlainPosition(output, closure.plainProducer());
+  }
+
+  private static StreamHeader.Closure readClosure(ByteBuf input) {
+    return new StreamHeader.Closure(
+        readString(input), readVarLong(input), ProducerRowFormat.readPlainPosition(input));
+  }
+
+  private static void writeFinalOutcomes(ByteBuf output, List<Outcome> outcomes) {
+    writeVarLong(output, outcomes.size());
+    for (Outcome outcome : outcomes) {
+      writeString(output, outcome.producer());
+      Fields.writeEpoch(output, outcome.epoch());
+      output.writeLong(outcome.writerHash());
+      writeVarLong(output, outcome.offset() - Outcome.WITHDRAWN);
+      writeVarLong(output, outcome.recordCount());
+    }
+  }
+
+  private static ImmutableList<Outcome> readFinalOutcomes(ByteBuf input) {
+    ImmutableList.Builder<Outcome> outcomes = ImmutableList.builder();
+    for (int count = Fields.readLength(input); count > 0; count--) {
+      outcomes.add(
+          new Outcome(
+              readString(input),
+              Fields.readEpoch(input),
+              input.readLong(),
+              readVarLong(input) + Outcome.WITHDRAWN,
+              readVarLong(input)));
+    }
+    return outcomes.build();
+  }
+
+  private static void writeOptionalString(ByteBuf output, @Nullable String value) {
+    output.writeBoolean(value != null);
+    if (value != null) {
+      writeString(output, value);
+    }
+  }
+
+  /** Writes a non-negative time, or a single byte if it is {@code absentValue}. */
+  private static void writeOptionalTime(ByteBuf output, long timeMs, long absentValue) {
+    writeVarLong(output, timeMs == absentValue ? 0 : timeMs + 1);
+  }
+
+  private static long readOptionalTime(ByteBuf input, long absentValue) {
+    long encoded = readVarLong(input);
+    return encoded == 0 ? absentValue : encoded - 1;
+  }
+}

@@ -1,0 +1,237 @@
+package io.epochstream.core;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a shard knows about one stream name: nothing, a tombstone, or a live incarnation.
+ * It holds no payload. Owned by the shard loop.
+ *
+ * <p>Before a command runs, the caller loads the stream's row ({@link RowCodec#decodeStream}), the
+ * rows of all its active producers, and the row that {@link #findMissingProducer} names.
+ */
+public final class StreamState {
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private final String name;
+  final ProducerTable producers;
+  StreamHeader header;
+  private long changeCount;
+  private @Nullable StreamState speculative;
+
+  /** Creates the state of a name that has no row. */
+  public StreamState(String name) {
+    this(name, new StreamHeader(0, 0), new ProducerTable());
+  }
+
+  StreamState(String name, StreamHeader header, ProducerTable producers) {
+    this.name = name;
+    this.header = header;
+    this.producers = producers;
+  }
+
+  /**
+   * Returns the leader's view of this state, which includes the commands still being replicated.
+   * Creating it takes constant time.
+   *
+   * <p>While it exists, this state may run only commands that changed the view, in the same order
+   * and with the same times.
+   */
+  public StreamState getSpeculative() {
+    if (speculative == null) {
+      speculative = new StreamState(name, header.copy(), new ProducerTable(producers));
+      speculative.changeCount = changeCount;
+    }
+    return speculative;
+  }
+
+  /**
+   * Drops the leader's view. Required when leadership is lost, and allowed when no command is in
+   * flight.
+   */
+  public void discardSpeculative() {
+    speculative = null;
+  }
+
+  /**
+   * Returns a counter that rises whenever a command or maintenance changes anything. Refusals and
+   * duplicates leave it.
+   */
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  void markChanged() {
+    changeCount++;
+  }
+
+  /**
+   * Returns the producer whose row must be passed to {@link #loadProducer} before {@code command}
+   * runs, or null.
+   */
+  public @Nullable String findMissingProducer(Command command) {
+    String producer = findProducerName(command);
+    return producer != null && producers.isMissing(producer) ? producer : null;
+  }
+
+  /** Returns the only producer whose idle row {@code command} can need, or null. */
+  public static @Nullable String findProducerName(Command command) {
+    if (command instanceof Command.AttemptCommand attemptCommand) {
+      return attemptCommand.attempt().producer();
+    }
+    // A close copies the owner's recent outcomes, so that a late commit still gets its offsets.
+    if (command instanceof Command.PlainAppend append) {
+      PlainProducer producer = append.producer();
+      if (producer != null) {
+        return producer.id();
+      }
+      return append.close() ? AttemptId.DEFAULT_PRODUCER : null;
+    }
+    return command instanceof Command.Close ? AttemptId.DEFAULT_PRODUCER : null;
+  }
+
+  /**
+   * Adds a producer of the current incarnation to the applied state, unless it is in memory
+   * already.
+   */
+  public void loadProducer(ProducerState producer) {
+    producers.load(producer);
+  }
+
+  /** Adds the result of reading a producer's row, which is null if there is none. */
+  public void loadProducer(String producerName, byte @Nullable [] row) {
+    loadProducer(row == null ? new ProducerState(producerName) : RowCodec.decodeProducer(row));
+  }
+
+  /**
+   * Drops producers without an undecided attempt from memory. Their latest applied rows must be
+   * readable from the store.
+   */
+  public void evictIdleProducers() {
+    producers.evictIdle(speculative == null ? null : speculative.producers);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public boolean exists() {
+    return header.incarnation != 0;
+  }
+
+  /** Returns the incarnation, or 0 if the stream does not exist. */
+  public long getIncarnation() {
+    return header.incarnation;
+  }
+
+  public long getFirstOffset() {
+    return header.firstOffset;
+  }
+
+  public long getNextOffset() {
+    return header.nextOffset;
+  }
+
+  public ContentKind getContentKind() {
+    return header.contentKind;
+  }
+
+  public boolean isClosed() {
+    return header.closure != null;
+  }
+
+  /** Returns whether the end marker is placed: the stream is closed and no attempt can commit. */
+  public boolean hasEnded() {
+    return isClosed() && header.undecidedAttemptCount == 0;
+  }
+
+  public int getUndecidedAttemptCount() {
+    return header.undecidedAttemptCount;
+  }
+
+  /** Returns the number of producers that have an undecided attempt. */
+  public int getActiveProducerCount() {
+    return producers.getActiveCount();
+  }
+
+  /** Returns the number of producer rows of this incarnation, in memory or not. */
+  public long getProducerRowCount() {
+    return producers.getRowCount();
+  }
+
+  /** Returns the number of producers in memory. */
+  public int getLoadedProducerCount() {
+    return producers.getLoadedCount();
+  }
+
+  /**
+   * Returns the shard time at which {@link StreamStateMachine#runMaintenance} is due, or {@link
+   * #NO_DEADLINE}. Needs no producer row.
+   */
+  public long getNextDeadlineMs() {
+    if (!exists()) {
+      return header.retentionDeadlineMs;
+    }
+    if (!isClosed()) {
+      return Math.min(header.attemptDeadlineMs, header.getExpiryDeadlineMs());
+    }
+    return hasEnded()
+        ? Math.min(header.retentionDeadlineMs, header.getExpiryDeadlineMs())
+        : NO_DEADLINE;
+  }
+
+  /** Returns the metadata of a stream that exists. Needs no producer row. */
+  public StreamInfo getInfo(long nowMs) {
+    checkState(exists(), "stream %s does not exist", name);
+    StreamHeader.Closure closure = header.closure;
+    return new StreamInfo(
+        name,
+        header.incarnation,
+        header.contentType,
+        header.firstOffset,
+        header.nextOffset,
+        closure != null,
+        closure != null && hasEnded() ? closure.reason() : null,
+        header.expiry,
+        header.reference,
+        header.undecidedAttemptCount,
+        Math.max(0, nowMs - header.lastWriteMs));
+  }
+
+  /** Returns an undecided attempt, or null. */
+  public @Nullable Attempt findAttempt(String producer, Epoch epoch) {
+    return producers.isMissing(producer) ? null : producers.get(producer).attempts.get(epoch);
+  }
+
+  /** Returns the undecided attempts of all producers, in the order in which they opened. */
+  public List<Attempt> listAttempts() {
+    List<Attempt> attempts = producers.listAttempts(/* onlyPrepared= */ false);
+    checkState(
+        attempts.size() == header.undecidedAttemptCount,
+        "stream %s has %s undecided attempts, but %s are loaded",
+        name,
+        header.undecidedAttemptCount,
+        attempts.size());
+    return attempts;
+  }
+
+  /** Returns the attempts whose records a provisional reader sees. */
+  public List<StreamChange.StagedAttempt> listVisibleAttempts() {
+    return listAttempts().stream()
+        .filter(attempt -> !attempt.isHidden() && attempt.recordCount > 0)
+        .map(
+            attempt ->
+                new StreamChange.StagedAttempt(
+                    attempt.getProducer(), attempt.getEpoch(), attempt.recordCount))
+        .toList();
+  }
+}

@@ -1,0 +1,85 @@
+package io.epochstream.core;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Response;
+
+/**
+ * Executes commands on the streams of one shard. It is deterministic: the response, the effects and
+ * the next state depend only on the arguments and the {@link ShardState}. Not thread-safe.
+ *
+ * <p>A refusal or a duplicate changes no stream and has no effect, which {@link
+ * StreamState#getChangeCount} shows, so the leader need not log it.
+ */
+public final class StreamStateMachine {
+  /** The end marker's reason after an attempt that was prepared with {@code close} commits. */
+  public static final String REASON_COMPLETED = "completed";
+
+  /** The end marker's reason after a close that gave none. */
+  public static final String REASON_CLOSED = "closed";
+
+  /** The end marker's reason after the stream's TTL or fixed deadline has passed. */
+  public static final String REASON_EXPIRED = "expired";
+
+  static final Response DONE = new Response.Done();
+
+  private final ShardState shard;
+  private final StreamLifecycle lifecycle;
+  private final AttemptWrites attemptWrites;
+  private final AttemptOutcomes attemptOutcomes;
+  private final PlainWrites plainWrites;
+
+  public StreamStateMachine(ShardState shard, StreamEffects effects) {
+    this.shard = shard;
+    AttemptTransitions transitions = new AttemptTransitions(shard, effects);
+    lifecycle = new StreamLifecycle(shard, effects, transitions);
+    attemptWrites = new AttemptWrites(shard, effects, transitions, lifecycle);
+    attemptOutcomes = new AttemptOutcomes(shard, transitions, lifecycle);
+    plainWrites = new PlainWrites(shard, effects, transitions, lifecycle);
+  }
+
+  /**
+   * Executes {@code command}, which must have passed {@link RequestValidator}, on the loaded state
+   * of its stream. Deadlines take effect only in {@link #runMaintenance}.
+   *
+   * @param nowMs the time of the command's log entry; the shard's time is used if that is later
+   */
+  public Response execute(Command command, StreamState stream, long nowMs) {
+    shard.advanceTime(nowMs);
+    if (command instanceof Command.Append append) {
+      return attemptWrites.executeAppend(append, stream);
+    } else if (command instanceof Command.Open open) {
+      return attemptWrites.executeOpen(open, stream);
+    } else if (command instanceof Command.Prepare prepare) {
+      return attemptWrites.executePrepare(prepare, stream);
+    } else if (command instanceof Command.Commit commit) {
+      return attemptOutcomes.executeCommit(commit, stream);
+    } else if (command instanceof Command.Abort abort) {
+      return attemptOutcomes.executeAbort(abort, stream);
+    } else if (command instanceof Command.PlainAppend append) {
+      return plainWrites.executeAppend(append, stream);
+    } else if (command instanceof Command.Create create) {
+      return plainWrites.executeCreate(create, stream);
+    } else if (command instanceof Command.Close close) {
+      return lifecycle.executeClose(close, stream);
+    } else if (command instanceof Command.Delete delete) {
+      return lifecycle.executeDelete(delete, stream);
+    } else if (command instanceof Command.Trim trim) {
+      return lifecycle.executeTrim(trim, stream);
+    }
+    checkArgument(
+        command instanceof Command.RenewTtl, "unknown command type %s", command.getClass());
+    return lifecycle.executeRenewTtl(stream);
+  }
+
+  /**
+   * Applies the deadlines that have passed: attempt timeouts, expiry, retention after close, and
+   * the folding of a tombstone. Changes the state exactly if {@link StreamState#getNextDeadlineMs}
+   * has passed, and leaves that in the future.
+   */
+  public void runMaintenance(StreamState stream, long nowMs) {
+    shard.advanceTime(nowMs);
+    lifecycle.runMaintenance(stream);
+  }
+}
