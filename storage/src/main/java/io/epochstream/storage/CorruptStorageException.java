@@ -1,0 +1,14 @@
+package io.epochstream.storage;
+
+/** Stored data failed validation. The node must discard its replicas and copy them from peers. */
+public final class CorruptStorageException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  public CorruptStorageException(String message) {
+    super(message);
+  }
+
+  public CorruptStorageException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

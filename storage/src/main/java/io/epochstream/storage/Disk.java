@@ -1,0 +1,56 @@
+package io.epochstream.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One flat directory. Every method blocks, is thread-safe, and reports failures as {@link
+ * java.io.UncheckedIOException}.
+ *
+ * <p>A file's contents are durable after {@link DiskFile#sync}. Its creation, renaming or deletion
+ * is durable after {@link #syncDirectory}.
+ */
+public interface Disk {
+  /** Returns the names of the regular files in ascending order. */
+  List<String> listFiles();
+
+  /** Creates an empty file. An existing file with that name is truncated. */
+  DiskFile createFile(String name);
+
+  DiskFile openFile(String name);
+
+  /** Atomically renames a file, replacing any file called {@code targetName}. */
+  void renameFile(String sourceName, String targetName);
+
+  void deleteFile(String name);
+
+  void syncDirectory();
+
+  long getFreeBytes();
+
+  /** Returns the contents of a small file, or null if it does not exist. */
+  default byte @Nullable [] readFile(String name) {
+    if (!listFiles().contains(name)) {
+      return null;
+    }
+    try (DiskFile file = openFile(name)) {
+      byte[] contents = new byte[Math.toIntExact(file.getSize())];
+      file.read(0, ByteBuffer.wrap(contents));
+      return contents;
+    }
+  }
+
+  /**
+   * Durably creates or replaces a small file. A crash leaves either the old or the new contents.
+   */
+  default void replaceFile(String name, byte[] contents) {
+    String temporaryName = name + ".tmp";
+    try (DiskFile file = createFile(temporaryName)) {
+      file.write(0, ByteBuffer.wrap(contents));
+      file.sync();
+    }
+    renameFile(temporaryName, name);
+    syncDirectory();
+  }
+}

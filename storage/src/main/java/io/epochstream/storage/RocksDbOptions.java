@@ -1,0 +1,102 @@
+package io.epochstream.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+
+/**
+ * The tuning of a {@link RocksDbStore}, and the owner of the native objects that express it.
+ *
+ * <p>Half of the memory budget is the block cache, which also holds indexes and filters. The other
+ * half is memtables. Both are allocated on demand, so an idle store uses little of either.
+ */
+final class RocksDbOptions implements AutoCloseable {
+  private static final int MEMTABLES_PER_TABLE = 2;
+
+  private final ArrayDeque<AbstractNativeReference> nativeObjects = new ArrayDeque<>();
+  final DBOptions database;
+
+  /** In the order of {@link Table}'s constants. */
+  final List<ColumnFamilyDescriptor> columnFamilies;
+
+  RocksDbOptions(RocksDbStore.Settings settings) {
+    database =
+        addNativeObject(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            // Without RocksDB's WAL, only an atomic flush keeps the tables at the same write.
+            .setAtomicFlush(true)
+            .setMaxBackgroundJobs(4)
+            .setMaxOpenFiles(1024)
+            .setMaxFileOpeningThreads(2)
+            // Incremental writeback keeps a flush from delaying the write-ahead log's fsync.
+            .setBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setMaxManifestFileSize(64 << 20)
+            .setMaxLogFileSize(4 << 20)
+            .setKeepLogFileNum(3);
+    Cache cache = addNativeObject(new LRUCache(settings.memoryBytes() / 2, -1, false, 0.5));
+    ColumnFamilyOptions state =
+        createFamilyOptions(settings)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setTableFormatConfig(
+                createTableConfig(cache, 4 << 10)
+                    .setFilterPolicy(addNativeObject(new BloomFilter(10)))
+                    .setPartitionFilters(true));
+    ColumnFamilyOptions chunks =
+        createFamilyOptions(settings)
+            .setCompressionType(
+                settings.compressChunks()
+                    ? CompressionType.LZ4_COMPRESSION
+                    : CompressionType.NO_COMPRESSION)
+            .setTableFormatConfig(createTableConfig(cache, 32 << 10));
+    columnFamilies =
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, state),
+            new ColumnFamilyDescriptor("chunks".getBytes(UTF_8), chunks));
+  }
+
+  private ColumnFamilyOptions createFamilyOptions(RocksDbStore.Settings settings) {
+    return addNativeObject(new ColumnFamilyOptions())
+        .setWriteBufferSize(
+            settings.memoryBytes() / 2 / Table.values().length / MEMTABLES_PER_TABLE)
+        .setMaxWriteBufferNumber(MEMTABLES_PER_TABLE)
+        .setLevelCompactionDynamicLevelBytes(true);
+  }
+
+  private static BlockBasedTableConfig createTableConfig(Cache cache, int blockBytes) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setBlockSize(blockBytes)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  /** Closes {@code object} together with these options. */
+  <T extends AbstractNativeReference> T addNativeObject(T object) {
+    nativeObjects.push(object);
+    return object;
+  }
+
+  @Override
+  public void close() {
+    nativeObjects.forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,276 @@
+package io.epochstream.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link KeyValueStore} in RocksDB, with one column family per table. RocksDB's own WAL is off,
+ * because the Raft log already holds every unflushed write.
+ *
+ * <p>RocksDB finds most corruption only when it reads the damaged block. The store then writes a
+ * marker file, so that the next {@link #open} reports the corruption instead of running into it
+ * again.
+ */
+public final class RocksDbStore implements KeyValueStore {
+  private static final String CORRUPTION_MARKER = "CORRUPT";
+
+  private final Path directory;
+  private final RocksDbOptions options;
+  private final RocksDB database;
+  private final Map<Table, ColumnFamilyHandle> families = new EnumMap<>(Table.class);
+  private final WriteOptions writeOptions;
+  private final ReadOptions latestReadOptions;
+  private final Set<PinnedSnapshot> snapshots = ConcurrentHashMap.newKeySet();
+
+  /** Shared by operations and exclusive for close: using a closed native handle crashes the JVM. */
+  private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  /**
+   * The tunable properties of a store.
+   *
+   * @param memoryBytes the budget for memtables and the block cache together
+   * @param compressChunks whether {@link Table#CHUNKS} is compressed
+   */
+  public record Settings(long memoryBytes, boolean compressChunks) {
+    public static final Settings DEFAULT = new Settings(256 << 20, true);
+
+    public Settings {
+      checkArgument(memoryBytes >= 1 << 20, "memoryBytes must be at least 1 MiB: %s", memoryBytes);
+    }
+  }
+
+  private RocksDbStore(Path directory, RocksDbOptions options) throws RocksDBException {
+    this.directory = directory;
+    this.options = options;
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    database =
+        RocksDB.open(options.database, directory.toString(), options.columnFamilies, handles);
+    families.put(Table.STATE, handles.get(0));
+    families.put(Table.CHUNKS, handles.get(1));
+    writeOptions = options.addNativeObject(new WriteOptions()).setDisableWAL(true);
+    latestReadOptions = options.addNativeObject(new ReadOptions());
+  }
+
+  /**
+   * Opens or creates the store in {@code directory}, which must hold nothing else.
+   *
+   * @throws CorruptStorageException if the store is damaged; see {@link #destroy}
+   */
+  public static RocksDbStore open(Path directory, Settings settings) {
+    byte[] marker = new FileDisk(directory).readFile(CORRUPTION_MARKER);
+    if (marker != null) {
+      throw new CorruptStorageException(new String(marker, UTF_8));
+    }
+    RocksDbLibrary.loadLibrary(directory);
+    RocksDbOptions options = new RocksDbOptions(settings);
+    try {
+      return new RocksDbStore(directory, options);
+    } catch (RocksDBException e) {
+      options.close();
+      throw translateException(directory, e);
+    }
+  }
+
+  /**
+   * Empties a store that is not open. After a crash in this method, {@link #open} reports
+   * corruption.
+   */
+  public static void destroy(Path directory) {
+    Disk disk = new FileDisk(directory);
+    disk.replaceFile(
+        CORRUPTION_MARKER, ("store " + directory + " is partly deleted").getBytes(UTF_8));
+    disk.listFiles().stream()
+        .filter(name -> !name.equals(CORRUPTION_MARKER))
+        .forEach(disk::deleteFile);
+    disk.syncDirectory();
+    disk.deleteFile(CORRUPTION_MARKER);
+    disk.syncDirectory();
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return getRow(latestReadOptions, table, key);
+  }
+
+  @Override
+  public void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    scanRows(latestReadOptions, table, fromKey, toKey, visitor);
+  }
+
+  private byte @Nullable [] getRow(ReadOptions readOptions, Table table, byte[] key) {
+    return callDatabase(() -> Optional.ofNullable(database.get(getFamily(table), readOptions, key)))
+        .orElse(null);
+  }
+
+  private void scanRows(
+      ReadOptions baseOptions, Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    callDatabase(
+        () -> {
+          try (Slice upperBound = new Slice(toKey);
+              ReadOptions readOptions =
+                  new ReadOptions(baseOptions).setIterateUpperBound(upperBound);
+              RocksIterator iterator = database.newIterator(getFamily(table), readOptions)) {
+            iterator.seek(fromKey);
+            while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
+              iterator.next();
+            }
+            iterator.status();
+            return true;
+          }
+        });
+  }
+
+  @Override
+  public void write(List<Mutation> mutations) {
+    callDatabase(
+        () -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            for (Mutation mutation : mutations) {
+              if (mutation instanceof Mutation.Put put) {
+                batch.put(getFamily(put.table()), put.key(), put.value());
+              } else if (mutation instanceof Mutation.Delete delete) {
+                batch.delete(getFamily(delete.table()), delete.key());
+              } else if (mutation instanceof Mutation.DeleteRange range) {
+                batch.deleteRange(getFamily(range.table()), range.fromKey(), range.toKey());
+              }
+            }
+            database.write(writeOptions, batch);
+            return true;
+          }
+        });
+  }
+
+  @Override
+  public void flush() {
+    callDatabase(
+        () -> {
+          try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(flushOptions, List.copyOf(families.values()));
+            return true;
+          }
+        });
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return callDatabase(
+        () -> {
+          PinnedSnapshot snapshot = new PinnedSnapshot();
+          snapshots.add(snapshot);
+          return snapshot;
+        });
+  }
+
+  /** Waits for running operations, closes open snapshots and flushes. Later operations throw. */
+  @Override
+  public void close() {
+    closeLock.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        snapshots.forEach(PinnedSnapshot::close);
+        database.close();
+        options.close();
+      }
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  private ColumnFamilyHandle getFamily(Table table) {
+    return requireNonNull(families.get(table));
+  }
+
+  private <T> T callDatabase(DatabaseOperation<T> operation) {
+    closeLock.readLock().lock();
+    try {
+      checkState(!closed, "store %s is closed", directory);
+      return operation.call();
+    } catch (RocksDBException e) {
+      throw translateException(directory, e);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  private static RuntimeException translateException(Path directory, RocksDBException cause) {
+    Status status = cause.getStatus();
+    if (status == null || status.getCode() != Status.Code.Corruption) {
+      return new UncheckedIOException(
+          "store " + directory + " failed: " + cause.getMessage(), new IOException(cause));
+    }
+    String message = "store " + directory + " is corrupt: " + cause.getMessage();
+    RuntimeException exception = new CorruptStorageException(message, cause);
+    try {
+      new FileDisk(directory).replaceFile(CORRUPTION_MARKER, message.getBytes(UTF_8));
+    } catch (UncheckedIOException e) {
+      exception.addSuppressed(e);
+    }
+    return exception;
+  }
+
+  private interface DatabaseOperation<T> {
+    T call() throws RocksDBException;
+  }
+
+  /** Reads may run concurrently, but the owner must not close the snapshot during one. */
+  private final class PinnedSnapshot implements Snapshot {
+    private final org.rocksdb.Snapshot snapshot = database.getSnapshot();
+    private final ReadOptions readOptions = new ReadOptions().setSnapshot(snapshot);
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return getRow(getReadOptions(), table, key);
+    }
+
+    @Override
+    public void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+      scanRows(getReadOptions(), table, fromKey, toKey, visitor);
+    }
+
+    private ReadOptions getReadOptions() {
+      checkState(snapshots.contains(this), "snapshot of store %s is closed", directory);
+      return readOptions;
+    }
+
+    @Override
+    public void close() {
+      closeLock.readLock().lock();
+      try {
+        if (snapshots.remove(this)) {
+          readOptions.close();
+          database.releaseSnapshot(snapshot);
+        }
+      } finally {
+        closeLock.readLock().unlock();
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.epochstream.storage.wal;
+
+import io.epochstream.storage.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to one group, and its encoding. All types share a layout:
+ *
+ * <pre>
+ * crc32c:4 payloadLength:4 type:1 groupId:4 index:8 term:8 argument:4 payload
+ * </pre>
+ *
+ * <p>The checksum covers everything after itself.
+ */
+record LogRecord(Type type, int groupId, long index, long term, int argument, byte[] payload) {
+  static final int HEADER_BYTES = 33;
+  private static final byte[] NO_PAYLOAD = new byte[0];
+  private static final Type[] TYPES = Type.values();
+
+  enum Type {
+    /** {@code argument} is the entry's kind. */
+    ENTRY(1),
+    /** Removes the entries from {@code index} on. */
+    TRUNCATE_SUFFIX(2),
+    /** {@code argument} is the vote. */
+    HARD_STATE(3),
+    SNAPSHOT_MARKER(4),
+    /** A snapshot marker that also removes all entries. */
+    RESET(5),
+    REMOVE_GROUP(6),
+    /** The group's last index at the start of a segment, from which replay can begin. */
+    LOG_END(7);
+
+    final byte code;
+
+    Type(int code) {
+      this.code = (byte) code;
+    }
+  }
+
+  static LogRecord ofIndex(Type type, int groupId, long index) {
+    return new LogRecord(type, groupId, index, 0, 0, NO_PAYLOAD);
+  }
+
+  static LogRecord ofEntry(int groupId, LogEntry entry) {
+    return new LogRecord(
+        Type.ENTRY, groupId, entry.index(), entry.term(), entry.kind(), entry.payload());
+  }
+
+  static LogRecord ofHardState(int groupId, HardState state) {
+    return new LogRecord(Type.HARD_STATE, groupId, 0, state.term(), state.votedFor(), NO_PAYLOAD);
+  }
+
+  static LogRecord ofMarker(Type type, int groupId, SnapshotMarker marker) {
+    return new LogRecord(type, groupId, marker.index(), marker.term(), 0, marker.membership());
+  }
+
+  int getEncodedBytes() {
+    return HEADER_BYTES + payload.length;
+  }
+
+  byte[] encodeHeader() {
+    byte[] header = new byte[HEADER_BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(header).putInt(0).putInt(payload.length).put(type.code);
+    buffer.putInt(groupId).putLong(index).putLong(term).putInt(argument);
+    buffer.putInt(0, computeChecksum(header, payload));
+    return header;
+  }
+
+  /**
+   * Returns the record at {@code offset}, or null if it is damaged or exceeds {@code endOffset}.
+   */
+  static @Nullable LogRecord readRecord(DiskFile file, long offset, long endOffset) {
+    if (endOffset - offset < HEADER_BYTES) {
+      return null;
+    }
+    byte[] header = new byte[HEADER_BYTES];
+    file.read(offset, ByteBuffer.wrap(header));
+    ByteBuffer buffer = ByteBuffer.wrap(header);
+    int checksum = buffer.getInt();
+    int payloadLength = buffer.getInt();
+    long maxLength = Math.min(WriteAheadLog.MAX_PAYLOAD_BYTES, endOffset - offset - HEADER_BYTES);
+    if (payloadLength < 0 || payloadLength > maxLength) {
+      return null;
+    }
+    byte[] payload = new byte[payloadLength];
+    file.read(offset + HEADER_BYTES, ByteBuffer.wrap(payload));
+    if (checksum != computeChecksum(header, payload)) {
+      return null;
+    }
+    byte code = buffer.get();
+    for (Type type : TYPES) {
+      if (type.code == code) {
+        return new LogRecord(
+            type, buffer.getInt(), buffer.getLong(), buffer.getLong(), buffer.getInt(), payload);
+      }
+    }
+    return null;
+  }
+
+  private static int computeChecksum(byte[] header, byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(header, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

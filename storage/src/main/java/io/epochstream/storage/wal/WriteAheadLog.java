@@ -1,0 +1,445 @@
+package io.epochstream.storage.wal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.TreeMultiset;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Disk;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable logs and hard state of all Raft groups of one node, in one sequence of segment files.
+ *
+ * <p>A write returns a <em>position</em> at once, and is visible to the getters at once. It is
+ * durable when {@link #getDurablePosition} reaches that position. Writes made during one fsync
+ * share the next. A crash retains a prefix of the writes, and never separates those of one loop
+ * task. Payload arrays are not copied, so callers must not modify them. Callers bound the queue by
+ * means of {@link #getPendingBytes}.
+ *
+ * <p>Each segment starts with every group's hard state and snapshot marker, so only unreleased
+ * entries keep an old segment alive. An unknown group behaves like one with an empty log.
+ *
+ * <p>{@link #open}, {@link #deleteAll} and {@link #close} block. All other methods and all
+ * callbacks run on the loop, and never block.
+ */
+public final class WriteAheadLog implements AutoCloseable {
+  public static final long DEFAULT_SEGMENT_BYTES = 32 << 20;
+  public static final int MAX_PAYLOAD_BYTES = 64 << 20;
+  private static final String DELETION_MARKER = "wal-deleting";
+
+  private final Disk disk;
+  private final EventLoop loop;
+  private final BlockingExecutor writeExecutor;
+  private final BlockingExecutor readExecutor;
+  private final long segmentBytes;
+  private final BlockWriter writer;
+  private final TreeMap<Long, Segment> segments;
+  private final TreeMap<Integer, GroupIndex> groups;
+  private final GroupIndex emptyGroup = new GroupIndex();
+  private final TreeMultiset<Long> activeReadPositions = TreeMultiset.create();
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::sequence));
+
+  private @Nullable Block openBlock;
+  private boolean writing;
+  private boolean deleting;
+  private long writeStartNanos;
+  private long appendedPosition;
+  private long durablePosition;
+  private long nextWaiterSequence;
+
+  private record Waiter(long position, long sequence, Runnable callback) {}
+
+  private WriteAheadLog(
+      Disk disk,
+      EventLoop loop,
+      BlockingExecutor writeExecutor,
+      BlockingExecutor readExecutor,
+      long segmentBytes) {
+    this.disk = disk;
+    this.loop = loop;
+    this.writeExecutor = writeExecutor;
+    this.readExecutor = readExecutor;
+    this.segmentBytes = segmentBytes;
+    LogRecovery recovery = LogRecovery.recoverLog(disk);
+    writer = new BlockWriter(disk, segmentBytes);
+    segments = recovery.segments;
+    groups = recovery.groups;
+    appendedPosition = recovery.endPosition;
+    durablePosition = recovery.endPosition;
+  }
+
+  /**
+   * Recovers the log on {@code disk}, or starts an empty one. Unrelated files are ignored.
+   *
+   * @param writeExecutor a serial executor for writes and fsyncs
+   * @param readExecutor reads entries and deletes segments, so that neither delays an fsync
+   * @param segmentBytes the size after which the next group commit starts a new segment
+   * @throws CorruptStorageException if durable data is damaged or missing; see {@link #deleteAll}
+   */
+  public static WriteAheadLog open(
+      Disk disk,
+      EventLoop loop,
+      BlockingExecutor writeExecutor,
+      BlockingExecutor readExecutor,
+      long segmentBytes) {
+    checkArgument(
+        segmentBytes > Segment.HEADER_BYTES,
+        "segmentBytes must exceed %s: %s",
+        Segment.HEADER_BYTES,
+        segmentBytes);
+    if (disk.readFile(DELETION_MARKER) != null) {
+      throw new CorruptStorageException("the write-ahead log is partly deleted");
+    }
+    return new WriteAheadLog(disk, loop, writeExecutor, readExecutor, segmentBytes);
+  }
+
+  /**
+   * Empties a log that is not open. After a crash in this method, {@link #open} reports corruption.
+   */
+  public static void deleteAll(Disk disk) {
+    disk.replaceFile(DELETION_MARKER, new byte[0]);
+    Segment.listFileNames(disk).forEach(disk::deleteFile);
+    disk.syncDirectory();
+    disk.deleteFile(DELETION_MARKER);
+    disk.syncDirectory();
+  }
+
+  /** Appends {@code entry}, whose index must follow the group's last index. */
+  public long appendEntry(int groupId, LogEntry entry) {
+    long nextIndex = getLastIndex(groupId) + 1;
+    checkIndex("entry index", groupId, entry.index(), nextIndex, nextIndex);
+    return appendRecord(LogRecord.ofEntry(groupId, entry));
+  }
+
+  /** Removes the entries from {@code fromIndex} on, which must be above the snapshot marker. */
+  public long truncateSuffix(int groupId, long fromIndex) {
+    checkIndex(
+        "fromIndex",
+        groupId,
+        fromIndex,
+        getSnapshotMarker(groupId).index() + 1,
+        getLastIndex(groupId) + 1);
+    return appendRecord(LogRecord.ofIndex(LogRecord.Type.TRUNCATE_SUFFIX, groupId, fromIndex));
+  }
+
+  public long saveHardState(int groupId, HardState state) {
+    return appendRecord(LogRecord.ofHardState(groupId, state));
+  }
+
+  /** Advances the snapshot marker within the log. Entries stay until {@link #releasePrefix}. */
+  public long saveSnapshotMarker(int groupId, SnapshotMarker marker) {
+    checkIndex(
+        "marker index",
+        groupId,
+        marker.index(),
+        getSnapshotMarker(groupId).index(),
+        getLastIndex(groupId));
+    return appendRecord(LogRecord.ofMarker(LogRecord.Type.SNAPSHOT_MARKER, groupId, marker));
+  }
+
+  /** Removes all entries and continues the log after {@code marker}. The hard state stays. */
+  public long resetGroup(int groupId, SnapshotMarker marker) {
+    long position = appendRecord(LogRecord.ofMarker(LogRecord.Type.RESET, groupId, marker));
+    deleteUnusedSegments();
+    return position;
+  }
+
+  /** Removes the group's entries, snapshot marker and hard state. */
+  public long removeGroup(int groupId) {
+    long position = appendRecord(LogRecord.ofIndex(LogRecord.Type.REMOVE_GROUP, groupId, 0));
+    deleteUnusedSegments();
+    return position;
+  }
+
+  /**
+   * Gives up the entries through {@code throughIndex}, which the snapshot marker must cover. A
+   * release is not logged: after a restart, entries in surviving segments are readable again.
+   */
+  public void releasePrefix(int groupId, long throughIndex) {
+    checkIndex("throughIndex", groupId, throughIndex, 0, getSnapshotMarker(groupId).index());
+    getGroup(groupId).releasePrefix(throughIndex);
+    deleteUnusedSegments();
+  }
+
+  /** Returns the position of the latest write. */
+  public long getAppendedPosition() {
+    return appendedPosition;
+  }
+
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
+  /** Returns the number of bytes that are not yet durable. */
+  public long getPendingBytes() {
+    return appendedPosition - durablePosition;
+  }
+
+  /** Returns how long the current write and fsync have been running, or 0 if there is none. */
+  public long getSyncDelayNanos() {
+    return writing ? loop.nanoTime() - writeStartNanos : 0;
+  }
+
+  /**
+   * Runs {@code callback} once {@code position} is durable, and never inline. Waiting callbacks run
+   * in order of position, then of registration.
+   */
+  public void whenDurable(long position, Runnable callback) {
+    checkArgument(
+        position <= appendedPosition,
+        "position %s exceeds the appended position %s",
+        position,
+        appendedPosition);
+    waiters.add(new Waiter(position, nextWaiterSequence++, callback));
+    if (position <= durablePosition) {
+      loop.execute(this::notifyWaiters);
+    }
+  }
+
+  /** Returns the ids of all groups in ascending order. */
+  public List<Integer> getGroupIds() {
+    return List.copyOf(groups.keySet());
+  }
+
+  public HardState getHardState(int groupId) {
+    return getGroup(groupId).hardState;
+  }
+
+  public SnapshotMarker getSnapshotMarker(int groupId) {
+    return getGroup(groupId).marker;
+  }
+
+  /** Returns the first readable index, which is at most one above the snapshot marker's. */
+  public long getFirstIndex(int groupId) {
+    return getGroup(groupId).getFirstIndex();
+  }
+
+  /** Returns the last index, which is one below the first index if no entry is retained. */
+  public long getLastIndex(int groupId) {
+    return getGroup(groupId).getLastIndex();
+  }
+
+  /** Returns the term of a retained entry or of the snapshot marker. */
+  public long getTerm(int groupId, long index) {
+    return getGroup(groupId).getTerm(index);
+  }
+
+  public byte getKind(int groupId, long index) {
+    return getGroup(groupId).getKind(index);
+  }
+
+  public int getPayloadBytes(int groupId, long index) {
+    return getGroup(groupId).getPayloadBytes(index);
+  }
+
+  /**
+   * Reads the longest prefix of {@code [fromIndex, toIndex]} whose payloads fit in {@code
+   * maxBytes}, but at least one entry. The result is the log as of this call, whatever is written
+   * later.
+   */
+  public void readEntries(
+      int groupId, long fromIndex, long toIndex, long maxBytes, Consumer<List<LogEntry>> callback) {
+    GroupIndex group = getGroup(groupId);
+    checkIndex("fromIndex", groupId, fromIndex, group.getFirstIndex(), group.getLastIndex());
+    checkIndex("toIndex", groupId, toIndex, fromIndex, group.getLastIndex());
+    List<EntryLocation> locations = new ArrayList<>();
+    long totalBytes = 0;
+    for (long index = fromIndex; index <= toIndex; index++) {
+      int payloadBytes = group.getPayloadBytes(index);
+      totalBytes += payloadBytes;
+      if (totalBytes > maxBytes && index > fromIndex) {
+        break;
+      }
+      long position = group.getPosition(index);
+      Segment segment = requireNonNull(segments.floorEntry(position)).getValue();
+      locations.add(new EntryLocation(groupId, index, segment, position, payloadBytes));
+    }
+    long firstPosition = locations.get(0).position();
+    activeReadPositions.add(firstPosition);
+    whenDurable(
+        locations.get(locations.size() - 1).position(),
+        () ->
+            readExecutor.submit(
+                () -> locations.stream().map(EntryLocation::readEntry).toList(),
+                entries -> {
+                  activeReadPositions.remove(firstPosition);
+                  deleteUnusedSegments();
+                  callback.accept(entries);
+                }));
+  }
+
+  /** Returns the total size of all segments. */
+  public long getSizeBytes() {
+    return segments.isEmpty() ? 0 : appendedPosition - segments.firstKey();
+  }
+
+  /** Returns the groups with entries in segments older than the newest {@code retainedBytes}. */
+  public List<Integer> getPinningGroups(long retainedBytes) {
+    long boundary = getRetentionBoundary(retainedBytes);
+    return groups.keySet().stream()
+        .filter(groupId -> getGroup(groupId).getFirstPosition() < boundary)
+        .toList();
+  }
+
+  /** Returns the index through which a group must release to leave {@link #getPinningGroups}. */
+  public long getLastPinningIndex(int groupId, long retainedBytes) {
+    return getGroup(groupId).findLastIndexBelow(getRetentionBoundary(retainedBytes));
+  }
+
+  /** Closes the files without writing pending records. The executors must have stopped. */
+  @Override
+  public void close() {
+    segments.values().forEach(Segment::closeFile);
+  }
+
+  private long getRetentionBoundary(long retainedBytes) {
+    return findSegmentBase(appendedPosition - retainedBytes);
+  }
+
+  private long findSegmentBase(long position) {
+    Long basePosition = segments.floorKey(position);
+    return basePosition == null ? 0 : basePosition;
+  }
+
+  private GroupIndex getGroup(int groupId) {
+    return groups.getOrDefault(groupId, emptyGroup);
+  }
+
+  private long appendRecord(LogRecord record) {
+    checkArgument(
+        record.payload().length <= MAX_PAYLOAD_BYTES,
+        "payload of %s bytes exceeds the limit of %s",
+        record.payload().length,
+        MAX_PAYLOAD_BYTES);
+    Block block = openBlock;
+    if (block == null) {
+      block = createBlock();
+      openBlock = block;
+      if (!writing) {
+        loop.execute(this::startWrite);
+      }
+    }
+    GroupIndex.applyToGroups(groups, record, block.getEndPosition());
+    block.addRecord(record);
+    appendedPosition = block.getEndPosition();
+    return appendedPosition;
+  }
+
+  private Block createBlock() {
+    Map.Entry<Long, Segment> last = segments.lastEntry();
+    if (last != null && appendedPosition - last.getKey() < segmentBytes) {
+      return createBlockAt(last.getValue(), appendedPosition);
+    }
+    Segment segment = new Segment(appendedPosition, loop.getRandom().nextLong());
+    segments.put(segment.basePosition, segment);
+    return createBlockAt(segment, segment.basePosition + Segment.HEADER_BYTES);
+  }
+
+  private Block createBlockAt(Segment segment, long position) {
+    Block block = new Block(segment, position);
+    if (block.isFirstInSegment()) {
+      groups.forEach(
+          (groupId, group) -> {
+            block.addRecord(
+                LogRecord.ofIndex(LogRecord.Type.LOG_END, groupId, group.getLastIndex()));
+            block.addRecord(LogRecord.ofHardState(groupId, group.hardState));
+            block.addRecord(
+                LogRecord.ofMarker(LogRecord.Type.SNAPSHOT_MARKER, groupId, group.marker));
+          });
+    }
+    return block;
+  }
+
+  private void startWrite() {
+    Block block = openBlock;
+    if (writing || block == null) {
+      return;
+    }
+    openBlock = null;
+    writing = true;
+    writeStartNanos = loop.nanoTime();
+    writeExecutor.submit(
+        () -> writer.writeBlock(block),
+        endPosition -> {
+          writing = false;
+          durablePosition = endPosition;
+          startWrite();
+          if (block.isFirstInSegment()) {
+            deleteUnusedSegments();
+          }
+          notifyWaiters();
+        });
+  }
+
+  private void notifyWaiters() {
+    while (!waiters.isEmpty() && waiters.element().position <= durablePosition) {
+      waiters.remove().callback.run();
+    }
+  }
+
+  /**
+   * Deletes the oldest segment if nothing refers to it, and repeats. Deleting one at a time leaves
+   * no gap after a crash. Each deletion waits until the records that made the segment obsolete, and
+   * the next segment's copy of the hard state, are durable.
+   */
+  private void deleteUnusedSegments() {
+    if (deleting || segments.size() < 2) {
+      return;
+    }
+    long firstUsedPosition =
+        activeReadPositions.isEmpty() ? Long.MAX_VALUE : activeReadPositions.elementSet().first();
+    for (GroupIndex group : groups.values()) {
+      firstUsedPosition = Math.min(firstUsedPosition, group.getFirstPosition());
+    }
+    // A recovered last segment may consist of its header only, without a copy of the hard state.
+    firstUsedPosition = Math.min(firstUsedPosition, appendedPosition - Segment.HEADER_BYTES - 1);
+    Segment oldest = requireNonNull(segments.firstEntry()).getValue();
+    if (findSegmentBase(firstUsedPosition) <= oldest.basePosition) {
+      return;
+    }
+    deleting = true;
+    whenDurable(
+        appendedPosition,
+        () ->
+            readExecutor.submit(
+                () -> {
+                  oldest.closeFile();
+                  disk.deleteFile(oldest.getFileName());
+                  disk.syncDirectory();
+                  return oldest.basePosition;
+                },
+                basePosition -> {
+                  segments.remove(basePosition);
+                  deleting = false;
+                  deleteUnusedSegments();
+                }));
+  }
+
+  private static void checkIndex(String name, int groupId, long index, long minimum, long maximum) {
+    if (index < minimum || index > maximum) {
+      throw new IllegalArgumentException(
+          name
+              + " "
+              + index
+              + " of group "
+              + groupId
+              + " is outside ["
+              + minimum
+              + ", "
+              + maximum
+              + "]");
+    }
+  }
+}

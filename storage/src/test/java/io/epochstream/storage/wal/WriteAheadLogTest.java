@@ -1,0 +1,265 @@
+package io.epochstream.storage.wal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.MemoryDisk;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteAheadLogTest {
+  private static final int SEGMENT_BYTES = 1_000;
+
+  private MemoryDisk disk = new MemoryDisk();
+  private ManualLoop loop;
+  private WriteAheadLog log;
+
+  private void openLog(Disk logDisk) {
+    loop = new ManualLoop();
+    log = WriteAheadLog.open(logDisk, loop, loop, loop, SEGMENT_BYTES);
+  }
+
+  private static byte[] createPayload(int groupId, long index, long term) {
+    return (groupId + "/" + index + "/" + term + ";").repeat((int) (index % 20)).getBytes(UTF_8);
+  }
+
+  private long appendEntry(int groupId, long term) {
+    long index = log.getLastIndex(groupId) + 1;
+    return log.appendEntry(
+        groupId, new LogEntry(index, term, (byte) -index, createPayload(groupId, index, term)));
+  }
+
+  private void appendDurably(int groupId, int entryCount) {
+    for (int i = 0; i < entryCount; i++) {
+      appendEntry(groupId, 1);
+      loop.runUntilIdle();
+    }
+  }
+
+  private void releaseThrough(int groupId, long index) {
+    log.saveSnapshotMarker(
+        groupId, new SnapshotMarker(index, log.getTerm(groupId, index), new byte[] {(byte) index}));
+    log.releasePrefix(groupId, index);
+  }
+
+  private List<LogEntry> readEntries(int groupId, long fromIndex, long maxBytes) {
+    List<LogEntry> result = new ArrayList<>();
+    log.readEntries(
+        groupId,
+        fromIndex,
+        log.getLastIndex(groupId),
+        maxBytes,
+        entries -> {
+          for (LogEntry entry : entries) {
+            assertThat(entry.payload())
+                .isEqualTo(createPayload(groupId, entry.index(), entry.term()));
+            assertThat(entry.kind()).isEqualTo((byte) -entry.index());
+          }
+          result.addAll(entries);
+        });
+    return result;
+  }
+
+  @Test
+  void recoversFromRealFiles(@TempDir Path directory) {
+    openLog(new FileDisk(directory));
+    appendDurably(1, 30);
+    String expected = describeLog();
+    log.close();
+    openLog(new FileDisk(directory));
+    assertThat(describeLog()).isEqualTo(expected);
+    List<LogEntry> all = readEntries(1, 1, Long.MAX_VALUE);
+    List<LogEntry> limited = readEntries(1, 5, 0);
+    loop.runUntilIdle();
+    assertThat(all).hasSize(30);
+    assertThat(limited).extracting(LogEntry::index).containsExactly(5L);
+    log.close();
+  }
+
+  @Test
+  void writesDuringOneSyncShareTheNext() {
+    openLog(disk);
+    List<Long> durablePositions = new ArrayList<>();
+    Runnable callback = () -> durablePositions.add(log.getDurablePosition());
+    long first = appendEntry(1, 1);
+    loop.runTasks(1);
+    log.whenDurable(appendEntry(2, 1), callback);
+    long third = appendEntry(3, 1);
+    log.whenDurable(first, callback);
+    assertThat(log.getPendingBytes()).isEqualTo(third);
+    loop.runUntilIdle();
+    assertThat(durablePositions).containsExactly(first, third);
+  }
+
+  @Test
+  void deletesSegmentsOnlyAfterEveryGroupReleasedThemAndReadsFinished() {
+    openLog(disk);
+    log.saveHardState(2, new HardState(7, 3));
+    appendDurably(2, 2);
+    appendDurably(1, 50);
+    releaseThrough(1, 50);
+    appendDurably(2, 1);
+    assertThat(log.getSizeBytes()).isEqualTo(log.getAppendedPosition());
+    assertThat(log.getPinningGroups(SEGMENT_BYTES)).containsExactly(2);
+    assertThat(log.getLastPinningIndex(2, SEGMENT_BYTES)).isEqualTo(2);
+
+    List<LogEntry> entries = readEntries(2, 1, Long.MAX_VALUE);
+    releaseThrough(2, 3);
+    loop.runUntilIdle();
+    assertThat(entries).hasSize(3);
+    assertThat(disk.listFiles()).hasSize(1);
+    openLog(disk);
+    assertThat(log.getHardState(2)).isEqualTo(new HardState(7, 3));
+  }
+
+  @Test
+  void everyDamagedByteIsCorruptionExceptInTheLastBlock() {
+    openLog(disk);
+    appendDurably(1, 14);
+    long lastBlockPosition = log.getAppendedPosition();
+    appendDurably(1, 1);
+    assertThat(disk.listFiles()).hasSize(2);
+    long position = 0;
+    for (String name : disk.listFiles()) {
+      for (int offset = 0; offset < disk.readFile(name).length; offset++, position++) {
+        MemoryDisk damaged = disk.copy();
+        byte[] contents = damaged.readFile(name);
+        contents[offset] ^= 0x10;
+        damaged.replaceFile(name, contents);
+        if (position < lastBlockPosition) {
+          assertThatThrownBy(() -> openLog(damaged), "position %d", position)
+              .isInstanceOf(CorruptStorageException.class);
+          WriteAheadLog.deleteAll(damaged);
+        }
+        openLog(damaged);
+        assertThat(log.getLastIndex(1)).isEqualTo(position < lastBlockPosition ? 0 : 14);
+      }
+    }
+  }
+
+  @Test
+  void missingSegmentIsCorruption() {
+    openLog(disk);
+    appendDurably(1, 30);
+    for (String name : disk.listFiles().subList(0, 2)) {
+      MemoryDisk damaged = disk.copy();
+      damaged.deleteFile(name);
+      assertThatThrownBy(() -> openLog(damaged)).isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  @Test
+  void unknownFormatVersionIsRefusedButIsNotCorruption() {
+    openLog(disk);
+    appendDurably(1, 1);
+    String name = Iterables.getOnlyElement(disk.listFiles());
+    ByteBuffer contents = ByteBuffer.wrap(disk.readFile(name)).putInt(4, 2);
+    CRC32C checksum = new CRC32C();
+    checksum.update(contents.array(), 0, 24);
+    disk.replaceFile(name, contents.putInt(24, (int) checksum.getValue()).array());
+    assertThatThrownBy(() -> openLog(disk))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("version 2");
+  }
+
+  @Test
+  void refusesIndexesOutsideTheLog() {
+    openLog(disk);
+    appendDurably(1, 3);
+    releaseThrough(1, 2);
+    long position = log.getAppendedPosition();
+    assertThatThrownBy(() -> log.appendEntry(1, new LogEntry(5, 1, (byte) 0, new byte[0])))
+        .hasMessage("entry index 5 of group 1 is outside [4, 4]");
+    assertThatThrownBy(() -> log.truncateSuffix(1, 2)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> log.releasePrefix(1, 3)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> readEntries(1, 2, 0)).isInstanceOf(IllegalArgumentException.class);
+    assertThat(log.getAppendedPosition()).isEqualTo(position);
+  }
+
+  @Test
+  void crashRetainsTheStateAfterSomeTaskAtOrAboveTheDurablePosition() {
+    for (int seed = 0; seed < 300; seed++) {
+      RandomGenerator random = new SplittableRandom(seed);
+      disk = new MemoryDisk();
+      openLog(disk);
+      for (int crash = 0; crash < 8; crash++) {
+        TreeMap<Long, String> statesByPosition =
+            new TreeMap<>(Map.of(log.getAppendedPosition(), describeLog()));
+        disk.setSyncListener(
+            () -> {
+              if (random.nextInt(15) == 0) {
+                throw new PowerLossException();
+              }
+            });
+        assertThatThrownBy(
+                () -> {
+                  while (true) {
+                    for (int i = random.nextInt(4); i >= 0; i--) {
+                      runRandomOperation(random);
+                    }
+                    statesByPosition.put(log.getAppendedPosition(), describeLog());
+                    loop.runTasks(random.nextInt(5));
+                  }
+                })
+            .hasCauseInstanceOf(PowerLossException.class);
+        Collection<String> expectedStates =
+            statesByPosition.tailMap(log.getDurablePosition()).values();
+        disk.setSyncListener(() -> {});
+        disk.crash(random);
+        openLog(disk);
+        assertThat(describeLog()).as("seed %d", seed).isIn(expectedStates);
+      }
+    }
+  }
+
+  private void runRandomOperation(RandomGenerator random) {
+    int groupId = random.nextInt(3);
+    long markerIndex = log.getSnapshotMarker(groupId).index();
+    long index = random.nextLong(markerIndex, log.getLastIndex(groupId) + 1);
+    switch (random.nextInt(20)) {
+      case 0 -> log.removeGroup(groupId);
+      case 1 -> log.resetGroup(groupId, new SnapshotMarker(random.nextInt(50), 3, new byte[2]));
+      case 2, 3 -> log.truncateSuffix(groupId, index + 1);
+      case 4, 5 -> log.saveHardState(groupId, new HardState(random.nextInt(99), random.nextInt(5)));
+      case 6, 7, 8 -> releaseThrough(groupId, index);
+      default -> {
+        appendEntry(groupId, random.nextInt(99));
+        readEntries(groupId, log.getFirstIndex(groupId), 500);
+      }
+    }
+  }
+
+  private String describeLog() {
+    StringBuilder text = new StringBuilder();
+    for (int groupId : log.getGroupIds()) {
+      SnapshotMarker marker = log.getSnapshotMarker(groupId);
+      text.append(groupId)
+          .append(log.getHardState(groupId))
+          .append(Arrays.toString(marker.membership()));
+      for (long index = marker.index(); index <= log.getLastIndex(groupId); index++) {
+        text.append(index).append('@').append(log.getTerm(groupId, index)).append(' ');
+      }
+    }
+    return text.toString();
+  }
+
+  private static final class PowerLossException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+}
