@@ -1,0 +1,120 @@
+package io.epochstream.testkit.simulation.runtime;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import io.epochstream.runtime.Service;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * TCP between simulated hosts. A connection never reorders or duplicates frames. Packet loss and
+ * partitions appear as retransmission delays, and a reset loses a suffix of the frames in flight.
+ * Frames of an abandoned connection can therefore arrive after their resends on a newer one.
+ */
+public final class SimulatedNetwork {
+  private static final long CONNECT_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private final Scheduler scheduler;
+  private final long baseDelayNanos;
+  private final Table<String, String, Link> links = HashBasedTable.create();
+  private final Table<String, Service, Listener> listeners = HashBasedTable.create();
+  private final Set<String> poweredOffHosts = new HashSet<>();
+  final Set<SimulatedSocket> openSockets = new LinkedHashSet<>();
+
+  /** The conditions for packets from one host to another. */
+  public static final class Link {
+    private double lossProbability;
+    private long extraDelayNanos;
+
+    /** A {@code lossProbability} of 1 is a one-way partition. */
+    public void setConditions(double lossProbability, long extraDelayNanos) {
+      this.lossProbability = lossProbability;
+      this.extraDelayNanos = extraDelayNanos;
+    }
+  }
+
+  record Listener(
+      SimulatedProcess process, EventLoop loop, Function<Connection, ConnectionHandler> acceptor) {}
+
+  /** Creates a network whose one-way delay is between one and two times {@code baseDelayNanos}. */
+  public SimulatedNetwork(Scheduler scheduler, long baseDelayNanos) {
+    this.scheduler = scheduler;
+    this.baseDelayNanos = baseDelayNanos;
+  }
+
+  /** Returns the network as seen from {@code loop}, which belongs to {@code process}. */
+  public Network createEndpoint(SimulatedProcess process, EventLoop loop) {
+    return (address, service, handler) -> {
+      SimulatedSocket socket = new SimulatedSocket(this, process, loop, address.getHost());
+      socket.connect(service, handler);
+      loop.schedule(CONNECT_TIMEOUT_NANOS, socket::closeUnlessConnected);
+      return socket;
+    };
+  }
+
+  /**
+   * Accepts connections to the host of {@code process}, on {@code loop}, until the process dies.
+   */
+  public void listen(
+      SimulatedProcess process,
+      Service service,
+      EventLoop loop,
+      Function<Connection, ConnectionHandler> acceptor) {
+    listeners.put(process.getHost(), service, new Listener(process, loop, acceptor));
+  }
+
+  public Link getLink(String sourceHost, String targetHost) {
+    return links.row(sourceHost).computeIfAbsent(targetHost, unused -> new Link());
+  }
+
+  public void healLinks() {
+    links.values().forEach(link -> link.setConditions(0, 0));
+  }
+
+  /** A host without power drops all packets. Otherwise it resets those for a dead process. */
+  public void setPoweredOn(String host, boolean poweredOn) {
+    if (poweredOn) {
+      poweredOffHosts.remove(host);
+    } else {
+      poweredOffHosts.add(host);
+    }
+  }
+
+  /** Resets each open connection of {@code host} with the given probability. */
+  public void resetConnections(String host, double probability) {
+    for (SimulatedSocket socket : List.copyOf(openSockets)) {
+      if (socket.getLocalHost().equals(host) && scheduler.getRandom().nextDouble() < probability) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Discards the connections of {@code host} without telling their peers, as power loss does. */
+  public void discardConnections(String host) {
+    List.copyOf(openSockets).stream()
+        .filter(socket -> socket.getLocalHost().equals(host))
+        .forEach(SimulatedSocket::discard);
+  }
+
+  @Nullable Listener findListener(String host, Service service) {
+    Listener listener = listeners.get(host, service);
+    return listener != null && listener.process.isAlive() ? listener : null;
+  }
+
+  long drawDelayNanos(Link link) {
+    return baseDelayNanos + scheduler.getRandom().nextLong(baseDelayNanos + link.extraDelayNanos);
+  }
+
+  boolean drawPacketLoss(Link link, String targetHost) {
+    return poweredOffHosts.contains(targetHost)
+        || (link.lossProbability > 0 && scheduler.getRandom().nextDouble() < link.lossProbability);
+  }
+}

@@ -1,0 +1,173 @@
+package io.epochstream.testkit.simulation.runtime;
+
+import com.google.common.base.Throwables;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/** One run of one program: its event loops, blocking executors and clocks. */
+public final class SimulatedProcess {
+  private static final long START_EPOCH_MILLIS =
+      Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+  private static final int MAX_WAKE_UP_NANOS = 100_000;
+
+  private final Scheduler scheduler;
+  private final String host;
+  private final long nanoTimeOrigin;
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private boolean alive = true;
+  private boolean paused;
+  private boolean diskStalled;
+  private long clockOffsetMillis;
+
+  /** Starts a process whose monotonic clock is {@code nanoTimeOrigin} ahead of the scheduler's. */
+  public SimulatedProcess(Scheduler scheduler, String host, long nanoTimeOrigin) {
+    this.scheduler = scheduler;
+    this.host = host;
+    this.nanoTimeOrigin = nanoTimeOrigin;
+  }
+
+  public EventLoop createLoop() {
+    return new Loop(
+        addThread(() -> scheduler.getRandom().nextInt(1_000, MAX_WAKE_UP_NANOS), false));
+  }
+
+  /** Returns an executor on which each operation takes up to {@code maxLatencyNanos}. */
+  public BlockingExecutor createExecutor(EventLoop loop, int threadCount, long maxLatencyNanos) {
+    List<SimulatedThread> pool = new ArrayList<>();
+    for (int i = 0; i < threadCount; i++) {
+      pool.add(addThread(() -> scheduler.getRandom().nextLong(maxLatencyNanos), true));
+    }
+    return new BlockingExecutor() {
+      @Override
+      public <T> void submit(Callable<T> operation, Consumer<T> callback) {
+        scheduler
+            .drawElement(pool)
+            .execute(
+                () -> {
+                  try {
+                    T result = operation.call();
+                    loop.execute(() -> callback.accept(result));
+                  } catch (Exception e) {
+                    Throwables.throwIfUnchecked(e);
+                    throw new IllegalStateException(e);
+                  }
+                });
+      }
+    };
+  }
+
+  /** Stops all threads permanently. Peers notice only through {@link SimulatedNetwork}. */
+  public void kill() {
+    alive = false;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Suspends or resumes all threads. The clocks keep running. */
+  public void setPaused(boolean paused) {
+    this.paused = paused;
+    threads.forEach(SimulatedThread::wakeUp);
+  }
+
+  /** Suspends or resumes the blocking executors. */
+  public void setDiskStalled(boolean diskStalled) {
+    this.diskStalled = diskStalled;
+    threads.forEach(SimulatedThread::wakeUp);
+  }
+
+  /** Sets the error of the wall clock. */
+  public void setClockOffsetMillis(long clockOffsetMillis) {
+    this.clockOffsetMillis = clockOffsetMillis;
+  }
+
+  String getHost() {
+    return host;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  boolean canRun(boolean usesDisk) {
+    return alive && !paused && !(usesDisk && diskStalled);
+  }
+
+  private SimulatedThread addThread(LongSupplier delayNanos, boolean blocking) {
+    SimulatedThread thread = new SimulatedThread(this, delayNanos, blocking);
+    threads.add(thread);
+    return thread;
+  }
+
+  private final class Loop implements EventLoop {
+    private final SimulatedThread thread;
+    private final RandomGenerator random = scheduler.getRandom().split();
+
+    Loop(SimulatedThread thread) {
+      this.thread = thread;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      thread.execute(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+      Timer timer = new Timer(task);
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            if (!timer.cancelled) {
+              thread.execute(timer);
+            }
+          });
+      return timer;
+    }
+
+    @Override
+    public long nanoTime() {
+      return nanoTimeOrigin + scheduler.getNowNanos();
+    }
+
+    @Override
+    public long currentTimeMillis() {
+      return START_EPOCH_MILLIS + clockOffsetMillis + scheduler.getNowNanos() / 1_000_000;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return random;
+    }
+  }
+
+  private static final class Timer implements Runnable, Cancellable {
+    private final Runnable task;
+    private boolean cancelled;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+  }
+}

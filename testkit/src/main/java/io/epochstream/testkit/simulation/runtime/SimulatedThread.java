@@ -1,0 +1,59 @@
+package io.epochstream.testkit.simulation.runtime;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/** Runs tasks in submission order, after random scheduling delays, while its process runs. */
+final class SimulatedThread implements Executor {
+  private final SimulatedProcess process;
+  private final LongSupplier delayNanos;
+  private final boolean blocking;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final Runnable taskRunner = this::runTasks;
+  private boolean scheduled;
+
+  /**
+   * Creates an idle thread.
+   *
+   * @param blocking whether each task is disk I/O, which takes its own delay and can stall
+   */
+  SimulatedThread(SimulatedProcess process, LongSupplier delayNanos, boolean blocking) {
+    this.process = process;
+    this.delayNanos = delayNanos;
+    this.blocking = blocking;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (process.isAlive()) {
+      tasks.add(task);
+      wakeUp();
+    }
+  }
+
+  void wakeUp() {
+    if (!scheduled && !tasks.isEmpty() && process.canRun(blocking)) {
+      scheduled = true;
+      process.getScheduler().schedule(delayNanos.getAsLong(), taskRunner);
+    }
+  }
+
+  private void runTasks() {
+    try {
+      for (int count = blocking ? 1 : tasks.size();
+          count > 0 && process.canRun(blocking);
+          count--) {
+        tasks.remove().run();
+      }
+    } catch (ProcessKilledException e) {
+      checkState(!process.isAlive(), "a task of a live process threw %s", e);
+    } catch (RuntimeException e) {
+      throw new IllegalStateException("uncaught exception in " + process.getHost(), e);
+    }
+    scheduled = false;
+    wakeUp();
+  }
+}
