@@ -141,6 +141,26 @@ public final class RecordBatch {
     return "RecordBatch[" + recordCount + " records, " + encoded.length + " bytes]";
   }
 
+  /** Packs records as they are added, without an object for each. */
+  public static final class Builder {
+    private final ByteBuf output = Unpooled.buffer();
+    private int recordCount;
+
+    public void addRecord(byte[] array, int offset, int length) {
+      Fields.writeVarLong(output, length);
+      output.writeBytes(array, offset, length);
+      recordCount++;
+    }
+
+    public int getRecordCount() {
+      return recordCount;
+    }
+
+    public RecordBatch build() {
+      return new RecordBatch(ByteBufUtil.getBytes(output), recordCount);
+    }
+  }
+
   /** Receives each record as a range of an array that it must not modify. */
   @FunctionalInterface
   public interface RecordVisitor {

@@ -70,6 +70,16 @@ public final class TailCursor implements Cancellable {
     return contentType;
   }
 
+  /** Returns whether every committed record that the hub knows of has been delivered. */
+  public boolean isAtTail() {
+    return position.offset() >= Math.max(initialTailOffset, feed.getNextOffset());
+  }
+
+  /** Returns whether the stream has ended and its last record has been delivered. */
+  public boolean isAtEnd() {
+    return feed.getEnd() != null && position.incarnation() == feed.getIncarnation() && isAtTail();
+  }
+
   /** Stops delivery. Pages that were already requested, of about 128 KiB each, may still arrive. */
   public void pause() {
     paused = true;
@@ -137,8 +147,12 @@ public final class TailCursor implements Cancellable {
   }
 
   private void bindIncarnation(StreamInfo info, long offset) {
+    boolean created = started && position.incarnation() == 0;
     position = new TailPosition(info.incarnation(), offset);
     contentType = info.contentType();
+    if (created && !closed) {
+      listener.onCreated(info);
+    }
   }
 
   void onSnapshot(@Nullable StreamInfo info) {

@@ -16,6 +16,9 @@ public interface TailListener {
    */
   default void onStart(@Nullable StreamInfo stream) {}
 
+  /** Reports the creation of the stream that the cursor waited for, before its first record. */
+  default void onCreated(StreamInfo stream) {}
+
   void onEvent(TailEvent event);
 
   /**

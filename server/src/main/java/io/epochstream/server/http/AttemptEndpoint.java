@@ -1,0 +1,172 @@
+package io.epochstream.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code POST /v1/attempts/*}. A single operation runs as a batch of one. */
+final class AttemptEndpoint {
+  private final ContentKindCache kindCache;
+
+  AttemptEndpoint(ContentKindCache kindCache) {
+    this.kindCache = kindCache;
+  }
+
+  void executeOperation(HttpExchange exchange, String operation) {
+    JsonFields fields = parseBody(exchange);
+    Batch batch =
+        new Batch(
+            exchange,
+            results -> {
+              if (results.get(0) instanceof Response.Refused refusal) {
+                exchange.sendRefusal(refusal);
+              } else {
+                exchange.sendJson(200, JsonReplies.createAttemptReply(results.get(0)));
+              }
+            });
+    batch.addCommand(() -> AttemptOperation.parseCommand(operation, fields));
+    batch.start();
+  }
+
+  void executeBatch(HttpExchange exchange) {
+    Batch batch =
+        new Batch(
+            exchange,
+            results -> {
+              ObjectNode reply = JsonReplies.createObject();
+              ArrayNode array = reply.putArray("results");
+              for (Response result : results) {
+                ObjectNode node = JsonReplies.createAttemptReply(result);
+                array.add(result instanceof Response.Refused ? node : node.put("status", 200));
+              }
+              exchange.sendJson(200, reply);
+            });
+    for (JsonFields fields : parseBody(exchange).getOperations()) {
+      batch.addCommand(() -> AttemptOperation.parseCommand(fields.getString("op"), fields));
+    }
+    batch.start();
+  }
+
+  private static JsonFields parseBody(HttpExchange exchange) {
+    return JsonBody.parseObject(exchange.getRequest().getBody(), AttemptOperation.FIELD_NAMES);
+  }
+
+  /** A valid command, the index of its result, and its stream's content kind if that is known. */
+  private record Step(int index, Command.AttemptCommand command, @Nullable ContentKind kind) {}
+
+  /**
+   * Looks up all unknown content kinds first, so that the commands are then sent in their order.
+   */
+  private final class Batch {
+    private final HttpExchange exchange;
+    private final Consumer<List<Response>> onResults;
+    private final List<Step> steps = new ArrayList<>();
+    private final TreeMap<Integer, Response> results = new TreeMap<>();
+    private final Map<AttemptId, ContentKind> openedKinds = new HashMap<>();
+    private final Set<String> unknownStreams = new LinkedHashSet<>();
+    private final Map<String, Response> descriptions = new HashMap<>();
+    private int commandCount;
+
+    Batch(HttpExchange exchange, Consumer<List<Response>> onResults) {
+      this.exchange = exchange;
+      this.onResults = onResults;
+    }
+
+    void addCommand(Supplier<Command.AttemptCommand> parser) {
+      int index = commandCount++;
+      try {
+        Command.AttemptCommand command = parser.get();
+        TextValues.checkStreamName(command.stream(), exchange.getSettings().limits());
+        exchange.checkAccess(Access.of(command));
+        steps.add(new Step(index, command, findKind(command)));
+      } catch (RefusalException e) {
+        results.put(index, e.getRefusal());
+      }
+    }
+
+    private @Nullable ContentKind findKind(Command.AttemptCommand command) {
+      ContentKind kind = null;
+      if (command instanceof Command.Open open) {
+        kind = ContentKind.of(open.contentType());
+        openedKinds.putIfAbsent(open.attempt(), kind);
+      } else if (command instanceof Command.Append) {
+        kind = openedKinds.getOrDefault(command.attempt(), kindCache.findKind(command.attempt()));
+        if (kind == null) {
+          unknownStreams.add(command.stream());
+        }
+      }
+      return kind;
+    }
+
+    void start() {
+      if (steps.isEmpty()) {
+        reportIfComplete();
+      } else if (unknownStreams.isEmpty()) {
+        steps.forEach(this::sendCommand);
+      }
+      for (String stream : unknownStreams) {
+        kindCache.describeStream(
+            stream,
+            response -> {
+              descriptions.put(stream, response);
+              if (descriptions.size() == unknownStreams.size()) {
+                exchange.runHandler(() -> steps.forEach(this::sendCommand));
+              }
+            });
+      }
+    }
+
+    private void sendCommand(Step step) {
+      try {
+        if (step.command() instanceof Command.Append append) {
+          ContentKind kind = step.kind() != null ? step.kind() : getDescribedKind(append.stream());
+          exchange.forwardRequest(
+              AttemptOperation.decodeRecords(append, kind),
+              response -> setResult(step, kind, response));
+        } else {
+          exchange.forwardRequest(
+              step.command(), response -> setResult(step, step.kind(), response));
+        }
+      } catch (RefusalException e) {
+        setResult(step, null, e.getRefusal());
+      }
+    }
+
+    private ContentKind getDescribedKind(String stream) {
+      Response response = requireNonNull(descriptions.get(stream));
+      if (response instanceof Response.Refused refusal) {
+        throw new RefusalException(refusal);
+      }
+      return ContentKind.of(((Response.Described) response).stream().contentType());
+    }
+
+    private void setResult(Step step, @Nullable ContentKind kind, Response response) {
+      if (kind != null && !(response instanceof Response.Refused)) {
+        kindCache.putKind(step.command().attempt(), kind);
+      }
+      results.put(step.index(), response);
+      reportIfComplete();
+    }
+
+    private void reportIfComplete() {
+      if (results.size() == commandCount) {
+        onResults.accept(List.copyOf(results.values()));
+      }
+    }
+  }
+}
