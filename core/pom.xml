@@ -15,5 +15,10 @@
       <groupId>io.epochstream</groupId>
       <artifactId>epochstream-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -223,6 +223,12 @@ final class AttemptWrites {
       return new Refused(
           refusal.code(), refusal.detail(), describeAttempts(stream, inDoubt), null, null);
     }
+    // An unprepared attempt is the highest of its task, so all the others are prepared.
+    int maxPrepared = shard.getSettings().limits().maxPreparedAttemptsPerTask();
+    if (producer.selectAttempts(other -> other.getEpoch().isSameTask(id.epoch())).size()
+        > maxPrepared) {
+      return Refusals.refuseLimit(id, maxPrepared, "prepared attempts per task");
+    }
 
     attempt.phase = Attempt.Phase.PREPARED;
     attempt.closesStream = command.close();

@@ -1,0 +1,76 @@
+package io.epochstream.core;
+
+import static io.epochstream.core.Commands.STREAM;
+import static io.epochstream.core.Commands.createId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.Response;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class RowCodecTest {
+  @Test
+  void decodersRejectOtherVersionsTruncationAndTrailingBytes() {
+    TestReplica replica = new TestReplica();
+    replica.writeCommitted(createId(1, 1, 1), "a");
+    replica.writePrepared(createId(1, 2, 1), "b");
+    replica.closeStream();
+
+    assertCorruptionRejected(
+        RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));
+    assertCorruptionRejected(
+        replica.producerRows.get(AttemptId.DEFAULT_PRODUCER), RowCodec::decodeProducer);
+    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), RowCodec::decodeShard);
+    replica.deleteStream();
+    assertCorruptionRejected(
+        RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));
+  }
+
+  @Test
+  void shardRowKeepsEveryField() {
+    ShardState shard =
+        new ShardState(
+            new ShardSettings(new Limits(1, 2, 3, 4, 5, 6, 7, 8), 9, Expiry.UNSET, 11, 12, 13),
+            14,
+            15,
+            16);
+
+    assertThat(RowCodec.decodeShard(RowCodec.encodeShard(shard)))
+        .usingRecursiveComparison()
+        .isEqualTo(shard);
+  }
+
+  @Test
+  void extremeEpochsSurviveARestart() {
+    TestReplica replica = new TestReplica();
+    AttemptId highest = createId(Epoch.MAX_COMPONENT, Epoch.MAX_COMPONENT, Epoch.MAX_COMPONENT);
+    replica.writeCommitted(createId(0, 0, 0), "a");
+    replica.writePrepared(highest, "b");
+    replica.restart();
+
+    assertThat(replica.commitAttempt(createId(0, 0, 0))).isEqualTo(new Response.Committed(0, 1));
+    assertThat(replica.commitAttempt(highest)).isEqualTo(new Response.Committed(1, 1));
+  }
+
+  private static void assertCorruptionRejected(byte[] row, Consumer<byte[]> decoder) {
+    decoder.accept(row);
+    for (int length = 0; length <= row.length + 1; length++) {
+      byte[] resized = Arrays.copyOf(row, length);
+      if (length != row.length) {
+        assertThatThrownBy(() -> decoder.accept(resized))
+            .isInstanceOf(MalformedDataException.class);
+      }
+    }
+    byte[] newerRow = row.clone();
+    newerRow[0] = 2;
+    assertThatThrownBy(() -> decoder.accept(newerRow))
+        .hasMessageEndingWith("format version is 2, expected 1");
+  }
+}
