@@ -1,0 +1,165 @@
+package io.epochstream.testkit.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.client.AsyncAttemptWriter;
+import io.epochstream.client.AttemptListener;
+import io.epochstream.client.AttemptSpec;
+import io.epochstream.client.EpochStreamException;
+import io.epochstream.testkit.history.HistoryEvent;
+import io.epochstream.testkit.history.Payloads;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The worker's side of one attempt: sends the writes that are due through the worker's client. */
+final class AttemptExecution implements AttemptListener {
+  private final EngineContext context;
+  private final ScheduledStep step;
+  private final ScheduledAttempt attempt;
+  private final HistoryEvent.AttemptStarted start;
+  private final WorkerPool.Worker worker;
+  private final long startedAtMs;
+  private @Nullable AsyncAttemptWriter writer;
+  private int sentRecordCount;
+  private int acknowledgedRecordCount;
+  private boolean prepareSent;
+  private boolean prepared;
+  private boolean refused;
+  private @Nullable Consumer<Boolean> prepareCallback;
+
+  AttemptExecution(
+      EngineContext context,
+      ScheduledStep step,
+      ScheduledAttempt attempt,
+      HistoryEvent.AttemptStarted start,
+      WorkerPool.Worker worker) {
+    this.context = context;
+    this.step = step;
+    this.attempt = attempt;
+    this.start = start;
+    this.worker = worker;
+    startedAtMs = context.loop.currentTimeMillis();
+  }
+
+  long getWriterId() {
+    return start.writer();
+  }
+
+  /** Catches up with the schedule, as far as the client's buffer allows. */
+  void sendDueWrites() {
+    if (refused || prepareSent || !attempt.isOpenDue()) {
+      return;
+    }
+    if (writer == null) {
+      writer = worker.client.openAttempt(createSpec(), this);
+    }
+    if (appendDueRecords(writer) && attempt.isPrepareDue()) {
+      prepareSent = true;
+      // A future would swallow an exception from the engine, so the continuation is a loop task.
+      writer
+          .prepare(step.kind == ScheduledStep.Kind.CLOSE)
+          .thenRun(() -> context.loop.execute(this::onPrepared));
+    }
+  }
+
+  private AttemptSpec createSpec() {
+    return AttemptSpec.builder(start.stream(), start.epoch(), startedAtMs)
+        .producer(start.producer())
+        .writer(Payloads.formatWriter(start.writer()))
+        .concurrentTasks(start.concurrentTasks())
+        .singleProducer(!step.workflow.steps.hasChildren())
+        .build();
+  }
+
+  private boolean appendDueRecords(AsyncAttemptWriter writer) {
+    while (sentRecordCount < attempt.getDueRecordCount()) {
+      byte[] record =
+          attempt.script.profile().records().createRecord(start.writer(), sentRecordCount);
+      if (!writer.tryAppend(record)) {
+        return false;
+      }
+      if (!step.isScripted()
+          && context.drawBoolean(context.options.faults().duplicateAppendRate())) {
+        context.extraWrites.scheduleDuplicate(
+            worker.client, writer.getId(), sentRecordCount, record);
+      }
+      sentRecordCount++;
+      context.history.add(new HistoryEvent.AppendSent(start.writer(), sentRecordCount));
+      context.counters.increment(EngineCounter.RECORDS_APPENDED);
+    }
+    return true;
+  }
+
+  /** Tells {@code callback} whether {@code prepare} succeeded, at once if that is already known. */
+  void awaitPrepare(Consumer<Boolean> callback) {
+    prepareCallback = callback;
+    notifyPrepareResult();
+  }
+
+  private void onPrepared() {
+    prepared = true;
+    notifyPrepareResult();
+  }
+
+  private void notifyPrepareResult() {
+    Consumer<Boolean> callback = prepareCallback;
+    if (callback != null && (prepared || refused)) {
+      prepareCallback = null;
+      callback.accept(prepared);
+    }
+  }
+
+  /** Sends {@code commit} once. If it fails, the successor or the resolver delivers the outcome. */
+  void sendCommit(Runnable onResponse) {
+    requireNonNull(writer)
+        .commit()
+        .whenComplete(
+            (committed, error) ->
+                context.loop.execute(
+                    () -> {
+                      if (error == null) {
+                        step.getListener()
+                            .onCommitAcknowledged(attempt.schedule, committed.offset());
+                      }
+                      onResponse.run();
+                    }));
+  }
+
+  void sendAbort() {
+    if (writer != null) {
+      // Aborting fails a pending prepare locally, which is not a refusal by the store.
+      refused = true;
+      writer.abort();
+    }
+  }
+
+  @Override
+  public void onAcknowledged(long nextSequence) {
+    context.history.add(new HistoryEvent.AppendAcknowledged(start.writer(), nextSequence));
+    if (!attempt.isResumed()) {
+      step.getListener()
+          .onAppendsAcknowledged(attempt.schedule, acknowledgedRecordCount, (int) nextSequence);
+    }
+    acknowledgedRecordCount = (int) nextSequence;
+  }
+
+  @Override
+  public void onWritable() {
+    sendDueWrites();
+  }
+
+  @Override
+  public void onFailure(EpochStreamException failure) {
+    if (refused) {
+      return;
+    }
+    refused = true;
+    if (attempt.isResumed() && !failure.getCode().isRetryable()) {
+      context.counters.increment(EngineCounter.ZOMBIES_REFUSED);
+    }
+    context.history.add(
+        new HistoryEvent.RequestRefused(start.writer(), "Write", failure.getCode()));
+    context.listener.onWriteRefused(requireNonNull(writer).getId(), failure.getRefusal());
+    context.loop.execute(this::notifyPrepareResult);
+  }
+}

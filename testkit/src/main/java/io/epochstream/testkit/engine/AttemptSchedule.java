@@ -1,0 +1,63 @@
+package io.epochstream.testkit.engine;
+
+import java.util.random.RandomGenerator;
+
+/** When an attempt's operations are due, on the loop's monotonic clock. */
+public final class AttemptSchedule {
+  /** The time of an operation that is not scheduled. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private final Workflow workflow;
+  private final long[] recordNanos;
+  private final boolean outcomeLost;
+  private final long completionNanos;
+  private long withdrawalNanos = NEVER;
+
+  AttemptSchedule(
+      Workflow workflow, AttemptScript script, long startNanos, RandomGenerator random) {
+    this.workflow = workflow;
+    outcomeLost = script.fault() == AttemptFault.LOST_OUTCOME;
+    StepProfile profile = script.profile();
+    recordNanos = new long[(int) Math.round(profile.recordCount().sample(random))];
+    long timeNanos = startNanos;
+    for (int i = 0; i < recordNanos.length; i++) {
+      timeNanos += profile.recordGapMs().sampleMillisAsNanos(random);
+      recordNanos[i] = timeNanos;
+    }
+    completionNanos = timeNanos + profile.completeDelayMs().sampleMillisAsNanos(random);
+  }
+
+  public Workflow getWorkflow() {
+    return workflow;
+  }
+
+  /** Returns the number of records that the attempt writes if nothing stops it. */
+  public int getRecordCount() {
+    return recordNanos.length;
+  }
+
+  public long getRecordNanos(int sequence) {
+    return recordNanos[sequence];
+  }
+
+  /** Returns when the attempt completes if nothing stops it. */
+  public long getCompletionNanos() {
+    return completionNanos;
+  }
+
+  /**
+   * Returns the time of the failure report or of the successor's start, or {@link #NEVER} until
+   * then.
+   */
+  public long getWithdrawalNanos() {
+    return withdrawalNanos;
+  }
+
+  void setWithdrawalNanos(long withdrawalNanos) {
+    this.withdrawalNanos = withdrawalNanos;
+  }
+
+  public boolean isOutcomeLost() {
+    return outcomeLost;
+  }
+}

@@ -1,0 +1,39 @@
+package io.epochstream.testkit.engine;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Response;
+
+/**
+ * Observes an engine, on its loop. Times are values of the loop's monotonic clock.
+ *
+ * <p>The first four methods follow the schedule, which assumes a store without latency. They are
+ * called on time even if the store is down. The others report what happened.
+ */
+public interface EngineListener {
+  EngineListener NONE = new EngineListener() {};
+
+  /** A step that {@code runStep} or {@code runScript} accepted has completed or was cancelled. */
+  default void onStepFinished(Workflow workflow, StepProfile profile, long scheduledNanos) {}
+
+  /**
+   * The stream of {@code workflow} accepts no more steps. Unless it was terminated, it closes once
+   * its running steps have finished. This precedes {@link #onStepFinished} for the causing step.
+   */
+  default void onWorkflowEnding(Workflow workflow, long scheduledNanos, boolean terminated) {}
+
+  default void onCompletionDue(AttemptSchedule attempt) {}
+
+  /** The attempt's failure is reported, or its successor starts. */
+  default void onWithdrawalDue(AttemptSchedule attempt) {}
+
+  /** The records in {@code [fromSequence, toSequence)} are durable. */
+  default void onAppendsAcknowledged(AttemptSchedule attempt, int fromSequence, int toSequence) {}
+
+  /** The worker's own {@code commit} was acknowledged. */
+  default void onCommitAcknowledged(AttemptSchedule attempt, long offset) {}
+
+  default void onWriteRefused(AttemptId attempt, Response.Refused refusal) {}
+
+  /** A scheduled action ran {@code lagNanos} after its time. */
+  default void onTimerLag(long lagNanos) {}
+}

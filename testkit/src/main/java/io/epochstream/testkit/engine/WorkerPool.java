@@ -1,0 +1,72 @@
+package io.epochstream.testkit.engine;
+
+import io.epochstream.client.AsyncClient;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The engine's workers, and which of them can take an attempt. */
+final class WorkerPool {
+  /** One worker process with its own client. */
+  static final class Worker {
+    AsyncClient client;
+
+    Worker(AsyncClient client) {
+      this.client = client;
+    }
+  }
+
+  private final Supplier<AsyncClient> clientFactory;
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Worker> availableWorkers;
+
+  WorkerPool(int workerCount, Supplier<AsyncClient> clientFactory) {
+    this.clientFactory = clientFactory;
+    for (int i = 0; i < workerCount; i++) {
+      workers.add(new Worker(clientFactory.get()));
+    }
+    availableWorkers = new ArrayList<>(workers);
+  }
+
+  boolean hasAvailableWorker() {
+    return !availableWorkers.isEmpty();
+  }
+
+  /** Picks an available worker uniformly, or any worker if none is available. */
+  Worker pickWorker(RandomGenerator random) {
+    List<Worker> candidates = hasAvailableWorker() ? availableWorkers : workers;
+    return candidates.get(random.nextInt(candidates.size()));
+  }
+
+  /** Makes a random {@code share} of the available workers unavailable, and returns them. */
+  Set<Worker> suspendWorkers(double share, RandomGenerator random) {
+    Collections.shuffle(availableWorkers, new Random(random.nextLong()));
+    List<Worker> chosen =
+        availableWorkers.subList(0, (int) Math.round(share * availableWorkers.size()));
+    Set<Worker> suspended = new LinkedHashSet<>(chosen);
+    chosen.clear();
+    return suspended;
+  }
+
+  void resumeWorkers(Set<Worker> suspended) {
+    availableWorkers.addAll(suspended);
+  }
+
+  /** Resumes {@code suspended} with new clients. */
+  void replaceWorkers(Set<Worker> suspended) {
+    for (Worker worker : suspended) {
+      worker.client.close();
+      worker.client = clientFactory.get();
+    }
+    resumeWorkers(suspended);
+  }
+
+  void close() {
+    workers.forEach(worker -> worker.client.close());
+  }
+}

@@ -1,0 +1,103 @@
+package io.epochstream.testkit.history;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of one partition of the streams. Checks each event as it is added, and optionally
+ * writes it to a history directory. Confined to one thread at a time.
+ */
+public final class History {
+  private final LongSupplier nanoClock;
+  private final @Nullable HistoryFileWriter file;
+  private final HistoryChecker checker = new HistoryChecker();
+  private Consumer<HistoryEvent> listener = event -> {};
+  private long readerCount;
+
+  private History(LongSupplier nanoClock, @Nullable HistoryFileWriter file) {
+    this.nanoClock = nanoClock;
+    this.file = file;
+  }
+
+  /** Returns a history that is checked but not stored. */
+  public static History create(LongSupplier nanoClock) {
+    return new History(nanoClock, null);
+  }
+
+  /**
+   * Returns a history that is also stored, as one of {@code partitionCount} files in {@code
+   * directory}.
+   *
+   * @throws IOException if the partition's file exists or cannot be created
+   */
+  public static History record(
+      LongSupplier nanoClock, Path directory, int partitionIndex, int partitionCount)
+      throws IOException {
+    return new History(nanoClock, new HistoryFileWriter(directory, partitionIndex, partitionCount));
+  }
+
+  public void add(HistoryEvent event) {
+    long timeNanos = nanoClock.getAsLong();
+    if (file != null) {
+      file.writeEvent(timeNanos, event);
+    }
+    listener.accept(event);
+    checker.checkEvent(timeNanos, event);
+  }
+
+  /**
+   * Checks that {@code bytes}, taken from a table or a committed log entry, hold no record that was
+   * sent after its fence.
+   */
+  public void checkStoredBytes(byte[] bytes) {
+    Payloads.findRecords(bytes)
+        .filter(stored -> checker.hasWriter(stored.writer()))
+        .forEach(this::add);
+  }
+
+  /** Passes each later event to {@code listener}, before the event is checked. */
+  public void setListener(Consumer<HistoryEvent> listener) {
+    this.listener = listener;
+  }
+
+  /** Registers a reader. Call this before it connects. */
+  public ReaderHistory startReader(String stream, boolean provisional, long offset) {
+    long reader = readerCount++;
+    add(new HistoryEvent.ReaderStarted(reader, stream, provisional, offset));
+    return new ReaderHistory(this, reader);
+  }
+
+  /** Returns the highest tail offset that a commit acknowledgement or a delivery has shown. */
+  public long getKnownTailOffset(String stream) {
+    return checker.getStream(stream).getKnownTailOffset();
+  }
+
+  /** Returns the tail offset that the stream must reach once all outcomes are delivered. */
+  public long getCompletedRecordCount(String stream) {
+    return checker.getStream(stream).completedRecordCount;
+  }
+
+  public boolean isCloseAcknowledged(String stream) {
+    return checker.getStream(stream).closeAcknowledged;
+  }
+
+  boolean isReaderComplete(long reader) {
+    return checker.getReader(reader).isComplete();
+  }
+
+  /** Returns the number of violations so far. */
+  public int getViolationCount() {
+    return checker.getViolationCount();
+  }
+
+  /** Closes the file and returns the verdict. Later events are not stored. */
+  public CheckResult finish() {
+    if (file != null) {
+      file.close();
+    }
+    return checker.getResult();
+  }
+}

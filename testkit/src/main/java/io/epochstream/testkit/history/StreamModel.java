@@ -1,0 +1,147 @@
+package io.epochstream.testkit.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What the checker knows about one stream: its fences, and the offset of each completed attempt.
+ */
+final class StreamModel {
+  final String name;
+  int completedAttemptCount;
+  long completedRecordCount;
+  boolean workflowEnded;
+
+  /**
+   * Whether the store has acknowledged an {@code open}. Until then there may be no stream to close.
+   */
+  boolean created;
+
+  /** Whether a reader has read the whole stream since the engine last changed it. */
+  boolean verified = true;
+
+  boolean closeAcknowledged;
+  private final List<AttemptModel> unfencedAttempts = new ArrayList<>(0);
+
+  /** The attempts whose offset has been observed, in offset order. */
+  private final List<AttemptModel> placedAttempts = new ArrayList<>(0);
+
+  StreamModel(String name) {
+    this.name = name;
+  }
+
+  void addAttempt(AttemptModel attempt) {
+    verified = false;
+    if (attempt.start.replay()) {
+      attempt.fence(Promise.REPLAY);
+    } else if (closeAcknowledged) {
+      attempt.fence(Promise.CLOSE);
+    } else {
+      unfencedAttempts.add(attempt);
+    }
+  }
+
+  void fenceAttempts(Promise promise, Predicate<AttemptModel> isFenced) {
+    for (int i = unfencedAttempts.size() - 1; i >= 0; i--) {
+      if (isFenced.test(unfencedAttempts.get(i))) {
+        unfencedAttempts.remove(i).fence(promise);
+      }
+    }
+  }
+
+  void acknowledgeOpen(AttemptModel attempt) {
+    created = true;
+    for (AttemptModel other : unfencedAttempts) {
+      // A second writer of the epoch must be refused even for writes that it has already sent.
+      if (attempt.supersedes(other) && other.start.epoch().equals(attempt.start.epoch())) {
+        other.fence(Promise.FENCING);
+        other.lastAllowedWrite = 0;
+      }
+    }
+    fenceAttempts(Promise.FENCING, attempt::supersedes);
+  }
+
+  void acknowledgeClose() {
+    closeAcknowledged = true;
+    fenceAttempts(Promise.CLOSE, attempt -> true);
+  }
+
+  long getKnownTailOffset() {
+    return getEndOffset(placedAttempts.size() - 1);
+  }
+
+  private long getEndOffset(int index) {
+    return index < 0 ? 0 : placedAttempts.get(index).offset + placedAttempts.get(index).recordCount;
+  }
+
+  /**
+   * Checks an observation that the completed {@code attempt} starts at {@code offset} against all
+   * earlier ones.
+   */
+  void checkOffset(AttemptModel attempt, long offset, Violations violations) {
+    if (attempt.recordCount == 0 || (offset >= 0 && attempt.offset == offset)) {
+      return;
+    }
+    if (attempt.offset != AttemptModel.UNKNOWN) {
+      violations.report(
+          Promise.EXACTLY_ONCE,
+          this,
+          "%s starts at both offset %d and offset %d",
+          attempt,
+          attempt.offset,
+          offset);
+      return;
+    }
+    if (offset < 0 || offset + attempt.recordCount > completedRecordCount) {
+      violations.report(
+          Promise.EXACTLY_ONCE,
+          this,
+          "%s has %d records from offset %d, but only %d records have completed",
+          attempt,
+          attempt.recordCount,
+          offset,
+          completedRecordCount);
+      return;
+    }
+    int index = placedAttempts.size();
+    while (index > 0 && placedAttempts.get(index - 1).offset >= offset + attempt.recordCount) {
+      index--;
+    }
+    if (getEndOffset(index - 1) > offset) {
+      violations.report(
+          Promise.SINGLE_ORDER,
+          this,
+          "%s at offset %d overlaps %s",
+          attempt,
+          offset,
+          placedAttempts.get(index - 1));
+      return;
+    }
+    attempt.offset = offset;
+    placedAttempts.add(index, attempt);
+    checkStepOrder(index, violations);
+  }
+
+  /**
+   * Checks that no attempt from {@code fromIndex} on follows a task that was scheduled after it
+   * completed.
+   */
+  private void checkStepOrder(int fromIndex, Violations violations) {
+    int maxPredecessorCount =
+        fromIndex == 0 ? 0 : placedAttempts.get(fromIndex - 1).maxPredecessorCount;
+    for (AttemptModel attempt : placedAttempts.subList(fromIndex, placedAttempts.size())) {
+      boolean alreadyReported = attempt.completionIndex < attempt.maxPredecessorCount;
+      if (attempt.completionIndex < maxPredecessorCount && !alreadyReported) {
+        violations.report(
+            Promise.SINGLE_ORDER,
+            this,
+            "%s at offset %d follows a step that was scheduled after it completed",
+            attempt,
+            attempt.offset);
+      }
+      maxPredecessorCount = Math.max(maxPredecessorCount, attempt.start.predecessorCount());
+      attempt.maxPredecessorCount = maxPredecessorCount;
+    }
+  }
+}
