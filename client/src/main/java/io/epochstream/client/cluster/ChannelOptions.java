@@ -1,0 +1,76 @@
+package io.epochstream.client.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+
+/**
+ * The settings of a {@link RoutingChannel}.
+ *
+ * @param linger how long an append on a busy connection waits to share a packet. Zero also asks
+ *     servers not to delay append acknowledgements
+ * @param requestTimeout how long a request is resent before it fails with {@code UNAVAILABLE}
+ * @param overloadTimeout how long a request is resent after {@code OVERLOADED}
+ * @param subscriptionTimeout how long a subscription may be without a responsive leader
+ * @param token the credential for the handshake, or empty
+ */
+public record ChannelOptions(
+    Duration linger,
+    Duration requestTimeout,
+    Duration overloadTimeout,
+    Duration subscriptionTimeout,
+    String token) {
+  public static final ChannelOptions DEFAULT =
+      new ChannelOptions(
+          Duration.ofMillis(5),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(5),
+          "");
+
+  public ChannelOptions {
+    checkArgument(
+        !linger.isNegative() && linger.toMillis() <= 1000,
+        "linger must be between 0 and 1 s: %s",
+        linger);
+    checkArgument(
+        requestTimeout.toNanos() > 0, "requestTimeout must be positive: %s", requestTimeout);
+    checkArgument(
+        overloadTimeout.toNanos() >= 0,
+        "overloadTimeout must not be negative: %s",
+        overloadTimeout);
+    checkArgument(
+        subscriptionTimeout.toNanos() > 0,
+        "subscriptionTimeout must be positive: %s",
+        subscriptionTimeout);
+    requireNonNull(token, "token");
+  }
+
+  public ChannelOptions withLinger(Duration value) {
+    return new ChannelOptions(value, requestTimeout, overloadTimeout, subscriptionTimeout, token);
+  }
+
+  public ChannelOptions withRequestTimeout(Duration value) {
+    return new ChannelOptions(linger, value, overloadTimeout, subscriptionTimeout, token);
+  }
+
+  public ChannelOptions withOverloadTimeout(Duration value) {
+    return new ChannelOptions(linger, requestTimeout, value, subscriptionTimeout, token);
+  }
+
+  public ChannelOptions withSubscriptionTimeout(Duration value) {
+    return new ChannelOptions(linger, requestTimeout, overloadTimeout, value, token);
+  }
+
+  public ChannelOptions withToken(String value) {
+    return new ChannelOptions(linger, requestTimeout, overloadTimeout, subscriptionTimeout, value);
+  }
+
+  /** Omits the token, so that it cannot reach a log. */
+  @Override
+  public String toString() {
+    return "ChannelOptions[linger=%s, requestTimeout=%s, overloadTimeout=%s, subscriptionTimeout=%s]"
+        .formatted(linger, requestTimeout, overloadTimeout, subscriptionTimeout);
+  }
+}

@@ -1,0 +1,54 @@
+package io.epochstream.client.cluster;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** A node's address, with its current connection or the backoff before the next one. */
+final class Endpoint {
+  private final HostAndPort address;
+  private @Nullable NodeConnection connection;
+  private int failureCount;
+  private long reconnectAtNanos;
+  private String lastFailure = "";
+
+  Endpoint(HostAndPort address) {
+    this.address = address;
+  }
+
+  HostAndPort getAddress() {
+    return address;
+  }
+
+  @Nullable NodeConnection getConnection() {
+    return connection;
+  }
+
+  void setConnection(NodeConnection connection) {
+    this.connection = connection;
+  }
+
+  boolean mayConnect(long nowNanos) {
+    return failureCount == 0 || nowNanos - reconnectAtNanos >= 0;
+  }
+
+  boolean hasFailed() {
+    return failureCount > 0;
+  }
+
+  void resetBackoff() {
+    failureCount = 0;
+  }
+
+  void recordFailure(String reason, EventLoop loop) {
+    connection = null;
+    lastFailure = reason;
+    reconnectAtNanos =
+        loop.nanoTime() + Backoff.RECONNECT.drawDelayNanos(++failureCount, loop.getRandom());
+  }
+
+  @Override
+  public String toString() {
+    return failureCount > 0 ? address + " (" + lastFailure + ")" : address.toString();
+  }
+}

@@ -1,0 +1,284 @@
+package io.epochstream.client.cluster;
+
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.wire.ClientMessageEncoder;
+import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.ServerMessageDecoder;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import io.epochstream.runtime.Service;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one node: the handshake, batching, the send window and liveness probes. */
+final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Handler {
+  private static final int PING_AFTER_TICKS = 20;
+  private static final int CLOSE_AFTER_TICKS = 80;
+
+  /** The slowest transfer of one large message that does not count as silence: 160 KiB/s. */
+  private static final int MIN_BYTES_PER_TICK = 8 << 10;
+
+  /** An append does not linger on a connection that has sent nothing for this long. */
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final Endpoint endpoint;
+  private final long lingerNanos;
+  private final Connection connection;
+  private final ClientMessageEncoder encoder;
+  private final Runnable flushTask = this::flushMessages;
+
+  /** By id. Those from {@link #nextUnsentId} on form the send queue. */
+  private final Long2ObjectMap<PendingRequest> requests = new Long2ObjectOpenHashMap<>(16);
+
+  private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>(0);
+  private long nextRequestId;
+  private long nextUnsentId;
+  private long nextSubscriptionId;
+  private long lingeringBytes;
+  private int inFlightCount;
+  private long inFlightBytes;
+  private int largestInFlightBytes;
+  private long lastFlushNanos;
+  private @Nullable Cancellable lingerTimer;
+  private boolean flushScheduled;
+  private boolean windowFull;
+
+  /** Counts ticks and not time, so that a pause of this process is not blamed on the node. */
+  private int silentTicks;
+
+  private boolean welcomed;
+  private @Nullable String closeReason;
+
+  NodeConnection(
+      EventLoop loop,
+      Network network,
+      Topology topology,
+      Endpoint endpoint,
+      Hello hello,
+      long lingerNanos) {
+    this.loop = loop;
+    this.topology = topology;
+    this.endpoint = endpoint;
+    this.lingerNanos = lingerNanos;
+    this.lastFlushNanos = loop.nanoTime() - IDLE_NANOS;
+    this.connection = network.connect(endpoint.getAddress(), Service.CLIENT, this);
+    this.encoder =
+        new ClientMessageEncoder(new FrameWriter(connection::allocateFrame, connection::send));
+    encoder.writeHello(hello);
+    encoder.flush();
+  }
+
+  Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  boolean isReady() {
+    return welcomed && closeReason == null;
+  }
+
+  long getSilenceNanos() {
+    return silentTicks * RoutingChannel.TICK_NANOS;
+  }
+
+  void enqueueRequest(PendingRequest request, boolean mayLinger) {
+    request.connection = this;
+    request.sent = false;
+    request.id = nextRequestId++;
+    requests.put(request.id, request);
+    if (!mayLinger || lingerNanos == 0 || request.startNanos - lastFlushNanos >= IDLE_NANOS) {
+      scheduleFlush();
+    } else if (lingerTimer == null && !flushScheduled) {
+      lingerTimer = loop.schedule(lingerNanos, flushTask);
+    }
+    addLingeringBytes(request.getCostBytes());
+  }
+
+  /** Ends the linger early once the queued appends fill a frame. */
+  void addLingeringBytes(int byteCount) {
+    lingeringBytes += byteCount;
+    if (lingeringBytes >= WireProtocol.TARGET_FRAME_BYTES) {
+      scheduleFlush();
+    }
+  }
+
+  /** Forgets {@code request}: it is not sent if still queued, and its response is ignored. */
+  void removeRequest(PendingRequest request) {
+    requests.remove(request.id);
+    request.connection = null;
+    if (request.sent) {
+      inFlightBytes -= request.getCostBytes();
+      if (--inFlightCount == 0) {
+        largestInFlightBytes = 0;
+      }
+      if (windowFull) {
+        scheduleFlush();
+      }
+    }
+  }
+
+  long addSubscription(Subscription subscription, String stream, boolean provisional) {
+    long id = nextSubscriptionId++;
+    subscriptions.put(id, subscription);
+    encoder.writeSubscribe(id, stream, provisional);
+    scheduleFlush();
+    return id;
+  }
+
+  void removeSubscription(long id) {
+    if (subscriptions.remove(id) != null && isReady()) {
+      encoder.writeUnsubscribe(id);
+      scheduleFlush();
+    }
+  }
+
+  /** Flushes after the loop's current tasks, whose messages thus share the frame. */
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.execute(flushTask);
+    }
+  }
+
+  private void flushMessages() {
+    flushScheduled = false;
+    lingeringBytes = 0;
+    if (lingerTimer != null) {
+      lingerTimer.cancel();
+      lingerTimer = null;
+    }
+    lastFlushNanos = loop.nanoTime();
+    for (; nextUnsentId < nextRequestId && isReady(); nextUnsentId++) {
+      windowFull =
+          inFlightCount >= WireProtocol.WINDOW_REQUESTS
+              || inFlightBytes >= WireProtocol.WINDOW_BYTES;
+      if (windowFull) {
+        break;
+      }
+      PendingRequest request = requests.get(nextUnsentId);
+      if (request != null) {
+        encoder.writeRequest(request.id, request.buildRequest(), lastFlushNanos);
+        request.sent = true;
+        inFlightCount++;
+        inFlightBytes += request.getCostBytes();
+        largestInFlightBytes = Math.max(largestInFlightBytes, request.getCostBytes());
+      }
+    }
+    encoder.flush();
+  }
+
+  /**
+   * Detects a half-open connection. Failover does not depend on it.
+   *
+   * @param awaitsPushes whether silence matters even if no request is in flight
+   */
+  void checkLiveness(boolean awaitsPushes) {
+    if (!awaitsPushes && inFlightCount == 0) {
+      return;
+    }
+    if (++silentTicks == PING_AFTER_TICKS) {
+      encoder.writePing();
+      scheduleFlush();
+    } else if (silentTicks > CLOSE_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK) {
+      close("silent for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos()) + " ms");
+    }
+  }
+
+  void close(String reason) {
+    if (closeReason == null) {
+      closeReason = reason;
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    if (closeReason == null) {
+      silentTicks = 0;
+      ServerMessageDecoder.decodeFrame(frame, this);
+    }
+  }
+
+  @Override
+  public void onClose() {
+    if (closeReason == null) {
+      closeReason = welcomed ? "connection lost" : "connection failed";
+    }
+    endpoint.recordFailure(closeReason, loop);
+    topology.onConnectionClosed(this);
+  }
+
+  @Override
+  public void onWelcome(String clusterId) {
+    if (topology.acceptWelcome(clusterId)) {
+      welcomed = true;
+      endpoint.resetBackoff();
+    } else {
+      close("member of another cluster, " + clusterId);
+    }
+  }
+
+  @Override
+  public void onReject(Response.Refused refusal) {
+    close(refusal.detail());
+    topology.onReject(refusal);
+  }
+
+  @Override
+  public void onRoutingTable(RoutingTable table) {
+    if (isReady()) {
+      topology.onRoutingTable(table);
+    }
+  }
+
+  @Override
+  public void onLeader(ShardLeader leader) {
+    if (isReady()) {
+      topology.onLeader(leader, endpoint);
+    }
+  }
+
+  @Override
+  public void onResponse(long requestId, Response response) {
+    PendingRequest request = requests.get(requestId);
+    if (request != null) {
+      request.pipeline.onResponse(request, response);
+    }
+  }
+
+  @Override
+  public void onAppendAck(long requestId) {
+    PendingRequest request = requests.get(requestId);
+    if (request != null) {
+      request.pipeline.onResponse(request, new Response.Appended(request.getEndSequence()));
+    }
+  }
+
+  @Override
+  public void onChange(long subscriptionId, StreamChange change) {
+    Subscription subscription = subscriptions.get(subscriptionId);
+    if (subscription != null) {
+      subscription.onChange(change);
+    }
+  }
+
+  @Override
+  public void onSubscriptionEnd(long subscriptionId, Response cause) {
+    Subscription subscription = subscriptions.remove(subscriptionId);
+    if (subscription != null) {
+      subscription.onEnd(cause);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.epochstream.client.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request that awaits its final response, with any later appends that were merged into it. */
+final class PendingRequest {
+  /** Small enough that merging does not push valid appends past a server's request limit. */
+  private static final int MAX_MERGED_BYTES = 16 << 10;
+
+  final RequestPipeline pipeline;
+  final long startNanos;
+
+  // The current transmission, which NodeConnection maintains.
+  @Nullable NodeConnection connection;
+  long id;
+  boolean sent;
+
+  // The resend state, which RequestPipeline maintains.
+  long deadlineNanos;
+  boolean maybeApplied;
+  Response.@Nullable Refused heldRefusal;
+  Response.@Nullable Refused lastOverload;
+  @Nullable Response finalResponse;
+
+  private final Consumer<Response> callback;
+  private Request request;
+  private @Nullable List<RecordBatch> mergedBatches;
+  private int callCount = 1;
+  private int costBytes;
+  private long endSequence;
+
+  PendingRequest(
+      RequestPipeline pipeline,
+      Request request,
+      Consumer<Response> callback,
+      long startNanos,
+      long timeoutNanos) {
+    this.pipeline = pipeline;
+    this.request = request;
+    this.callback = callback;
+    this.startNanos = startNanos;
+    this.deadlineNanos = startNanos + timeoutNanos;
+    this.costBytes = WireProtocol.getCostBytes(request);
+    if (request instanceof Command.Append append) {
+      endSequence = append.sequence() + append.records().getRecordCount();
+    }
+  }
+
+  /**
+   * Extends an append that was never sent. Both must have one callback, so that an invalid record
+   * from one caller cannot get another caller's records refused.
+   */
+  boolean tryMergeAppend(Command.Append next, Consumer<Response> nextCallback) {
+    if (sent
+        || maybeApplied
+        || finalResponse != null
+        || callback != nextCallback
+        || !(request instanceof Command.Append append)
+        || next.sequence() != endSequence
+        || costBytes + next.records().getSizeBytes() > MAX_MERGED_BYTES
+        || !next.attempt().equals(append.attempt())) {
+      return false;
+    }
+    if (mergedBatches == null) {
+      mergedBatches = new ArrayList<>();
+      mergedBatches.add(append.records());
+    }
+    mergedBatches.add(next.records());
+    endSequence += next.records().getRecordCount();
+    costBytes += next.records().getSizeBytes();
+    callCount++;
+    return true;
+  }
+
+  Request buildRequest() {
+    if (mergedBatches != null) {
+      Command.Append first = (Command.Append) request;
+      request =
+          new Command.Append(first.attempt(), first.sequence(), RecordBatch.concat(mergedBatches));
+      mergedBatches = null;
+    }
+    return request;
+  }
+
+  /** Returns whether a second application has no further effect. */
+  boolean isIdempotent() {
+    if (request instanceof Command.PlainAppend append) {
+      return append.producer() != null;
+    }
+    // A repeated delete could remove the name's next incarnation.
+    return !(request instanceof Command.Delete delete && delete.incarnation() == 0);
+  }
+
+  int getCostBytes() {
+    return costBytes;
+  }
+
+  int getPayloadBytes() {
+    return request instanceof Command.Append ? costBytes : WireProtocol.getPayloadBytes(request);
+  }
+
+  long getEndSequence() {
+    return endSequence;
+  }
+
+  /** Passes the final response to the callback, once for each merged call. */
+  void invokeCallback(EventLoop loop) {
+    for (int i = 0; i < callCount; i++) {
+      RoutingChannel.invokeCallback(loop, callback, requireNonNull(finalResponse));
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package io.epochstream.client.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unanswered commands of one stream in call order, or one query.
+ *
+ * <p>A leader may turn away an {@code open} and accept the pipelined append behind it, which it
+ * then refuses as {@code NOT_OPEN}. So a success is final at once, but a refusal is final only when
+ * every earlier request has its final response. If one of those must be resent, the pipeline stops
+ * sending, collects the outstanding responses, and resends in order everything that did not
+ * succeed. That is safe because a refused request stores nothing.
+ */
+final class RequestPipeline {
+  /** How long a deposed leader may take to answer a request that cannot be resent. */
+  private static final long DEPOSED_LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final RequestTracker tracker;
+  private final Object key;
+  private final long hash;
+  private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>(4);
+  private @Nullable NodeConnection target;
+
+  /** The number of requests that are queued or in flight on a connection. */
+  private int attachedCount;
+
+  private boolean resendNeeded;
+  private @Nullable Cancellable backoffTimer;
+  private boolean overloaded;
+  private int failureCount;
+
+  /** The retryable refusal that ended a request, which may explain the refusals behind it. */
+  private Response.@Nullable Refused predecessorFailure;
+
+  private int successorCount;
+
+  RequestPipeline(RequestTracker tracker, Object key, long hash) {
+    this.tracker = tracker;
+    this.key = key;
+    this.hash = hash;
+    this.target = tracker.topology.findLeaderConnection(hash);
+  }
+
+  /** Queues {@code request}, and returns false if it was merged into the previous one. */
+  boolean addRequest(Request request, Consumer<Response> callback) {
+    PendingRequest last = requests.peekLast();
+    if (last != null
+        && request instanceof Command.Append append
+        && last.tryMergeAppend(append, callback)) {
+      if (last.connection != null) {
+        last.connection.addLingeringBytes(append.records().getSizeBytes());
+      }
+      return false;
+    }
+    PendingRequest pending =
+        new PendingRequest(
+            this,
+            request,
+            callback,
+            tracker.loop.nanoTime(),
+            tracker.options.requestTimeout().toNanos());
+    requests.add(pending);
+    if (target != null && !resendNeeded) {
+      attachedCount++;
+      target.enqueueRequest(pending, request instanceof Command.Append);
+    }
+    return true;
+  }
+
+  void onResponse(PendingRequest request, Response response) {
+    NodeConnection source = detachRequest(request);
+    if (response instanceof Response.NotLeader notLeader) {
+      tracker.topology.onNotLeader(hash, source);
+      retryRequest(request, notLeader.maybeApplied());
+    } else if (response instanceof Response.Refused refusal) {
+      onRefusal(request, refusal);
+    } else {
+      if (request == requests.peekFirst()) {
+        failureCount = 0;
+      }
+      tracker.completeRequest(request, response);
+    }
+    removeFinishedRequests();
+    if (resendNeeded) {
+      updateRoute();
+    }
+    tracker.runCallbacks();
+  }
+
+  private void onRefusal(PendingRequest request, Response.Refused refusal) {
+    if (refusal.code() == ErrorCode.UNAVAILABLE) {
+      retryRequest(request, true);
+    } else if (refusal.code() == ErrorCode.OVERLOADED
+        && tracker.loop.nanoTime() - request.startNanos
+            < tracker.options.overloadTimeout().toNanos()) {
+      request.lastOverload = refusal;
+      overloaded = true;
+      retryRequest(request, false);
+    } else if (refusal.code().isRetryable()) {
+      failRequest(request, refusal);
+    } else {
+      request.heldRefusal = refusal;
+    }
+  }
+
+  private void retryRequest(PendingRequest request, boolean maybeApplied) {
+    request.maybeApplied |= maybeApplied;
+    if (maybeApplied && !request.isIdempotent()) {
+      failUnanswered(request);
+      return;
+    }
+    if (!resendNeeded) {
+      resendNeeded = true;
+      long delayNanos = Backoff.RESEND.drawDelayNanos(++failureCount, tracker.loop.getRandom());
+      backoffTimer =
+          tracker.loop.schedule(
+              delayNanos,
+              () -> {
+                cancelBackoff();
+                updateRoute();
+              });
+    }
+  }
+
+  private void cancelBackoff() {
+    if (backoffTimer != null) {
+      backoffTimer.cancel();
+      backoffTimer = null;
+    }
+    overloaded = false;
+  }
+
+  void onRoutesChanged() {
+    // The node that answered NotLeader may have announced that it now serves.
+    if (!overloaded) {
+      cancelBackoff();
+    }
+    updateRoute();
+  }
+
+  /** Follows a change of leader or connection, and resends if that is due. Runs no callback. */
+  private void updateRoute() {
+    if (requests.isEmpty()) {
+      return;
+    }
+    NodeConnection leader = tracker.topology.findLeaderConnection(hash);
+    if (leader != target) {
+      target = leader;
+      resendNeeded = true;
+      cancelBackoff();
+      requests.forEach(this::abandonTransmission);
+    }
+    if (resendNeeded && leader != null && backoffTimer == null && attachedCount == 0) {
+      resendNeeded = false;
+      for (PendingRequest request : requests) {
+        if (request.finalResponse == null) {
+          request.heldRefusal = null;
+          attachedCount++;
+          leader.enqueueRequest(request, false);
+        }
+      }
+    }
+  }
+
+  private void abandonTransmission(PendingRequest request) {
+    if (request.connection == null) {
+      return;
+    }
+    if (!request.sent || request.isIdempotent()) {
+      request.maybeApplied |= request.sent;
+      detachRequest(request);
+    } else {
+      long nowNanos = tracker.loop.nanoTime();
+      long timeoutNanos = request.connection.isReady() ? DEPOSED_LEADER_TIMEOUT_NANOS : 0;
+      request.deadlineNanos = nowNanos + Math.min(timeoutNanos, request.deadlineNanos - nowNanos);
+    }
+  }
+
+  /** Applies the timeouts, and returns whether the oldest request is late. */
+  boolean checkProgress(long nowNanos) {
+    long waitNanos = nowNanos - requests.element().startNanos;
+    if (waitNanos < RoutingChannel.TICK_NANOS) {
+      return false;
+    }
+    tracker.topology.searchLeader(hash, waitNanos);
+    for (PendingRequest request : requests) {
+      if (request.finalResponse == null && nowNanos - request.deadlineNanos >= 0) {
+        failUnanswered(request);
+      }
+    }
+    removeFinishedRequests();
+    updateRoute();
+    return true;
+  }
+
+  void failRequests(Response.Refused refusal) {
+    for (PendingRequest request : requests) {
+      if (request.finalResponse == null) {
+        failRequest(request, refusal);
+      }
+    }
+    removeFinishedRequests();
+  }
+
+  private void failUnanswered(PendingRequest request) {
+    long waitMs = TimeUnit.NANOSECONDS.toMillis(tracker.loop.nanoTime() - request.startNanos);
+    failRequest(
+        request,
+        request.lastOverload != null
+            ? request.lastOverload
+            : new Response.Refused(
+                ErrorCode.UNAVAILABLE,
+                "no result after " + waitMs + " ms; " + tracker.topology.describeRoute(hash)));
+  }
+
+  private void failRequest(PendingRequest request, Response.Refused refusal) {
+    if (request.connection != null) {
+      request.maybeApplied |= request.sent;
+      detachRequest(request);
+    }
+    predecessorFailure = refusal;
+    successorCount = requests.size();
+    tracker.completeRequest(request, qualifyFailure(request, refusal));
+  }
+
+  /** Only {@code UNAVAILABLE} admits that an earlier transmission may have taken effect. */
+  private static Response.Refused qualifyFailure(PendingRequest request, Response.Refused refusal) {
+    return request.maybeApplied && refusal.code() != ErrorCode.UNAVAILABLE
+        ? new Response.Refused(
+            ErrorCode.UNAVAILABLE,
+            "the result is unknown after " + refusal.code() + ": " + refusal.detail())
+        : refusal;
+  }
+
+  private NodeConnection detachRequest(PendingRequest request) {
+    NodeConnection connection = requireNonNull(request.connection);
+    connection.removeRequest(request);
+    attachedCount--;
+    return connection;
+  }
+
+  /** Removes finished requests from the head, where a held refusal becomes final. */
+  private void removeFinishedRequests() {
+    for (PendingRequest head = requests.peek(); head != null; head = requests.peek()) {
+      if (head.finalResponse == null) {
+        Response.Refused refusal = head.heldRefusal;
+        if (refusal == null) {
+          return;
+        }
+        boolean inherits = successorCount > 0 && dependsOnPredecessor(refusal.code());
+        tracker.completeRequest(
+            head, inherits ? qualifyFailure(head, requireNonNull(predecessorFailure)) : refusal);
+      }
+      requests.remove();
+      successorCount = Math.max(0, successorCount - 1);
+    }
+    cancelBackoff();
+    tracker.removePipeline(key);
+  }
+
+  private static boolean dependsOnPredecessor(ErrorCode code) {
+    return switch (code) {
+      case NOT_OPEN, STREAM_NOT_FOUND, SEQUENCE_GAP, NOT_PREPARED -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,130 @@
+package io.epochstream.client.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Admits requests, assigns them to pipelines, and runs their callbacks. */
+final class RequestTracker {
+  /** Keeps a request within the transport's frame limit. Servers apply their own, lower limit. */
+  private static final int MAX_PAYLOAD_BYTES = 60 << 20;
+
+  private static final long MAX_PENDING_BYTES = 512L << 20;
+  private static final int REQUEST_OVERHEAD_BYTES = 192;
+
+  final EventLoop loop;
+  final Topology topology;
+  final ChannelOptions options;
+
+  /** The non-empty pipelines, by stream name for commands and by a unique key for queries. */
+  private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();
+
+  /** Callbacks may send again, so they run only once the pipelines are consistent. */
+  private final ArrayDeque<PendingRequest> completedRequests = new ArrayDeque<>(4);
+
+  private long pendingBytes;
+
+  RequestTracker(EventLoop loop, Topology topology, ChannelOptions options) {
+    this.loop = loop;
+    this.topology = topology;
+    this.options = options;
+  }
+
+  boolean isEmpty() {
+    return pipelines.isEmpty();
+  }
+
+  void addRequest(Request request, Consumer<Response> callback) {
+    int payloadBytes = WireProtocol.getPayloadBytes(request);
+    Response.Refused refusal = checkAdmission(request, payloadBytes);
+    if (refusal != null) {
+      loop.execute(() -> callback.accept(refusal));
+      return;
+    }
+    Object key = request instanceof Command command ? command.stream() : new Object();
+    RequestPipeline pipeline = pipelines.get(key);
+    if (pipeline == null) {
+      pipeline = new RequestPipeline(this, key, request.getRoutingHash());
+      pipelines.put(key, pipeline);
+    }
+    pendingBytes +=
+        payloadBytes + (pipeline.addRequest(request, callback) ? REQUEST_OVERHEAD_BYTES : 0);
+  }
+
+  private Response.@Nullable Refused checkAdmission(Request request, int payloadBytes) {
+    if (topology.isClosed()) {
+      return Topology.CLOSED;
+    }
+    if (payloadBytes > MAX_PAYLOAD_BYTES) {
+      return new Response.Refused(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the request has "
+              + payloadBytes
+              + " bytes of records; a frame holds at most "
+              + MAX_PAYLOAD_BYTES);
+    }
+    if (pendingBytes > MAX_PENDING_BYTES) {
+      return new Response.Refused(
+          ErrorCode.OVERLOADED,
+          "the client already holds " + pendingBytes + " bytes of unanswered requests");
+    }
+    // Encoding replaces an unpaired surrogate with '?', which would name another stream.
+    if (request instanceof Command.Open open && !isWellFormed(open.stream())) {
+      return new Response.Refused(
+          ErrorCode.INVALID_REQUEST, "the stream name contains an unpaired surrogate");
+    }
+    return null;
+  }
+
+  private static boolean isWellFormed(String text) {
+    return new String(text.getBytes(UTF_8), UTF_8).equals(text);
+  }
+
+  /** Records the final response. The caller must later call {@link #runCallbacks}. */
+  void completeRequest(PendingRequest request, Response response) {
+    request.finalResponse = response;
+    pendingBytes -= request.getPayloadBytes() + REQUEST_OVERHEAD_BYTES;
+    completedRequests.add(request);
+  }
+
+  void runCallbacks() {
+    while (!completedRequests.isEmpty()) {
+      completedRequests.remove().invokeCallback(loop);
+    }
+  }
+
+  void removePipeline(Object key) {
+    pipelines.remove(key);
+  }
+
+  void rerouteRequests() {
+    pipelines.values().forEach(RequestPipeline::onRoutesChanged);
+  }
+
+  /** Applies the timeouts, and returns whether any request is late. */
+  boolean checkProgress(long nowNanos) {
+    boolean stalled = false;
+    for (RequestPipeline pipeline : new ArrayList<>(pipelines.values())) {
+      stalled |= pipeline.checkProgress(nowNanos);
+    }
+    runCallbacks();
+    return stalled;
+  }
+
+  void failRequests(Response.Refused refusal) {
+    List.copyOf(pipelines.values()).forEach(pipeline -> pipeline.failRequests(refusal));
+    runCallbacks();
+  }
+}

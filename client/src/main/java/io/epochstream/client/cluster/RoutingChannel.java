@@ -1,0 +1,119 @@
+package io.epochstream.client.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ClusterChannel} that speaks the binary protocol to each shard's leader.
+ *
+ * <p>{@link Topology} knows where to send. {@link RequestTracker} and {@link SubscriptionTracker}
+ * know what is outstanding, and compare it with the topology after each change. One periodic timer
+ * covers all timeouts, and runs only while something is outstanding.
+ */
+public final class RoutingChannel implements ClusterChannel {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final RequestTracker requests;
+  private final SubscriptionTracker subscriptions;
+  private @Nullable Cancellable tickTimer;
+  private boolean rerouteScheduled;
+
+  /** May be called on any thread. Nothing connects before the first request or subscription. */
+  public RoutingChannel(
+      EventLoop loop, Network network, List<HostAndPort> seeds, ChannelOptions options) {
+    checkArgument(!seeds.isEmpty(), "seeds must contain at least one address");
+    this.loop = loop;
+    this.topology =
+        new Topology(loop, network, List.copyOf(seeds), options, new TopologyListener());
+    this.requests = new RequestTracker(loop, topology, options);
+    this.subscriptions = new SubscriptionTracker(loop, topology, options);
+  }
+
+  @Override
+  public void send(Request request, Consumer<Response> callback) {
+    requests.addRequest(request, callback);
+    scheduleTick();
+  }
+
+  @Override
+  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    Cancellable subscription = subscriptions.addSubscription(stream, provisional, subscriber);
+    scheduleTick();
+    return subscription;
+  }
+
+  @Override
+  public void close() {
+    topology.close();
+    if (tickTimer != null) {
+      tickTimer.cancel();
+    }
+    loop.execute(() -> failOutstandingWork(Topology.CLOSED));
+  }
+
+  private void failOutstandingWork(Response.Refused refusal) {
+    requests.failRequests(refusal);
+    subscriptions.failSubscriptions(refusal);
+  }
+
+  private void scheduleTick() {
+    if (tickTimer == null && !topology.isClosed()) {
+      tickTimer = loop.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    tickTimer = null;
+    long nowNanos = loop.nanoTime();
+    boolean stalled = requests.checkProgress(nowNanos);
+    subscriptions.checkProgress(nowNanos);
+    topology.checkConnections(stalled, !subscriptions.isEmpty());
+    if (!requests.isEmpty() || !subscriptions.isEmpty()) {
+      scheduleTick();
+    }
+  }
+
+  /** Runs a caller's callback. Its exception goes to the loop, and leaves the channel intact. */
+  static <T> void invokeCallback(EventLoop loop, Consumer<T> callback, T argument) {
+    try {
+      callback.accept(argument);
+    } catch (RuntimeException e) {
+      loop.execute(
+          () -> {
+            throw e;
+          });
+    }
+  }
+
+  private final class TopologyListener implements Topology.Listener {
+    @Override
+    public void onRoutesChanged() {
+      if (!rerouteScheduled) {
+        rerouteScheduled = true;
+        loop.execute(
+            () -> {
+              rerouteScheduled = false;
+              requests.rerouteRequests();
+              subscriptions.rerouteSubscriptions();
+            });
+      }
+    }
+
+    @Override
+    public void onRejected(Response.Refused refusal) {
+      failOutstandingWork(refusal);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.epochstream.client.cluster;
+
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The subscriptions of one channel. A tick visits only those that await a snapshot. */
+final class SubscriptionTracker {
+  final EventLoop loop;
+  final Topology topology;
+  final long timeoutNanos;
+  private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+  private final Set<Subscription> waitingSubscriptions = new LinkedHashSet<>();
+
+  SubscriptionTracker(EventLoop loop, Topology topology, ChannelOptions options) {
+    this.loop = loop;
+    this.topology = topology;
+    this.timeoutNanos = options.subscriptionTimeout().toNanos();
+  }
+
+  boolean isEmpty() {
+    return subscriptions.isEmpty();
+  }
+
+  Cancellable addSubscription(
+      String stream, boolean provisional, ClusterChannel.Subscriber subscriber) {
+    Subscription subscription = new Subscription(this, stream, provisional, subscriber);
+    subscriptions.add(subscription);
+    waitingSubscriptions.add(subscription);
+    if (topology.isClosed()) {
+      loop.execute(() -> subscription.fail(Topology.CLOSED));
+    } else {
+      subscription.updateRoute();
+    }
+    return subscription;
+  }
+
+  void setWaiting(Subscription subscription, boolean waiting) {
+    if (waiting) {
+      waitingSubscriptions.add(subscription);
+    } else {
+      waitingSubscriptions.remove(subscription);
+    }
+  }
+
+  /** Returns false if {@code subscription} had already ended. */
+  boolean removeSubscription(Subscription subscription) {
+    waitingSubscriptions.remove(subscription);
+    return subscriptions.remove(subscription);
+  }
+
+  void rerouteSubscriptions() {
+    subscriptions.forEach(Subscription::updateRoute);
+  }
+
+  void checkProgress(long nowNanos) {
+    for (Subscription subscription : List.copyOf(waitingSubscriptions)) {
+      // An earlier subscriber's failure callback may have cancelled this one.
+      if (waitingSubscriptions.contains(subscription)) {
+        subscription.checkProgress(nowNanos);
+      }
+    }
+  }
+
+  void failSubscriptions(Response.Refused refusal) {
+    List.copyOf(subscriptions).forEach(subscription -> subscription.fail(refusal));
+  }
+}

@@ -1,0 +1,66 @@
+package io.epochstream.protocol.wire;
+
+import com.google.common.primitives.Ints;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
+
+/** The constants of the client protocol, which docs/wire-protocol.md specifies. */
+public final class WireProtocol {
+  public static final int VERSION = 1;
+
+  /** A sender starts a new frame once the current one has this size. */
+  public static final int TARGET_FRAME_BYTES = 256 << 10;
+
+  /** A client sends no further request while this many are unanswered on the connection. */
+  public static final int WINDOW_REQUESTS = 16_384;
+
+  /** A client sends no further request while those unanswered have this total cost. */
+  public static final int WINDOW_BYTES = 32 << 20;
+
+  static final int MAX_ATTEMPT_HANDLES = 16_384;
+
+  // Message types from the client.
+  static final int HELLO = 1;
+  static final int REQUEST = 2;
+  static final int BIND_HANDLE = 3;
+  static final int APPEND = 4;
+  static final int SUBSCRIBE = 5;
+  static final int UNSUBSCRIBE = 6;
+  static final int PING = 7;
+
+  // Message types from the server.
+  static final int WELCOME = 65;
+  static final int REJECT = 66;
+  static final int ROUTING_TABLE = 67;
+  static final int LEADER = 68;
+  static final int RESPONSE = 69;
+  static final int APPEND_ACKS = 70;
+  static final int CHANGE = 71;
+  static final int SUBSCRIPTION_END = 72;
+  static final int PONG = 73;
+
+  private WireProtocol() {}
+
+  /** Returns the record bytes that {@code request} carries or asks for: its share of the window. */
+  public static int getCostBytes(Request request) {
+    if (request instanceof Query.Read read) {
+      return Ints.constrainToRange(read.maxBytes(), 0, WINDOW_BYTES / 2);
+    }
+    if (request instanceof Query.ReadStaged read) {
+      return Ints.constrainToRange(read.maxBytes(), 0, WINDOW_BYTES / 2);
+    }
+    return getPayloadBytes(request);
+  }
+
+  /** Returns the record bytes that {@code request} carries. */
+  public static int getPayloadBytes(Request request) {
+    if (request instanceof Command.Append append) {
+      return append.records().getSizeBytes();
+    }
+    if (request instanceof Command.PlainAppend append) {
+      return append.records().getSizeBytes();
+    }
+    return request instanceof Command.Create create ? create.records().getSizeBytes() : 0;
+  }
+}

@@ -1,0 +1,48 @@
+package io.epochstream.server.session;
+
+import io.epochstream.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Hands tasks from one event loop to another in order, with one cross-thread hand-off for all the
+ * tasks of a loop iteration. {@link #execute} must be called on the source loop.
+ */
+final class BatchingExecutor implements Executor {
+  /** Lets the target start on a long burst while the source is still producing it. */
+  private static final int MAX_BATCH_SIZE = 1024;
+
+  private final EventLoop source;
+  private final EventLoop target;
+  private List<Runnable> batch = new ArrayList<>();
+  private boolean handOffScheduled;
+
+  BatchingExecutor(EventLoop source, EventLoop target) {
+    this.source = source;
+    this.target = target;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    batch.add(task);
+    if (batch.size() == MAX_BATCH_SIZE) {
+      handOffBatch();
+    } else if (!handOffScheduled) {
+      handOffScheduled = true;
+      source.execute(
+          () -> {
+            handOffScheduled = false;
+            handOffBatch();
+          });
+    }
+  }
+
+  private void handOffBatch() {
+    List<Runnable> tasks = batch;
+    if (!tasks.isEmpty()) {
+      batch = new ArrayList<>(tasks.size());
+      target.execute(() -> tasks.forEach(Runnable::run));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.epochstream.server.session;
+
+import io.epochstream.core.RequestValidator;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.shard.ShardService;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the binary client protocol on the connections of one I/O loop.
+ *
+ * <p>Decoding, validation and encoding happen on the I/O loop. The shard loop only runs the calls
+ * to {@link ShardService}. Responses, changes and leader pushes return through one ordered queue,
+ * so a client never sees a node's {@code NotLeader} after the push that supersedes it.
+ */
+public final class SessionGroup {
+  /** The bound on the cost of unanswered requests, over all sessions of the group. */
+  private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
+
+  final ShardDirectory directory;
+  final Limits limits;
+  final RequestValidator validator;
+  final FlushScheduler flushScheduler;
+  final Executor toShardLoop;
+  final Executor toIoLoop;
+
+  // Owned by the I/O loop.
+  private final Set<ClientSession> sessions = new LinkedHashSet<>();
+  private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+  private @Nullable RoutingTable table;
+  private long inFlightBytes;
+
+  /** May be called on any thread. The group lives as long as its loops. */
+  public SessionGroup(
+      EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits) {
+    this.directory = directory;
+    this.limits = limits;
+    this.validator = new RequestValidator(limits);
+    this.flushScheduler = new FlushScheduler(ioLoop);
+    this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop);
+    this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop);
+    shardLoop.execute(this::followDirectory);
+  }
+
+  /** Returns the handler for an accepted connection. Must be called on the I/O loop. */
+  public ConnectionHandler acceptConnection(Connection connection) {
+    return new ClientSession(this, connection);
+  }
+
+  /** Starts the pushes to {@code session}. They begin once the node belongs to a cluster. */
+  void addSession(ClientSession session) {
+    sessions.add(session);
+    if (table != null) {
+      session.pushRoutes(table, leaders.values());
+    }
+  }
+
+  void removeSession(ClientSession session) {
+    sessions.remove(session);
+  }
+
+  boolean isFull() {
+    return inFlightBytes >= MAX_IN_FLIGHT_BYTES;
+  }
+
+  void addInFlightBytes(long delta) {
+    inFlightBytes += delta;
+  }
+
+  private void followDirectory() {
+    DirectoryListener listener = new DirectoryListener();
+    directory.addListener(listener);
+    RoutingTable current = directory.getRoutingTable();
+    if (current != null) {
+      listener.onRoutingTableChanged(current);
+    }
+  }
+
+  /** Copies the directory to the I/O loop, so that a handshake never waits for the shard loop. */
+  private final class DirectoryListener implements ShardDirectory.Listener {
+    @Override
+    public void onRoutingTableChanged(RoutingTable update) {
+      List<ShardLeader> currentLeaders = List.copyOf(directory.getLeaders());
+      toIoLoop.execute(
+          () -> {
+            table = update;
+            leaders.clear();
+            currentLeaders.forEach(leader -> leaders.put(leader.shardId(), leader));
+            sessions.forEach(session -> session.pushRoutes(update, currentLeaders));
+          });
+    }
+
+    @Override
+    public void onLeaderChanged(ShardLeader leader) {
+      toIoLoop.execute(
+          () -> {
+            leaders.put(leader.shardId(), leader);
+            RoutingTable current = table;
+            if (current != null && leader.nodeId() != 0) {
+              List<ShardLeader> update = List.of(leader);
+              sessions.forEach(session -> session.pushRoutes(current, update));
+            }
+          });
+    }
+  }
+}
