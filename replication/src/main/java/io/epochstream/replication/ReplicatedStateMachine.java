@@ -18,6 +18,14 @@ public interface ReplicatedStateMachine {
    */
   void apply(long index, byte[] entry);
 
+  /**
+   * Returns the size of the entries that {@link #apply} has queued but not finished. While it is
+   * large, the caller leaves further entries in its log and asks again later.
+   */
+  default long getApplyBacklogBytes() {
+    return 0;
+  }
+
   /** This replica leads, and has applied the first entry of its term. */
   void onLeadershipGained();
 

@@ -1,0 +1,89 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses work that the node has no memory or disk for. New attempts are refused first, then
+ * records. Requests that finish work, and so free resources, are refused last.
+ */
+final class Admission {
+  /** The heap that a request in progress takes besides its records. */
+  private static final int REQUEST_OVERHEAD_BYTES = 384;
+
+  /**
+   * The budget for one leader's requests in progress. It bounds their queueing delay, and keeps one
+   * stalled shard from taking the node's whole budget.
+   */
+  private static final long LEADER_BUDGET_BYTES = 48L << 20;
+
+  private static final int OPEN_LIMIT_PERCENT = 60;
+  private static final int RECORD_LIMIT_PERCENT = 80;
+  private static final int OTHER_LIMIT_PERCENT = 150;
+
+  private Admission() {}
+
+  static long estimateBytes(@Nullable Request request) {
+    RecordBatch records = findRecords(request);
+    if (records != null) {
+      // The records exist in the command and in its log entry.
+      return REQUEST_OVERHEAD_BYTES + 2L * records.getSizeBytes();
+    }
+    return request instanceof Command.Open open
+        ? REQUEST_OVERHEAD_BYTES + 32L * open.concurrentTasks().size()
+        : REQUEST_OVERHEAD_BYTES;
+  }
+
+  /**
+   * Returns null if {@code request} may proceed.
+   *
+   * @param leaderBytes the size of the leader's requests in progress
+   * @param requestCount their number
+   */
+  static Response.@Nullable Refused checkRequest(
+      ShardContext context, Request request, long leaderBytes, int requestCount) {
+    long nodeBudget = context.settings.memoryBudgetBytes();
+    RecordBatch records = findRecords(request);
+    boolean startsWork = request instanceof Command.Open || request instanceof Command.Create;
+    if (!startsWork && (records == null || records.getRecordCount() == 0)) {
+      // Only the count applies, so that no amount of payload can lock out an outcome.
+      return checkLimit(
+          (long) requestCount * REQUEST_OVERHEAD_BYTES, LEADER_BUDGET_BYTES, OTHER_LIMIT_PERCENT);
+    }
+    if (context.isDiskFull()) {
+      return new Response.Refused(
+          ErrorCode.STORAGE_FULL,
+          "the leader has less than %d bytes of free disk space"
+              .formatted(context.settings.minFreeDiskBytes()));
+    }
+    int percent = startsWork ? OPEN_LIMIT_PERCENT : RECORD_LIMIT_PERCENT;
+    Response.Refused refusal = checkLimit(leaderBytes, LEADER_BUDGET_BYTES, percent);
+    return refusal != null ? refusal : checkLimit(context.getPendingBytes(), nodeBudget, percent);
+  }
+
+  private static Response.@Nullable Refused checkLimit(long bytes, long budgetBytes, int percent) {
+    long limitBytes = budgetBytes / 100 * percent;
+    return bytes <= limitBytes
+        ? null
+        : new Response.Refused(
+            ErrorCode.OVERLOADED,
+            "the leader has "
+                + bytes
+                + " bytes of pending work; the limit for this request is "
+                + limitBytes);
+  }
+
+  private static @Nullable RecordBatch findRecords(@Nullable Request request) {
+    if (request instanceof Command.Append append) {
+      return append.records();
+    }
+    if (request instanceof Command.PlainAppend append) {
+      return append.records();
+    }
+    return request instanceof Command.Create create ? create.records() : null;
+  }
+}

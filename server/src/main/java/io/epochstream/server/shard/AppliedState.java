@@ -1,0 +1,52 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.core.ShardState;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.server.shard.store.ShardRow;
+import java.util.function.Consumer;
+
+/**
+ * The parts that hold one replica's state. Installing a snapshot replaces all of them at once, and
+ * closing the old ones drops the results of their reads and writes.
+ */
+final class AppliedState {
+  final ShardContext context;
+  final ShardRoute route;
+  final ShardClock clock;
+  final ShardState shard;
+  final Subscriptions subscriptions = new Subscriptions();
+  final StreamCache cache;
+  final StoreWriter writer;
+  final Applier applier;
+  private final ScopedExecutor readExecutor;
+
+  AppliedState(
+      ShardContext context,
+      ShardRoute route,
+      ShardClock clock,
+      ShardRow row,
+      Consumer<CachedStream> loadListener) {
+    this.context = context;
+    this.route = route;
+    this.clock = clock;
+    shard = row.state();
+    clock.advanceTo(shard.getTimeMs());
+    readExecutor = new ScopedExecutor(context.readExecutor);
+    cache = new StreamCache(context, readExecutor, loadListener);
+    writer = new StoreWriter(context, route, row, cache, subscriptions);
+    applier = new Applier(context, shard, clock, cache, writer, subscriptions);
+  }
+
+  /** Starts to use the store, whose rows must match the shard row given to the constructor. */
+  void start() {
+    writer.start();
+    applier.start();
+  }
+
+  void close() {
+    applier.close();
+    readExecutor.close();
+    writer.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,177 @@
+package io.epochstream.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.core.ShardState;
+import io.epochstream.core.StreamState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies committed entries in order. An operation whose rows are cold suspends the applier, never
+ * the loop. Entries are decoded ahead of it, so that their rows load concurrently.
+ */
+final class Applier {
+  private static final int MAX_DECODED_OPERATIONS = 8192;
+
+  /** Bounds one loop task, so that a backlog does not delay heartbeats and other shards. */
+  private static final int OPERATIONS_PER_TASK = 4096;
+
+  private final ShardContext context;
+  private final ShardState shard;
+  private final ShardClock clock;
+  private final StreamCache cache;
+  private final StoreWriter writer;
+  private final ChangeRecorder recorder;
+
+  private final ArrayDeque<QueuedEntry> undecodedEntries = new ArrayDeque<>();
+  private final ArrayDeque<QueuedEntry> decodedEntries = new ArrayDeque<>();
+  private int decodedOperationCount;
+  private long backlogBytes;
+
+  /** The next operation of the first decoded entry. */
+  private int operationIndex;
+
+  private boolean started;
+  private boolean applying;
+  private boolean continuationQueued;
+
+  private static final class QueuedEntry {
+    final long index;
+    final byte[] encoded;
+    final List<Runnable> callbacks = new ArrayList<>(1);
+    @Nullable ShardEntry decoded;
+
+    QueuedEntry(long index, byte[] encoded, @Nullable ShardEntry decoded) {
+      this.index = index;
+      this.encoded = encoded;
+      this.decoded = decoded;
+    }
+  }
+
+  Applier(
+      ShardContext context,
+      ShardState shard,
+      ShardClock clock,
+      StreamCache cache,
+      StoreWriter writer,
+      Subscriptions subscriptions) {
+    this.context = context;
+    this.shard = shard;
+    this.clock = clock;
+    this.cache = cache;
+    this.writer = writer;
+    this.recorder = new ChangeRecorder(shard, writer, subscriptions, context.counters);
+  }
+
+  /** Until this call, entries are only queued and the store is not read. */
+  void start() {
+    started = true;
+    applyEntries();
+  }
+
+  void close() {
+    started = false;
+  }
+
+  /** Queues an entry. {@code decoded} is its content if this replica has just proposed it. */
+  void addEntry(long index, byte[] encoded, @Nullable ShardEntry decoded) {
+    undecodedEntries.add(new QueuedEntry(index, encoded, decoded));
+    backlogBytes += encoded.length;
+  }
+
+  long getBacklogBytes() {
+    return backlogBytes;
+  }
+
+  /** Runs {@code callback} once all entries added so far are applied. */
+  void whenApplied(Runnable callback) {
+    QueuedEntry last =
+        undecodedEntries.isEmpty() ? decodedEntries.peekLast() : undecodedEntries.peekLast();
+    if (last == null) {
+      callback.run();
+    } else {
+      last.callbacks.add(callback);
+    }
+  }
+
+  /** Applies queued entries until one needs a cold row. */
+  void applyEntries() {
+    if (applying || continuationQueued) {
+      return;
+    }
+    applying = true;
+    int operationCount = 0;
+    while (started && operationCount < OPERATIONS_PER_TASK) {
+      decodeEntries();
+      QueuedEntry entry = decodedEntries.peek();
+      if (entry == null || !applyOperations(requireNonNull(entry.decoded))) {
+        break;
+      }
+      operationCount += operationIndex;
+      finishEntry(decodedEntries.remove());
+    }
+    applying = false;
+    if (operationCount >= OPERATIONS_PER_TASK) {
+      continuationQueued = true;
+      context.loop.execute(
+          () -> {
+            continuationQueued = false;
+            applyEntries();
+          });
+    }
+  }
+
+  private void decodeEntries() {
+    while (!undecodedEntries.isEmpty() && decodedOperationCount < MAX_DECODED_OPERATIONS) {
+      QueuedEntry entry = undecodedEntries.remove();
+      if (entry.decoded == null) {
+        entry.decoded = ShardEntry.decode(entry.encoded, cache);
+      }
+      for (Operation operation : entry.decoded.operations()) {
+        operation.stream.applierPinCount++;
+        requireRows(operation);
+      }
+      decodedOperationCount += entry.decoded.operations().size();
+      decodedEntries.add(entry);
+    }
+  }
+
+  /** Returns false if an operation has to wait for a row. */
+  private boolean applyOperations(ShardEntry entry) {
+    if (operationIndex == 0) {
+      writer.beginEntry();
+      shard.advanceTime(entry.timeMs());
+      clock.advanceTo(entry.timeMs());
+      if (entry.settings() != null) {
+        shard.setSettings(entry.settings());
+      }
+    }
+    for (; operationIndex < entry.operations().size(); operationIndex++) {
+      Operation operation = entry.operations().get(operationIndex);
+      if (!requireRows(operation)) {
+        return false;
+      }
+      recorder.applyOperation(operation);
+      operation.stream.applierPinCount--;
+    }
+    return true;
+  }
+
+  private boolean requireRows(Operation operation) {
+    StreamState state = operation.stream.state;
+    return state != null && cache.requireProducer(operation.stream, state, operation.command);
+  }
+
+  private void finishEntry(QueuedEntry entry) {
+    context.counters.addCount(ShardCounters.Counter.APPLIED_ENTRIES, 1);
+    context.counters.addCount(ShardCounters.Counter.APPLIED_OPERATIONS, operationIndex);
+    decodedOperationCount -= operationIndex;
+    operationIndex = 0;
+    backlogBytes -= entry.encoded.length;
+    writer.endEntry(entry.index);
+    entry.callbacks.forEach(Runnable::run);
+  }
+}

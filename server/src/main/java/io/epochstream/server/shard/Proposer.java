@@ -1,0 +1,179 @@
+package io.epochstream.server.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.core.ShardSettings;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.ReplicaGroup;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs a leader's accepted operations into log entries, and orders replies behind them.
+ *
+ * <p>Batching adapts without a timer. An entry is proposed at the end of the current loop tasks if
+ * few entries are in flight; otherwise it grows until one of them is applied or it is full.
+ */
+final class Proposer {
+  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
+  private static final int FULL_ENTRY_BYTES = 128 << 10;
+
+  private final AppliedState state;
+  private final ReplicaGroup group;
+  private final Consumer<ShardEntry> appliedListener;
+
+  // An entry passes through these queues in order. A sealed one waits for room in the group.
+  private final ArrayDeque<Proposal> sealedProposals = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> uncommittedProposals = new ArrayDeque<>();
+  private final ArrayDeque<ShardEntry> unappliedEntries = new ArrayDeque<>();
+
+  /** Barriers whose leadership confirmation has arrived, in the order of their entry counts. */
+  private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+
+  private final ByteBuf openBuffer = Unpooled.buffer();
+  private @Nullable ShardEntry openEntry;
+  private @Nullable ShardSettings unloggedSettings;
+  private long timeMs;
+
+  private long openedCount;
+  private long proposedCount;
+  private long appliedCount;
+  private boolean flushQueued;
+  private boolean closed;
+
+  private record Proposal(ShardEntry entry, byte[] encoded) {}
+
+  private record Barrier(long entryCount, Runnable callback) {}
+
+  Proposer(AppliedState state, ReplicaGroup group, Consumer<ShardEntry> appliedListener) {
+    this.state = state;
+    this.group = group;
+    this.appliedListener = appliedListener;
+  }
+
+  /** Makes {@code settings} take effect before the next operation. */
+  void changeSettings(ShardSettings settings) {
+    sealOpenEntry();
+    unloggedSettings = settings;
+  }
+
+  /** Returns the shard time at which the next added operation will be applied. */
+  long getOperationTimeMs() {
+    if (openEntry == null) {
+      timeMs = state.clock.getTimeMs();
+    }
+    return timeMs;
+  }
+
+  /** Adds an operation that changed the speculative state at {@link #getOperationTimeMs}. */
+  void addOperation(Operation operation) {
+    if (openEntry == null) {
+      openEntry = new ShardEntry(timeMs, unloggedSettings, new ArrayList<>());
+      openEntry.writeHeader(openBuffer);
+      unloggedSettings = null;
+      openedCount++;
+      queueFlush();
+    }
+    openEntry.operations().add(operation);
+    ShardEntry.writeOperation(openBuffer, operation);
+    if (openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
+      sealOpenEntry();
+    }
+  }
+
+  /** Ends the open entry, so that the next operation gets a fresh time. */
+  void sealOpenEntry() {
+    if (openEntry != null) {
+      sealedProposals.add(new Proposal(openEntry, ByteBufUtil.getBytes(openBuffer)));
+      openEntry = null;
+      openBuffer.clear().capacity(Math.min(openBuffer.capacity(), 2 * FULL_ENTRY_BYTES));
+      queueFlush();
+    }
+  }
+
+  /**
+   * Runs {@code callback} once all operations added so far are applied, and a majority has
+   * confirmed the leadership after this call. The callback is dropped if leadership is lost first.
+   */
+  void awaitBarrier(Runnable callback) {
+    Barrier barrier = new Barrier(openedCount, callback);
+    group.confirmLeadership(
+        () -> {
+          barriers.add(barrier);
+          releaseBarriers();
+        });
+  }
+
+  /** Passes the next proposed entry, which has committed at {@code index}, to the applier. */
+  void commitEntry(long index, byte[] encoded) {
+    Proposal proposal = uncommittedProposals.poll();
+    checkState(
+        proposal != null && Arrays.equals(proposal.encoded(), encoded),
+        "shard %s committed an entry at index %s that its leader did not propose next",
+        state.route.id(),
+        index);
+    state.applier.addEntry(index, encoded, proposal.entry());
+    unappliedEntries.add(proposal.entry());
+    state.applier.whenApplied(this::finishEntry);
+  }
+
+  /** Answers all unapplied commands with {@link Response.NotLeader}. */
+  void close() {
+    sealOpenEntry();
+    closed = true;
+    unappliedEntries.forEach(entry -> failEntry(entry, /* maybeApplied= */ true));
+    uncommittedProposals.forEach(proposal -> failEntry(proposal.entry(), /* maybeApplied= */ true));
+    sealedProposals.forEach(proposal -> failEntry(proposal.entry(), /* maybeApplied= */ false));
+  }
+
+  private static void failEntry(ShardEntry entry, boolean maybeApplied) {
+    for (Operation operation : entry.operations()) {
+      if (operation.callback != null) {
+        operation.callback.accept(new Response.NotLeader(maybeApplied));
+      }
+    }
+  }
+
+  private void finishEntry() {
+    if (!closed) {
+      appliedCount++;
+      queueFlush();
+      appliedListener.accept(unappliedEntries.remove());
+      releaseBarriers();
+    }
+  }
+
+  private void releaseBarriers() {
+    while (!closed && !barriers.isEmpty() && barriers.element().entryCount() <= appliedCount) {
+      barriers.remove().callback().run();
+    }
+  }
+
+  private void queueFlush() {
+    if (!flushQueued && proposedCount < openedCount) {
+      flushQueued = true;
+      state.context.loop.execute(this::flushEntries);
+    }
+  }
+
+  private void flushEntries() {
+    if (proposedCount + sealedProposals.size() - appliedCount < MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
+      sealOpenEntry();
+    }
+    flushQueued = false;
+    while (!closed
+        && !sealedProposals.isEmpty()
+        && proposedCount - appliedCount < ReplicaGroup.MAX_UNAPPLIED_PROPOSALS) {
+      Proposal proposal = sealedProposals.remove();
+      uncommittedProposals.add(proposal);
+      proposedCount++;
+      group.propose(proposal.encoded());
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.epochstream.server.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import io.epochstream.core.Attempt;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.shard.store.BufferedRecords;
+import io.epochstream.server.shard.store.ListingScan;
+import io.epochstream.server.shard.store.Listings;
+import io.epochstream.server.shard.store.RecordReader;
+import io.epochstream.storage.KeyValueStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries from the applied state. The caller has made sure that it is linearizable. */
+final class QueryHandler {
+  private static final int MAX_READ_BYTES = 4 << 20;
+
+  /** Bounds the memory of reads in progress, and leaves the read executor free for row loads. */
+  private static final int MAX_RUNNING_READS = 2;
+
+  private final AppliedState state;
+  private final KeyValueStore store;
+  private final BlockingExecutor readExecutor;
+  private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
+  private int runningReadCount;
+
+  QueryHandler(AppliedState state, BlockingExecutor readExecutor) {
+    this.state = state;
+    this.store = state.context.store;
+    this.readExecutor = readExecutor;
+  }
+
+  /** {@code stream} must stay pinned until {@code callback} has run. */
+  void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
+    if (query instanceof Query.Read read) {
+      queueRead(() -> readCommitted(read, stream, callback));
+    } else if (query instanceof Query.ReadStaged read) {
+      queueRead(() -> readStaged(read, stream, callback));
+    } else {
+      Response refusal = checkIncarnation(stream.getState(), 0);
+      callback.accept(
+          refusal != null ? refusal : new Response.Described(getInfo(stream.getState())));
+    }
+  }
+
+  void answerScan(Query.ScanQuery query, Consumer<Response> callback) {
+    if (!ListingScan.isValidCursor(query.cursor())) {
+      callback.accept(
+          new Response.Refused(
+              ErrorCode.INVALID_REQUEST, "the cursor does not come from an earlier page"));
+      return;
+    }
+    queueRead(
+        () -> {
+          ListingScan<?> scan = Listings.createScan(state.route, query, state.clock.getTimeMs());
+          for (CachedStream stream : state.writer.getUnwrittenStreams()) {
+            scan.addUnwrittenStream(stream.hash, stream.getState());
+          }
+          submitRead(() -> scan.readPage(store), callback);
+        });
+  }
+
+  private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
+    Response refusal = checkOffset(stream.getState(), query.incarnation(), query.offset());
+    if (refusal != null) {
+      callback.accept(refusal);
+      return;
+    }
+    StreamInfo info = getInfo(stream.getState());
+    if (query.offset() == info.nextOffset()) {
+      callback.accept(new Response.Records(info, List.of()));
+      return;
+    }
+    int maxBytes = Math.min(query.maxBytes(), MAX_READ_BYTES);
+    List<RecordReader.BufferedCommit> commits =
+        copyUnwrittenCommits(stream, query.offset(), maxBytes);
+    long storedEndOffset = commits.isEmpty() ? info.nextOffset() : commits.get(0).row().offset();
+    RecordReader reader = new RecordReader(store, stream.getId(), maxBytes);
+    submitRead(
+        () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
+        ranges -> {
+          if (!ranges.isEmpty()) {
+            callback.accept(new Response.Records(info, ranges));
+            return;
+          }
+          // Only a trim or a delete during the read can have removed the first record.
+          Response cause = checkOffset(stream.getState(), info.incarnation(), query.offset());
+          checkState(
+              cause != null, "the store lacks offset %s of stream %s", query.offset(), stream.name);
+          callback.accept(cause);
+        });
+  }
+
+  /** Returns the unwritten commits that end after {@code offset}, as far as a read can get. */
+  private static List<RecordReader.BufferedCommit> copyUnwrittenCommits(
+      CachedStream stream, long offset, int maxBytes) {
+    List<RecordReader.BufferedCommit> copies = new ArrayList<>();
+    long bytes = 0;
+    for (StreamChanges changes : stream.listUnwrittenChanges()) {
+      List<Long> endOffsets =
+          Lists.transform(changes.commits, commit -> commit.row().getEndOffset());
+      int match = Collections.binarySearch(endOffsets, offset + 1);
+      for (int i = match < 0 ? ~match : match; i < endOffsets.size() && bytes <= maxBytes; i++) {
+        StreamChanges.Commit commit = changes.commits.get(i);
+        AttemptBuffer buffer = commit.buffer();
+        boolean isReadWhole = commit.row().offset() >= offset;
+        bytes +=
+            RecordReader.RANGE_OVERHEAD_BYTES
+                + (buffer != null && isReadWhole ? buffer.getSizeBytes() : 0);
+        copies.add(new RecordReader.BufferedCommit(commit.row(), copyRecords(buffer)));
+      }
+    }
+    return copies;
+  }
+
+  private static BufferedRecords copyRecords(@Nullable AttemptBuffer buffer) {
+    return buffer == null ? BufferedRecords.NONE : buffer.copyRecords();
+  }
+
+  private void readStaged(
+      Query.ReadStaged query, CachedStream stream, Consumer<Response> callback) {
+    Response refusal = checkIncarnation(stream.getState(), query.incarnation());
+    Attempt attempt = stream.getState().findAttempt(query.producer(), query.epoch());
+    if (refusal != null || attempt == null) {
+      callback.accept(refusal != null ? refusal : refuseDecided(query));
+      return;
+    }
+    long attemptNumber = attempt.getNumber();
+    long recordCount = attempt.getRecordCount();
+    BufferedRecords buffered = copyRecords(stream.buffers.get(attemptNumber));
+    RecordReader reader =
+        new RecordReader(store, stream.getId(), Math.min(query.maxBytes(), MAX_READ_BYTES));
+    submitRead(
+        () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, buffered),
+        records -> {
+          boolean isReclaimed = records.getRecordCount() == 0 && query.sequence() < recordCount;
+          callback.accept(isReclaimed ? refuseDecided(query) : new Response.StagedRecords(records));
+        });
+  }
+
+  private static Response refuseDecided(Query.ReadStaged query) {
+    return new Response.Refused(
+        ErrorCode.NOT_OPEN,
+        "producer \"%s\" has no undecided attempt %s on stream \"%s\""
+            .formatted(query.producer(), query.epoch(), query.stream()));
+  }
+
+  private @Nullable Response checkOffset(StreamState stream, long incarnation, long offset) {
+    Response refusal = checkIncarnation(stream, incarnation);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (offset < stream.getFirstOffset()) {
+      return refuseRead(
+          stream,
+          ErrorCode.OFFSET_TRIMMED,
+          "starts at offset %d, after offset %d".formatted(stream.getFirstOffset(), offset));
+    }
+    return offset <= stream.getNextOffset()
+        ? null
+        : refuseRead(
+            stream,
+            ErrorCode.INVALID_REQUEST,
+            "ends at offset %d, before offset %d".formatted(stream.getNextOffset(), offset));
+  }
+
+  private @Nullable Response checkIncarnation(StreamState stream, long incarnation) {
+    if (!stream.exists()) {
+      return new Response.Refused(
+          ErrorCode.STREAM_NOT_FOUND, "stream \"%s\" does not exist".formatted(stream.getName()));
+    }
+    return incarnation == 0 || incarnation == stream.getIncarnation()
+        ? null
+        : refuseRead(
+            stream,
+            ErrorCode.STREAM_REPLACED,
+            "has incarnation %d, expected %d".formatted(stream.getIncarnation(), incarnation));
+  }
+
+  private Response refuseRead(StreamState stream, ErrorCode code, String reason) {
+    String detail = "stream \"%s\" %s".formatted(stream.getName(), reason);
+    return new Response.Refused(code, detail, List.of(), getInfo(stream), null);
+  }
+
+  private StreamInfo getInfo(StreamState stream) {
+    return stream.getInfo(state.clock.getTimeMs());
+  }
+
+  /** Runs {@code read}, which calls {@link #submitRead} at most once, when it has its turn. */
+  private void queueRead(Runnable read) {
+    queuedReads.add(read);
+    startReads();
+  }
+
+  private void startReads() {
+    while (runningReadCount < MAX_RUNNING_READS && !queuedReads.isEmpty()) {
+      queuedReads.remove().run();
+    }
+  }
+
+  private <T> void submitRead(Callable<T> operation, Consumer<T> callback) {
+    runningReadCount++;
+    readExecutor.submit(
+        operation,
+        result -> {
+          runningReadCount--;
+          callback.accept(result);
+          startReads();
+        });
+  }
+}

@@ -1,0 +1,43 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.shard.store.ReclaimPass;
+import io.epochstream.storage.KeyValueStore;
+
+/** Runs a shard's {@link ReclaimPass}es on the write executor, one step at a time. */
+final class Reclaimer {
+  private final KeyValueStore store;
+  private final ShardRoute route;
+  private final BlockingExecutor writeExecutor;
+  private boolean running;
+  private boolean passRequested;
+
+  Reclaimer(KeyValueStore store, ShardRoute route, BlockingExecutor writeExecutor) {
+    this.store = store;
+    this.route = route;
+    this.writeExecutor = writeExecutor;
+  }
+
+  /** Reclaims all garbage that is in the store now. */
+  void requestPass() {
+    passRequested = running;
+    if (!running) {
+      running = true;
+      runStep(new ReclaimPass(store, route));
+    }
+  }
+
+  private void runStep(ReclaimPass pass) {
+    writeExecutor.submit(
+        pass::runStep,
+        hasMoreSteps -> {
+          running = hasMoreSteps;
+          if (hasMoreSteps) {
+            runStep(pass);
+          } else if (passRequested) {
+            requestPass();
+          }
+        });
+  }
+}

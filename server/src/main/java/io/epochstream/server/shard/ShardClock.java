@@ -1,0 +1,47 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.runtime.EventLoop;
+
+/**
+ * A replica's estimate of shard time: the time of the latest entry plus the monotonic time since.
+ *
+ * <p>That estimate misses the time for which the node was down, so it catches up with the wall
+ * clock, but only as far as a second source agrees. One stepped clock therefore expires nothing.
+ */
+final class ShardClock {
+  private final EventLoop loop;
+
+  /** The wall clock minus the monotonic clock, when the replica started. */
+  private final long startOffsetMs;
+
+  /** Shard time minus the monotonic clock. It only rises. */
+  private long offsetMs;
+
+  ShardClock(EventLoop loop) {
+    this.loop = loop;
+    offsetMs = -getMonotonicMs();
+    startOffsetMs = loop.currentTimeMillis() + offsetMs;
+  }
+
+  long getTimeMs() {
+    return getMonotonicMs() + offsetMs;
+  }
+
+  void advanceTo(long timeMs) {
+    offsetMs = Math.max(offsetMs, timeMs - getMonotonicMs());
+  }
+
+  /** Catches up with the wall clock, ignoring forward steps since the replica started. */
+  void catchUpAfterDowntime() {
+    catchUpWith(getMonotonicMs() + startOffsetMs);
+  }
+
+  /** Catches up with the earlier of the wall clock and {@code otherTimeMs}. */
+  void catchUpWith(long otherTimeMs) {
+    advanceTo(Math.min(loop.currentTimeMillis(), otherTimeMs));
+  }
+
+  private long getMonotonicMs() {
+    return Math.floorDiv(loop.nanoTime(), 1_000_000);
+  }
+}

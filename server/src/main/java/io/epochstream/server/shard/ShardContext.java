@@ -1,0 +1,132 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the shard replicas of one node share: threads, the store, the memory budget and one timer.
+ * Its methods must be called on the shard loop.
+ */
+public final class ShardContext {
+  static final long TICK_MS = 100;
+  private static final int DISK_POLL_TICKS = 5;
+
+  final EventLoop loop;
+  final KeyValueStore store;
+  final BlockingExecutor writeExecutor;
+  final BlockingExecutor readExecutor;
+  final ReplicaSettings settings;
+  final ShardCounters counters = new ShardCounters();
+
+  /** Memory that eviction can free. */
+  final MemoryAccount cacheMemory = new MemoryAccount(null);
+
+  /** Requests in progress and changes that are not in the store yet. Admission bounds it. */
+  final MemoryAccount pendingMemory = new MemoryAccount(null);
+
+  /** The applied changes that no write batch has picked up yet. */
+  final MemoryAccount unwrittenMemory = new MemoryAccount(pendingMemory);
+
+  private final LongSupplier freeDiskBytes;
+  private final List<ShardReplica> replicas = new ArrayList<>();
+  private @Nullable Cancellable timer;
+  private int tickCount;
+  private boolean pollingDisk;
+  private boolean diskFull;
+
+  /**
+   * Creates the context, on any thread.
+   *
+   * @param writeExecutor a serial executor
+   * @param freeDiskBytes polled on {@code readExecutor}, so it may block
+   */
+  public ShardContext(
+      EventLoop loop,
+      KeyValueStore store,
+      BlockingExecutor writeExecutor,
+      BlockingExecutor readExecutor,
+      ReplicaSettings settings,
+      LongSupplier freeDiskBytes) {
+    this.loop = loop;
+    this.store = store;
+    this.writeExecutor = writeExecutor;
+    this.readExecutor = readExecutor;
+    this.settings = settings;
+    this.freeDiskBytes = freeDiskBytes;
+  }
+
+  public ShardCounters getCounters() {
+    return counters;
+  }
+
+  /** Returns the estimated heap usage of cached streams. */
+  public long getCacheBytes() {
+    return cacheMemory.getBytes();
+  }
+
+  /** Returns the estimated heap usage of requests in progress and of unwritten changes. */
+  public long getPendingBytes() {
+    return pendingMemory.getBytes();
+  }
+
+  /** Closes all attached replicas. */
+  public void close() {
+    List.copyOf(replicas).forEach(ShardReplica::close);
+  }
+
+  void addReplica(ShardReplica replica) {
+    replicas.add(replica);
+    if (timer == null) {
+      runTick();
+    }
+  }
+
+  void removeReplica(ShardReplica replica) {
+    replicas.remove(replica);
+    if (replicas.isEmpty() && timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  int getTickCount() {
+    return tickCount;
+  }
+
+  boolean isDiskFull() {
+    return diskFull;
+  }
+
+  boolean isCacheFull() {
+    return cacheMemory.getBytes() > settings.memoryBudgetBytes() / 2;
+  }
+
+  /** Under memory pressure only the shards above the average write, which keeps chunks large. */
+  boolean isWriteDue(long unwrittenBytes) {
+    long nodeBytes = unwrittenMemory.getBytes();
+    return unwrittenBytes >= settings.writeBatchBytes()
+        || (nodeBytes > settings.memoryBudgetBytes() / 4
+            && unwrittenBytes * replicas.size() >= nodeBytes);
+  }
+
+  private void runTick() {
+    timer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::runTick);
+    if (tickCount++ % DISK_POLL_TICKS == 0 && !pollingDisk) {
+      pollingDisk = true;
+      readExecutor.submit(
+          freeDiskBytes::getAsLong,
+          bytes -> {
+            pollingDisk = false;
+            diskFull = bytes < settings.minFreeDiskBytes();
+          });
+    }
+    List.copyOf(replicas).forEach(ShardReplica::runTick);
+  }
+}

@@ -1,0 +1,256 @@
+package io.epochstream.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.epochstream.core.ShardState;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.server.shard.store.Garbage;
+import io.epochstream.server.shard.store.ShardRow;
+import io.epochstream.server.shard.store.StreamId;
+import io.epochstream.server.shard.store.WriteBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one shard's applied changes to the store, in batches that each hold the exact state after
+ * one log entry. The store's applied index therefore matches its rows after any crash.
+ *
+ * <p>A batch is <em>open</em> while it collects changes. It is <em>sealed</em> between two entries.
+ * Its streams are then <em>captured</em> (encoded) a few per loop task, so that a large batch does
+ * not delay requests; a stream that is about to change is captured first. The write executor then
+ * stores the batch. At most one batch is sealed at a time.
+ */
+final class StoreWriter {
+  private static final int CAPTURES_PER_TASK = 128;
+
+  /** The heap that a changed stream takes, beyond its cached state, until it is written. */
+  private static final int CHANGED_STREAM_BYTES = 256;
+
+  private final ShardContext context;
+  private final ShardRoute route;
+  private final ShardState shard;
+  private final StreamCache cache;
+  private final Subscriptions subscriptions;
+  private final ScopedExecutor writeExecutor;
+  private final Reclaimer reclaimer;
+  private final MemoryAccount openMemory;
+  private final MemoryAccount sealedMemory;
+
+  private Batch openBatch;
+  private @Nullable Batch sealedBatch;
+  private long appliedIndex;
+  private long sealedIndex;
+  private boolean insideEntry;
+
+  /** The earliest deadline of the streams written since {@link #pollEarliestWrittenDeadlineMs}. */
+  private long earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
+
+  private static final class Batch {
+    final WriteBatch rows;
+    final List<CachedStream> streams = new ArrayList<>();
+    final List<Runnable> callbacks = new ArrayList<>();
+    int capturedCount;
+    long ageMs;
+    long earliestDeadlineMs = StreamState.NO_DEADLINE;
+    boolean hasGarbage;
+    boolean writeRequested;
+
+    Batch(ShardRoute route) {
+      rows = new WriteBatch(route);
+    }
+  }
+
+  StoreWriter(
+      ShardContext context,
+      ShardRoute route,
+      ShardRow row,
+      StreamCache cache,
+      Subscriptions subscriptions) {
+    this.context = context;
+    this.route = route;
+    this.shard = row.state();
+    this.cache = cache;
+    this.subscriptions = subscriptions;
+    writeExecutor = new ScopedExecutor(context.writeExecutor);
+    reclaimer = new Reclaimer(context.store, route, writeExecutor);
+    openMemory = new MemoryAccount(context.unwrittenMemory);
+    sealedMemory = new MemoryAccount(context.pendingMemory);
+    openBatch = new Batch(route);
+    appliedIndex = row.appliedIndex();
+    sealedIndex = appliedIndex;
+  }
+
+  /** Resumes the reclamation that a restart or a snapshot left unfinished. */
+  void start() {
+    reclaimer.requestPass();
+  }
+
+  void close() {
+    writeExecutor.close();
+    openMemory.releaseAll();
+    sealedMemory.releaseAll();
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  void beginEntry() {
+    insideEntry = true;
+  }
+
+  void endEntry(long index) {
+    insideEntry = false;
+    appliedIndex = index;
+    sealIfDue();
+  }
+
+  /** Adds {@code stream} to the open batch, and returns its changes in that batch. */
+  StreamChanges openChanges(CachedStream stream) {
+    if (stream.openChanges == null) {
+      stream.openChanges = new StreamChanges();
+      openBatch.streams.add(stream);
+      openMemory.addBytes(CHANGED_STREAM_BYTES);
+    }
+    return stream.openChanges;
+  }
+
+  /** Must follow each operation that changed {@code stream}. */
+  void markChanged(CachedStream stream) {
+    openChanges(stream);
+    openBatch.earliestDeadlineMs =
+        Math.min(openBatch.earliestDeadlineMs, stream.getState().getNextDeadlineMs());
+  }
+
+  void addUnwrittenBytes(long bytes) {
+    openMemory.addBytes(bytes);
+  }
+
+  void addGarbage(Garbage garbage) {
+    openBatch.rows.putGarbage(garbage);
+    openBatch.hasGarbage = true;
+    openMemory.addBytes(CHANGED_STREAM_BYTES);
+  }
+
+  void deleteActiveProducer(StreamId stream, String producer) {
+    openBatch.rows.deleteActiveProducer(stream, producer);
+  }
+
+  /** Returns the streams whose stored rows may be stale. A stream may occur twice. */
+  Iterable<CachedStream> getUnwrittenStreams() {
+    return sealedBatch == null
+        ? openBatch.streams
+        : Iterables.concat(sealedBatch.streams, openBatch.streams);
+  }
+
+  long pollEarliestWrittenDeadlineMs() {
+    long deadlineMs = earliestWrittenDeadlineMs;
+    earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
+    return deadlineMs;
+  }
+
+  /** Writes the open batch if the deadline index lacks a deadline before {@code timeMs}. */
+  void writeDeadlinesBefore(long timeMs) {
+    if (openBatch.earliestDeadlineMs < timeMs) {
+      openBatch.writeRequested = true;
+      sealIfDue();
+    }
+  }
+
+  /** Runs {@code callback} once the store has everything applied so far. */
+  void writeAppliedState(Runnable callback) {
+    openBatch.callbacks.add(callback);
+    openBatch.writeRequested = true;
+    sealIfDue();
+  }
+
+  void runTick() {
+    if (!openBatch.streams.isEmpty()) {
+      openBatch.ageMs += ShardContext.TICK_MS;
+      openBatch.writeRequested |= openBatch.ageMs >= context.settings.writeIntervalMs();
+      sealIfDue();
+    }
+  }
+
+  /** Encodes {@code stream} if the sealed batch still needs it. Must precede any change to it. */
+  void captureStream(CachedStream stream) {
+    if (stream.awaitsCapture) {
+      stream.awaitsCapture = false;
+      requireNonNull(stream.sealedChanges).capture(stream, requireNonNull(sealedBatch).rows);
+    }
+  }
+
+  private void sealIfDue() {
+    Batch batch = openBatch;
+    if (insideEntry
+        || sealedBatch != null
+        || !(batch.writeRequested || context.isWriteDue(openMemory.getBytes()))) {
+      return;
+    }
+    openBatch = new Batch(route);
+    sealedBatch = batch;
+    sealedMemory.addBytes(openMemory.getBytes());
+    openMemory.releaseAll();
+    if (appliedIndex > sealedIndex) {
+      sealedIndex = appliedIndex;
+      batch.rows.putShard(new ShardRow(appliedIndex, shard));
+    }
+    for (CachedStream stream : batch.streams) {
+      stream.sealedChanges = stream.openChanges;
+      stream.openChanges = null;
+      stream.awaitsCapture = true;
+    }
+    captureNextStreams(batch);
+  }
+
+  private void captureNextStreams(Batch batch) {
+    int endIndex = Math.min(batch.streams.size(), batch.capturedCount + CAPTURES_PER_TASK);
+    while (batch.capturedCount < endIndex) {
+      captureStream(batch.streams.get(batch.capturedCount++));
+    }
+    if (endIndex < batch.streams.size()) {
+      context.loop.execute(() -> captureNextStreams(batch));
+    } else {
+      writeExecutor.submit(
+          () -> batch.rows.writeTo(context.store), rowCount -> finishBatch(batch, rowCount));
+    }
+  }
+
+  private void finishBatch(Batch batch, int rowCount) {
+    context.counters.addCount(ShardCounters.Counter.ROW_WRITES, rowCount);
+    for (CachedStream stream : batch.streams) {
+      releaseWrittenRecords(stream);
+      stream.sealedChanges = null;
+      cache.updateSizeEstimate(stream);
+    }
+    cache.evictWhileFull(2 * batch.streams.size());
+    sealedBatch = null;
+    sealedMemory.releaseAll();
+    earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);
+    if (batch.hasGarbage) {
+      reclaimer.requestPass();
+    }
+    sealIfDue();
+    batch.callbacks.forEach(Runnable::run);
+  }
+
+  /** A subscribed stream keeps small undecided attempts, so that their commits need no read. */
+  private void releaseWrittenRecords(CachedStream stream) {
+    if (stream.buffers.isEmpty()) {
+      return;
+    }
+    boolean retainsRecords =
+        !context.isCacheFull() && subscriptions.hasCommittedSubscriber(stream.name);
+    for (AttemptBuffer buffer : requireNonNull(stream.sealedChanges).buffers) {
+      if (!(retainsRecords && buffer.fitsNotification())) {
+        buffer.releaseCapturedRecords();
+        if (!buffer.hasUncapturedRecords()) {
+          stream.buffers.remove(buffer.attemptNumber);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package io.epochstream.server.shard;
+
+import com.google.common.collect.Lists;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Command;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.shard.store.StoredStream;
+import io.epochstream.server.shard.store.StreamId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams of one shard that are in memory. Rows are loaded in batches on the read executor.
+ * Streams that the store has in full are evicted when idle or when the node's cache is full, but
+ * only between loop tasks or after a write batch, so a caller may pin a stream after getting it.
+ */
+final class StreamCache {
+  private static final int LOADS_PER_TASK = 64;
+  private static final long IDLE_TICKS = 30_000 / ShardContext.TICK_MS;
+
+  /** The number of ticks that one sweep for idle streams takes. */
+  private static final int SWEEP_TICKS = 100;
+
+  private static final int MAX_EVICTION_CANDIDATES = 4096;
+  private static final int MAX_IDLE_PRODUCERS = 8;
+
+  private static final int STREAM_BYTES = 900;
+  private static final int PRODUCER_BYTES = 500;
+  private static final int ATTEMPT_BYTES = 900;
+
+  private final ShardContext context;
+  private final BlockingExecutor readExecutor;
+  private final Consumer<CachedStream> loadListener;
+  private final MemoryAccount memory;
+  private final Map<String, CachedStream> streams = new HashMap<>();
+
+  /** All cached streams, in the order in which eviction considers them. */
+  private final ArrayDeque<CachedStream> evictionQueue = new ArrayDeque<>();
+
+  private final Set<ProducerLoad> producerLoads = new HashSet<>();
+
+  /** Each load reads off the loop, and returns the action that installs its result. */
+  private List<Supplier<Runnable>> queuedLoads = new ArrayList<>();
+
+  private record ProducerLoad(CachedStream stream, String producer, int generation) {}
+
+  StreamCache(
+      ShardContext context, BlockingExecutor readExecutor, Consumer<CachedStream> loadListener) {
+    this.context = context;
+    this.readExecutor = readExecutor;
+    this.loadListener = loadListener;
+    this.memory = new MemoryAccount(context.cacheMemory);
+  }
+
+  /**
+   * Returns the stream. A cold one starts to load, with the producer that {@code command} needs.
+   */
+  CachedStream getStream(String name, @Nullable Command command) {
+    CachedStream stream = streams.get(name);
+    if (stream == null) {
+      stream = new CachedStream(name);
+      streams.put(name, stream);
+      evictionQueue.add(stream);
+      loadStream(stream, command);
+    }
+    stream.lastUseTick = context.getTickCount();
+    return stream;
+  }
+
+  /**
+   * Returns whether {@code command} can run on {@code view}, the stream's applied or speculative
+   * state. If not, the load listener is called when it is worth asking again.
+   */
+  boolean requireProducer(CachedStream stream, StreamState view, @Nullable Command command) {
+    String producer = command == null ? null : view.findMissingProducer(command);
+    if (producer == null) {
+      return true;
+    }
+    StreamChanges sealed = stream.sealedChanges;
+    byte[] unwrittenRow =
+        sealed == null || sealed.evictedProducerRows == null
+            ? null
+            : sealed.evictedProducerRows.get(producer);
+    if (unwrittenRow != null) {
+      stream.getState().loadProducer(producer, unwrittenRow);
+      return true;
+    }
+    ProducerLoad load = new ProducerLoad(stream, producer, stream.producerGeneration);
+    if (producerLoads.add(load)) {
+      loadProducer(load);
+    }
+    return false;
+  }
+
+  static boolean hasManyIdleProducers(StreamState state) {
+    return state.getLoadedProducerCount() - state.getActiveProducerCount() > MAX_IDLE_PRODUCERS;
+  }
+
+  /** The rows of the idle producers must be in the store or in the stream's sealed changes. */
+  static void evictIdleProducers(CachedStream stream) {
+    StreamState state = stream.getState();
+    int loadedCount = state.getLoadedProducerCount();
+    state.evictIdleProducers();
+    if (state.getLoadedProducerCount() < loadedCount) {
+      stream.producerGeneration++;
+    }
+  }
+
+  void updateSizeEstimate(CachedStream stream) {
+    StreamState state = stream.getState();
+    long bytes =
+        STREAM_BYTES
+            + 2L * stream.name.length()
+            + (long) PRODUCER_BYTES * state.getLoadedProducerCount()
+            + (long) ATTEMPT_BYTES * state.getUndecidedAttemptCount();
+    if (!stream.buffers.isEmpty()) {
+      for (AttemptBuffer buffer : stream.buffers.values()) {
+        bytes += buffer.getSizeBytes();
+      }
+    }
+    memory.addBytes(bytes - stream.accountedBytes);
+    stream.accountedBytes = bytes;
+  }
+
+  int getStreamCount() {
+    return streams.size();
+  }
+
+  void runTick() {
+    for (int i = Math.min(evictionQueue.size(), evictionQueue.size() / SWEEP_TICKS + 16);
+        i > 0;
+        i--) {
+      considerNextStream(IDLE_TICKS);
+    }
+    evictWhileFull(MAX_EVICTION_CANDIDATES);
+  }
+
+  /** Considers up to {@code candidateCount} streams. Those used in the current tick stay. */
+  void evictWhileFull(int candidateCount) {
+    for (int i = Math.min(evictionQueue.size(), candidateCount);
+        i > 0 && context.isCacheFull();
+        i--) {
+      considerNextStream(1);
+    }
+  }
+
+  void discardLeaderState() {
+    for (CachedStream stream : evictionQueue) {
+      stream.leaderPinCount = 0;
+      stream.blockedRequests = null;
+      if (stream.state != null) {
+        stream.state.discardSpeculative();
+      }
+    }
+  }
+
+  void close() {
+    memory.releaseAll();
+  }
+
+  private void considerNextStream(long minIdleTicks) {
+    CachedStream stream = evictionQueue.remove();
+    if (stream.isEvictable() && context.getTickCount() - stream.lastUseTick >= minIdleTicks) {
+      streams.remove(stream.name);
+      memory.addBytes(-stream.accountedBytes);
+      stream.producerGeneration++;
+      return;
+    }
+    evictionQueue.add(stream);
+    // Refused commands load producers without causing a write batch.
+    if (stream.openChanges == null
+        && stream.sealedChanges == null
+        && stream.state != null
+        && hasManyIdleProducers(stream.state)) {
+      evictIdleProducers(stream);
+      updateSizeEstimate(stream);
+    }
+  }
+
+  private void loadStream(CachedStream stream, @Nullable Command command) {
+    queueLoad(
+        () -> {
+          StoredStream stored = StoredStream.read(context.store, stream.name, stream.hash, command);
+          return () -> {
+            stream.state = stored.state();
+            stream.indexedDeadlineMs = stored.state().getNextDeadlineMs();
+            stream.activeProducerRows.addAll(stored.activeProducers());
+            updateSizeEstimate(stream);
+            loadListener.accept(stream);
+          };
+        });
+  }
+
+  private void loadProducer(ProducerLoad load) {
+    CachedStream stream = load.stream();
+    StreamId id = stream.getId();
+    queueLoad(
+        () -> {
+          byte[] row = StoredStream.readIdleProducer(context.store, id, load.producer());
+          return () -> {
+            producerLoads.remove(load);
+            if (stream.producerGeneration == load.generation()) {
+              stream.getState().loadProducer(load.producer(), row);
+            }
+            loadListener.accept(stream);
+          };
+        });
+  }
+
+  private void queueLoad(Supplier<Runnable> load) {
+    if (queuedLoads.isEmpty()) {
+      context.loop.execute(this::submitLoads);
+    }
+    queuedLoads.add(load);
+  }
+
+  private void submitLoads() {
+    List<Supplier<Runnable>> loads = queuedLoads;
+    queuedLoads = new ArrayList<>();
+    context.counters.addCount(ShardCounters.Counter.ROW_LOADS, loads.size());
+    for (List<Supplier<Runnable>> group : Lists.partition(loads, LOADS_PER_TASK)) {
+      readExecutor.submit(
+          () -> group.stream().map(Supplier::get).toList(),
+          installations -> {
+            installations.forEach(Runnable::run);
+            evictWhileFull(4 * installations.size());
+          });
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.core.ProducerState;
+import io.epochstream.core.RowCodec;
+import io.epochstream.core.StreamState;
+import io.epochstream.server.shard.store.CommitRow;
+import io.epochstream.server.shard.store.StreamId;
+import io.epochstream.server.shard.store.WriteBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one write batch stores for one stream, besides the stream's row. */
+final class StreamChanges {
+  final Map<String, ProducerState> producers = new LinkedHashMap<>(2);
+  final List<AttemptBuffer> buffers = new ArrayList<>(1);
+
+  /** Consecutive commits in offset order. */
+  final List<Commit> commits = new ArrayList<>(1);
+
+  /** The captured rows of evicted producers. They serve loads until the batch is in the store. */
+  @Nullable Map<String, byte[]> evictedProducerRows;
+
+  /** A commit, with those of its records that were in memory. */
+  record Commit(CommitRow row, @Nullable AttemptBuffer buffer) {}
+
+  /** Encodes these changes, and the current rows of {@code stream}, into {@code rows}. */
+  void capture(CachedStream stream, WriteBatch rows) {
+    StreamState state = stream.getState();
+    StreamId id = stream.getId();
+    rows.putStream(stream.hash, state, stream.indexedDeadlineMs);
+    stream.indexedDeadlineMs = state.getNextDeadlineMs();
+    if (state.exists() && !state.hasEnded()) {
+      captureProducers(stream, id, rows);
+    }
+    producers.clear();
+    for (Commit commit : commits) {
+      rows.putCommit(id, commit.row());
+    }
+    for (AttemptBuffer buffer : buffers) {
+      if (buffer.hasUncapturedRecords()) {
+        rows.putRecords(id, buffer.attemptNumber, buffer.captureRecords());
+      }
+    }
+  }
+
+  private void captureProducers(CachedStream stream, StreamId id, WriteBatch rows) {
+    if (StreamCache.hasManyIdleProducers(stream.getState())) {
+      evictedProducerRows = new HashMap<>();
+      StreamCache.evictIdleProducers(stream);
+    }
+    for (ProducerState producer : producers.values()) {
+      String name = producer.getName();
+      byte[] row = RowCodec.encodeProducer(producer);
+      if (producer.isActive()) {
+        rows.putActiveProducer(id, stream.name, name, row);
+        stream.activeProducerRows.add(name);
+        continue;
+      }
+      rows.putIdleProducer(id, name, row);
+      if (stream.activeProducerRows.remove(name)) {
+        rows.deleteActiveProducer(id, name);
+      }
+      if (evictedProducerRows != null) {
+        evictedProducerRows.put(name, row);
+      }
+    }
+  }
+
+  void discardProducers() {
+    producers.clear();
+    evictedProducerRows = null;
+  }
+
+  void discardRecords() {
+    buffers.clear();
+    commits.clear();
+  }
+}

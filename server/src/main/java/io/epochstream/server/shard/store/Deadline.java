@@ -1,0 +1,23 @@
+package io.epochstream.server.shard.store;
+
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.Table;
+import java.util.List;
+
+/** A row of the deadline index: the stream needs maintenance at shard time {@code timeMs}. */
+public record Deadline(long timeMs, String streamName) {
+  /** Returns up to {@code limit} rows from {@code from} on, before {@code endMs}. Blocks. */
+  public static List<Deadline> scan(
+      KeyValueReader reader, ShardRoute route, Deadline from, long endMs, int limit) {
+    return new KeyRange(Table.STATE, from.getKey(route), new Deadline(endMs, "").getKey(route))
+        .readRows(reader, limit).stream()
+            .map(
+                row -> new Deadline(RowKind.getNumber(row.key(), 0), RowKind.getName(row.key(), 1)))
+            .toList();
+  }
+
+  byte[] getKey(ShardRoute route) {
+    return RowKind.DEADLINE.createNamedKey(streamName, route.startHash(), timeMs);
+  }
+}

@@ -1,0 +1,42 @@
+package io.epochstream.server.shard.store;
+
+import io.epochstream.protocol.MalformedDataException;
+
+/**
+ * A durable note that some rows are unreachable. It is stored atomically with the change that made
+ * them so, and deleted atomically with the last of them.
+ *
+ * @param from the attempt number for {@link Type#ATTEMPT}, the first offset for {@link
+ *     Type#OFFSETS}
+ * @param to the end offset for {@link Type#OFFSETS}
+ */
+public record Garbage(StreamId stream, Type type, long from, long to) {
+  /** Which rows of the stream are unreachable. */
+  public enum Type {
+    ATTEMPT(1),
+    OFFSETS(2),
+    PRODUCERS(3),
+    INCARNATION(4);
+
+    private final int id;
+
+    Type(int id) {
+      this.id = id;
+    }
+  }
+
+  static Garbage ofKey(byte[] key) {
+    StreamId stream = new StreamId(RowKind.getHash(key), RowKind.getNumber(key, 0));
+    long typeId = RowKind.getNumber(key, 1);
+    for (Type type : Type.values()) {
+      if (type.id == typeId) {
+        return new Garbage(stream, type, RowKind.getNumber(key, 2), RowKind.getNumber(key, 3));
+      }
+    }
+    throw new MalformedDataException("unknown garbage type " + typeId);
+  }
+
+  byte[] getKey() {
+    return RowKind.GARBAGE.createKey(stream.hash(), stream.incarnation(), type.id, from, to);
+  }
+}

@@ -1,0 +1,92 @@
+package io.epochstream.server.shard.store;
+
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One pass over a shard's {@link Garbage} rows. Each replica reclaims by itself, outside the log.
+ * Steps run on the write executor, and are short so that write batches can run between them.
+ */
+public final class ReclaimPass {
+  private static final int SCANS_PER_STEP = 128;
+
+  /** A range with more rows is deleted with one range tombstone. */
+  private static final int MAX_POINT_DELETES = 256;
+
+  private final KeyValueStore store;
+  private final List<Mutation> mutations = new ArrayList<>();
+  private KeyRange remainingRange;
+  private int scanCount;
+
+  public ReclaimPass(KeyValueStore store, ShardRoute route) {
+    this.store = store;
+    this.remainingRange = RowKind.GARBAGE.getShardRange(route);
+  }
+
+  /** Deletes a bounded number of rows. Returns false once the pass is complete. Blocks. */
+  public boolean runStep() {
+    List<KeyRange.Row> rows = remainingRange.readRows(store, SCANS_PER_STEP);
+    if (rows.isEmpty()) {
+      return false;
+    }
+    scanCount = 0;
+    for (int i = 0; i < rows.size() && scanCount < SCANS_PER_STEP; i++) {
+      byte[] key = rows.get(i).key();
+      remainingRange = remainingRange.startAfter(key);
+      mutations.add(new Mutation.Delete(Table.STATE, key));
+      reclaimGarbage(Garbage.ofKey(key));
+    }
+    store.write(List.copyOf(mutations));
+    mutations.clear();
+    return true;
+  }
+
+  private void reclaimGarbage(Garbage garbage) {
+    StreamId stream = garbage.stream();
+    switch (garbage.type()) {
+      case ATTEMPT -> deleteRange(stream.getChunkRange(garbage.from(), 0));
+      case OFFSETS -> deleteOffsets(stream, garbage.from(), garbage.to());
+      case PRODUCERS -> deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
+      case INCARNATION -> {
+        deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
+        deleteRange(RowKind.COMMIT.getStreamRange(stream));
+        deleteRange(RowKind.CHUNK.getStreamRange(stream));
+      }
+    }
+  }
+
+  /** Keeps the commit row and the chunk that straddle {@code toOffset}. */
+  private void deleteOffsets(StreamId stream, long fromOffset, long toOffset) {
+    List<KeyRange.Row> rows = stream.getCommitRange(fromOffset).readRows(store, SCANS_PER_STEP);
+    long offset = fromOffset;
+    for (int i = 0; i < rows.size() && offset < toOffset; i++) {
+      CommitRow commit = CommitRow.decode(rows.get(i).value());
+      offset = commit.getEndOffset();
+      if (commit.offset() < toOffset) {
+        deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toOffset - commit.offset()));
+      }
+      if (offset <= toOffset) {
+        mutations.add(new Mutation.Delete(Table.STATE, rows.get(i).key()));
+      }
+    }
+    if (offset < toOffset && !rows.isEmpty()) {
+      Garbage remainder = new Garbage(stream, Garbage.Type.OFFSETS, offset, toOffset);
+      mutations.add(new Mutation.Put(Table.STATE, remainder.getKey(), new byte[0]));
+    }
+  }
+
+  private void deleteRange(KeyRange range) {
+    scanCount++;
+    List<Mutation> deletes = new ArrayList<>();
+    range.scan(
+        store,
+        (key, value) ->
+            deletes.add(new Mutation.Delete(range.table(), key))
+                && deletes.size() <= MAX_POINT_DELETES);
+    mutations.addAll(deletes.size() > MAX_POINT_DELETES ? List.of(range.toDeletion()) : deletes);
+  }
+}

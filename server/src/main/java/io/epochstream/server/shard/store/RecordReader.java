@@ -1,0 +1,131 @@
+package io.epochstream.server.shard.store;
+
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.storage.KeyValueReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One blocking read of about {@code maxBytes} of records, from the store and from copies of what
+ * was unwritten when the read began. The result is always a gapless prefix of the requested range.
+ * It is empty if the first record has been reclaimed in the meantime.
+ */
+public final class RecordReader {
+  /** What a range costs besides its records, which bounds the scans of one read. */
+  public static final int RANGE_OVERHEAD_BYTES = 128;
+
+  private final KeyValueReader reader;
+  private final StreamId stream;
+  private long remainingBytes;
+
+  private final List<CommittedRecords> ranges = new ArrayList<>();
+  private long nextOffset;
+
+  private final List<RecordBatch> attemptParts = new ArrayList<>();
+  private long nextSequence;
+  private long endSequence;
+
+  /** A commit whose row may not be in the store yet. */
+  public record BufferedCommit(CommitRow row, BufferedRecords records) {}
+
+  public RecordReader(KeyValueReader reader, StreamId stream, int maxBytes) {
+    this.reader = reader;
+    this.stream = stream;
+    this.remainingBytes = Math.max(1, maxBytes);
+  }
+
+  /**
+   * Reads committed records from {@code offset} on.
+   *
+   * @param storedEndOffset the offset below which all commit rows are in the store
+   * @param bufferedCommits consecutive commits, from the later of the two offsets on
+   */
+  public List<CommittedRecords> readCommitted(
+      long offset, long storedEndOffset, List<BufferedCommit> bufferedCommits) {
+    nextOffset = offset;
+    if (offset < storedEndOffset) {
+      stream
+          .getCommitRange(offset)
+          .scan(
+              reader,
+              (key, value) ->
+                  addCommit(CommitRow.decode(value), BufferedRecords.NONE)
+                      && nextOffset < storedEndOffset);
+    }
+    for (BufferedCommit commit : bufferedCommits) {
+      if (!addCommit(commit.row(), commit.records())) {
+        break;
+      }
+    }
+    return ranges;
+  }
+
+  /** Returns whether the read continues after {@code commit}. */
+  private boolean addCommit(CommitRow commit, BufferedRecords buffered) {
+    if (commit.offset() > nextOffset || remainingBytes <= 0) {
+      return false;
+    }
+    RecordBatch records =
+        readAttempt(
+            commit.attemptNumber(), nextOffset - commit.offset(), commit.recordCount(), buffered);
+    if (records.getRecordCount() > 0) {
+      ranges.add(new CommittedRecords(nextOffset, commit.producer(), commit.epoch(), records));
+      nextOffset += records.getRecordCount();
+      remainingBytes -= RANGE_OVERHEAD_BYTES + commit.producer().length();
+    }
+    return nextOffset == commit.getEndOffset() && remainingBytes > 0;
+  }
+
+  /** Reads one attempt's records in {@code [fromSequence, toSequence)}. */
+  public RecordBatch readAttempt(
+      long attemptNumber, long fromSequence, long toSequence, BufferedRecords buffered) {
+    attemptParts.clear();
+    nextSequence = fromSequence;
+    endSequence = Math.min(toSequence, buffered.firstSequence());
+    if (nextSequence < endSequence) {
+      stream.getChunkRange(attemptNumber, fromSequence).scan(reader, this::addChunk);
+    }
+    endSequence = toSequence;
+    long sequence = buffered.firstSequence();
+    for (RecordBatch batch : buffered.batches()) {
+      if (!addRecords(sequence, batch)) {
+        break;
+      }
+      sequence += batch.getRecordCount();
+    }
+    return RecordBatch.concat(attemptParts);
+  }
+
+  private boolean addChunk(byte[] key, byte[] value) {
+    RecordBatch records = RecordBatch.readFrom(ValueFormat.openValue(value));
+    return addRecords(RowKind.getNumber(key, 2) - records.getRecordCount(), records);
+  }
+
+  /** Returns whether the read continues after {@code records}. */
+  private boolean addRecords(long firstSequence, RecordBatch records) {
+    if (firstSequence > nextSequence || remainingBytes <= 0) {
+      return false;
+    }
+    long fromIndex = nextSequence - firstSequence;
+    long toIndex = Math.min(records.getRecordCount(), endSequence - firstSequence);
+    if (fromIndex < toIndex) {
+      RecordBatch part = truncateToBudget(records.slice((int) fromIndex, (int) toIndex));
+      attemptParts.add(part);
+      nextSequence += part.getRecordCount();
+    }
+    return nextSequence < endSequence && remainingBytes > 0;
+  }
+
+  private RecordBatch truncateToBudget(RecordBatch records) {
+    RecordBatch prefix = records;
+    while (prefix.getSizeBytes() > remainingBytes && prefix.getRecordCount() > 1) {
+      long estimatedCount = prefix.getRecordCount() * remainingBytes / prefix.getSizeBytes();
+      // Each round removes at least an eighth, in case the record sizes are skewed.
+      long maxCount = prefix.getRecordCount() * 7L / 8;
+      prefix = prefix.slice(0, (int) Math.max(1, Math.min(estimatedCount, maxCount)));
+    }
+    remainingBytes -= records.getSizeBytes();
+    return prefix;
+  }
+}

@@ -1,0 +1,33 @@
+package io.epochstream.server.shard.store;
+
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.function.Consumer;
+
+/** The version byte that starts each value and snapshot page that this package defines. */
+final class ValueFormat {
+  private static final byte VERSION = 1;
+
+  private ValueFormat() {}
+
+  static byte[] encodeValue(int expectedBytes, Consumer<ByteBuf> writer) {
+    ByteBuf output = Unpooled.buffer(expectedBytes + 16).writeByte(VERSION);
+    writer.accept(output);
+    byte[] value = ByteBufUtil.getBytes(output);
+    output.release();
+    return value;
+  }
+
+  /** Checks the version of {@code value} and returns its content. */
+  static ByteBuf openValue(byte[] value) {
+    ByteBuf input = Unpooled.wrappedBuffer(value);
+    long version = Fields.readVarLong(input);
+    if (version != VERSION) {
+      throw new MalformedDataException("store format version " + version + ", expected " + VERSION);
+    }
+    return input;
+  }
+}
