@@ -113,16 +113,7 @@ final class AttemptExecution implements AttemptListener {
   void sendCommit(Runnable onResponse) {
     requireNonNull(writer)
         .commit()
-        .whenComplete(
-            (committed, error) ->
-                context.loop.execute(
-                    () -> {
-                      if (error == null) {
-                        step.getListener()
-                            .onCommitAcknowledged(attempt.schedule, committed.offset());
-                      }
-                      onResponse.run();
-                    }));
+        .whenComplete((committed, error) -> context.loop.execute(onResponse));
   }
 
   void sendAbort() {

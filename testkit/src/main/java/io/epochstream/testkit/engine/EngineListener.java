@@ -29,7 +29,9 @@ public interface EngineListener {
   /** The records in {@code [fromSequence, toSequence)} are durable. */
   default void onAppendsAcknowledged(AttemptSchedule attempt, int fromSequence, int toSequence) {}
 
-  /** The worker's own {@code commit} was acknowledged. */
+  /**
+   * A {@code commit} was acknowledged to the worker, a successor or the resolver. It may repeat.
+   */
   default void onCommitAcknowledged(AttemptSchedule attempt, long offset) {}
 
   default void onWriteRefused(AttemptId attempt, Response.Refused refusal) {}

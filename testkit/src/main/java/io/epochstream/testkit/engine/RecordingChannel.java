@@ -1,6 +1,7 @@
 package io.epochstream.testkit.engine;
 
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -9,6 +10,7 @@ import io.epochstream.testkit.history.History;
 import io.epochstream.testkit.history.HistoryEvent;
 import io.epochstream.testkit.history.Payloads;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Adds a client's attempt commands and their responses to the history, including the outcomes that
@@ -17,7 +19,9 @@ import java.util.function.Consumer;
  * <p>Appends pass through unrecorded, because the channel merges appends only if they share a
  * callback. Their writers record them.
  */
-record RecordingChannel(ClusterChannel delegate, History history) implements ClusterChannel {
+record RecordingChannel(
+    ClusterChannel delegate, History history, ObjLongConsumer<AttemptId> commitListener)
+    implements ClusterChannel {
   @Override
   public void send(Request request, Consumer<Response> callback) {
     if (request instanceof Command.Append || !(request instanceof Command.AttemptCommand command)) {
@@ -34,6 +38,9 @@ record RecordingChannel(ClusterChannel delegate, History history) implements Clu
         request,
         response -> {
           history.add(createEvent(writer, command, response));
+          if (response instanceof Response.Committed committed) {
+            commitListener.accept(command.attempt(), committed.offset());
+          }
           callback.accept(response);
         });
   }

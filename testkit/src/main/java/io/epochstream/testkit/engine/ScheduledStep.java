@@ -109,7 +109,9 @@ final class ScheduledStep {
   private AttemptScript drawScript() {
     if (scripts.isEmpty()) {
       AttemptFault fault = context.options.faults().drawFault(random, context.attemptFailureRate);
-      return new AttemptScript(profile, fault, random.nextDouble());
+      // A profile whose streams never close does not terminate them either.
+      boolean skipped = fault == AttemptFault.TERMINATION && profile.closeRate() == 0;
+      return new AttemptScript(profile, skipped ? AttemptFault.NONE : fault, random.nextDouble());
     }
     return attemptCount < scripts.size()
         ? scripts.get(attemptCount)

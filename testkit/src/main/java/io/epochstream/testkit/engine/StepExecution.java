@@ -172,7 +172,10 @@ final class StepExecution {
     step.workflow.steps.completedAttemptCount++;
     context.history.add(
         new HistoryEvent.AttemptCompleted(
-            execution.getWriterId(), recordCount, step.kind == ScheduledStep.Kind.CLOSE));
+            execution.getWriterId(),
+            recordCount,
+            step.kind == ScheduledStep.Kind.CLOSE,
+            attempt.schedule.isOutcomeLost()));
     context.counters.increment(EngineCounter.ATTEMPTS_COMPLETED);
     context.counters.add(EngineCounter.RECORDS_COMPLETED, recordCount);
     if (attempt.schedule.isOutcomeLost()) {

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A simulated durable-execution engine with its workers and resolver. It reaches the cluster only
@@ -48,7 +49,11 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
       History history,
       EngineListener listener) {
     Supplier<AsyncClient> clientFactory =
-        () -> new AsyncClient(loop, new RecordingChannel(channelFactory.get(), history), this);
+        () ->
+            new AsyncClient(
+                loop,
+                new RecordingChannel(channelFactory.get(), history, this::notifyCommit),
+                this);
     context =
         new EngineContext(
             loop, options, history, listener, new WorkerPool(options.workerCount(), clientFactory));
@@ -224,14 +229,27 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
   @Override
   public Outcome getOutcome(AttemptInfo attempt) {
     AttemptId id = attempt.id();
-    StreamSteps steps = streams.get(id.stream());
-    Workflow workflow = steps == null ? null : steps.findWorkflow(id.producer());
+    Workflow workflow = findWorkflow(id);
     return workflow == null ? Outcome.UNKNOWN : workflow.run.getOutcome(id.epoch(), id.writer());
   }
 
   @Override
   public Optional<String> getEndReason(String stream, String reference) {
     return Optional.ofNullable(streams.get(stream)).flatMap(StreamSteps::getEndReason);
+  }
+
+  private @Nullable Workflow findWorkflow(AttemptId id) {
+    StreamSteps steps = streams.get(id.stream());
+    return steps == null ? null : steps.findWorkflow(id.producer());
+  }
+
+  private void notifyCommit(AttemptId id, long offset) {
+    Workflow workflow = findWorkflow(id);
+    AttemptSchedule schedule =
+        workflow == null ? null : workflow.findAttempt(id.producer(), id.epoch());
+    if (schedule != null) {
+      context.listener.onCommitAcknowledged(schedule, offset);
+    }
   }
 
   /** Stops all timers and closes all clients. */

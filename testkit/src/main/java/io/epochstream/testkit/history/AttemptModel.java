@@ -24,6 +24,7 @@ final class AttemptModel {
   @Nullable Promise fencePromise;
 
   boolean closesStream;
+  boolean outcomeLost;
 
   /** The index among the stream's completed attempts, in the engine's order. */
   int completionIndex = UNKNOWN;

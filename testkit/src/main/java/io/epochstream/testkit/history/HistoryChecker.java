@@ -106,6 +106,7 @@ final class HistoryChecker {
     attempt.completionIndex = stream.completedAttemptCount++;
     attempt.completionNanos = timeNanos;
     attempt.recordCount = event.recordCount();
+    attempt.outcomeLost = event.outcomeLost();
     attempt.closesStream = event.close();
     stream.completedRecordCount += event.recordCount();
     stream.workflowEnded |= event.close();

@@ -40,8 +40,9 @@ public sealed interface HistoryEvent {
       boolean replay)
       implements HistoryEvent {}
 
-  /** The engine accepted the completion. */
-  record AttemptCompleted(long writer, int recordCount, boolean close) implements WriterEvent {}
+  /** The engine accepted the completion. With {@code outcomeLost}, the worker sends no commit. */
+  record AttemptCompleted(long writer, int recordCount, boolean close, boolean outcomeLost)
+      implements WriterEvent {}
 
   /** The engine terminated the stream's workflow. */
   record WorkflowTerminated(String stream) implements HistoryEvent {}

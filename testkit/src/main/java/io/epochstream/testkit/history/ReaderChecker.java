@@ -136,7 +136,9 @@ final class ReaderChecker {
           attempt.recordCount);
     } else {
       stream.checkOffset(attempt, attemptOffset, violations);
-      if (nextSequence == attempt.recordCount && connectNanos <= attempt.completionNanos) {
+      if (nextSequence == attempt.recordCount
+          && connectNanos <= attempt.completionNanos
+          && !attempt.outcomeLost) {
         visibility.addSample(attempt.completionNanos, timeNanos);
       }
     }
