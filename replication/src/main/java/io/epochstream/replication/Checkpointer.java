@@ -1,0 +1,93 @@
+package io.epochstream.replication;
+
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Bounds the write-ahead log. A checkpoint writes the state of every group, flushes the store once,
+ * and moves each group's marker. Entries below a marker are released later, once they leave the
+ * retained part of the log.
+ */
+final class Checkpointer {
+  /** A snapshot transfer may hold the log at this multiple of {@code retainedLogBytes}. */
+  private static final int PINNED_RETENTION_FACTOR = 8;
+
+  private final WriteAheadLog wal;
+  private final ReplicationSettings settings;
+  private final Consumer<Runnable> storeFlusher;
+  private final Map<Integer, Replica> replicas;
+  private boolean running;
+
+  Checkpointer(NodeContext node, Consumer<Runnable> storeFlusher, Map<Integer, Replica> replicas) {
+    wal = node.wal();
+    settings = node.settings();
+    this.storeFlusher = storeFlusher;
+    this.replicas = replicas;
+  }
+
+  void maintainLog() {
+    releaseEntries();
+    if (!running
+        && wal.getPinningGroups(settings.checkpointBytes()).stream()
+            .anyMatch(this::needsCheckpoint)) {
+      running = true;
+      writeCheckpoint(() -> running = false);
+    }
+  }
+
+  void writeCheckpoint(Runnable callback) {
+    List<StateMachineDriver> drivers =
+        replicas.values().stream()
+            .map(Replica::getDriver)
+            .filter(StateMachineDriver::hasState)
+            .toList();
+    if (drivers.isEmpty()) {
+      callback.run();
+    }
+    List<Runnable> markerUpdates = new ArrayList<>();
+    for (StateMachineDriver driver : drivers) {
+      driver.writeCheckpoint(
+          markerUpdate -> {
+            markerUpdates.add(markerUpdate);
+            if (markerUpdates.size() == drivers.size()) {
+              storeFlusher.accept(
+                  () -> {
+                    markerUpdates.forEach(Runnable::run);
+                    callback.run();
+                  });
+            }
+          });
+    }
+  }
+
+  private boolean needsCheckpoint(int groupId) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null) {
+      return false;
+    }
+    ReplicaLog log = replica.getLog();
+    long reachableIndex = Math.min(replica.getDriver().getAppliedIndex(), log.getCommitIndex());
+    return Math.min(reachableIndex, wal.getLastPinningIndex(groupId, settings.checkpointBytes()))
+        > log.getMarkerIndex();
+  }
+
+  private void releaseEntries() {
+    boolean honorPins = wal.getSizeBytes() / PINNED_RETENTION_FACTOR < settings.retainedLogBytes();
+    for (int groupId : wal.getPinningGroups(settings.retainedLogBytes())) {
+      long index =
+          Math.min(
+              wal.getSnapshotMarker(groupId).index(),
+              wal.getLastPinningIndex(groupId, settings.retainedLogBytes()));
+      Replica replica = replicas.get(groupId);
+      if (replica != null && honorPins) {
+        index = Math.min(index, replica.getSource().getPinnedIndex() - 1);
+      }
+      if (index >= wal.getFirstIndex(groupId)) {
+        wal.releasePrefix(groupId, index);
+      }
+    }
+  }
+}

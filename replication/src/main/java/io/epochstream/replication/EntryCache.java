@@ -1,0 +1,53 @@
+package io.epochstream.replication;
+
+import io.epochstream.storage.wal.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A suffix of one group's log, on the heap. */
+final class EntryCache {
+  /** The heap cost of an entry beside its payload. */
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final TreeMap<Long, LogEntry> entries = new TreeMap<>();
+  private long sizeBytes;
+
+  static long getSizeBytes(LogEntry entry) {
+    return (long) entry.payload().length + ENTRY_OVERHEAD_BYTES;
+  }
+
+  void add(LogEntry entry) {
+    entries.put(entry.index(), entry);
+    sizeBytes += getSizeBytes(entry);
+  }
+
+  @Nullable LogEntry get(long index) {
+    return entries.get(index);
+  }
+
+  /** Returns about {@code maxBytes} of entries from {@code fromIndex}, or none on a cache miss. */
+  List<LogEntry> getBatch(long fromIndex, long maxBytes) {
+    List<LogEntry> batch = new ArrayList<>();
+    long batchBytes = 0;
+    for (LogEntry entry = get(fromIndex);
+        entry != null && batchBytes < maxBytes;
+        entry = get(entry.index() + 1)) {
+      batch.add(entry);
+      batchBytes += getSizeBytes(entry);
+    }
+    return batch;
+  }
+
+  /** Evicts the oldest entries, up to {@code throughIndex}, while above {@code retainedBytes}. */
+  void evict(long throughIndex, long retainedBytes) {
+    while (sizeBytes > retainedBytes && entries.firstKey() <= throughIndex) {
+      sizeBytes -= getSizeBytes(entries.pollFirstEntry().getValue());
+    }
+  }
+
+  void clear() {
+    evict(Long.MAX_VALUE, 0);
+  }
+}

@@ -1,0 +1,44 @@
+package io.epochstream.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.protocol.Fields;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+
+/** The disk format of a snapshot marker's metadata and of a membership entry's payload. */
+record GroupMetadata(State state, Membership membership) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The condition of the replica's state machine. */
+  enum State {
+    COMPLETE,
+    /** A snapshot installation has started, so the store may hold a part of it. */
+    INSTALLING,
+    /** A tombstone: it directs a peer with an old disk to the later members. */
+    DELETED
+  }
+
+  byte[] encode() {
+    ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
+    Fields.writeString(output, state.name());
+    membership.write(output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** Decodes {@code bytes}, which are empty for a group that the log does not hold. */
+  static GroupMetadata decode(byte[] bytes) {
+    if (bytes.length == 0) {
+      return new GroupMetadata(State.INSTALLING, Membership.NONE);
+    }
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    int version = input.readByte();
+    checkState(
+        version == FORMAT_VERSION,
+        "group metadata has format version %s, expected %s",
+        version,
+        FORMAT_VERSION);
+    return new GroupMetadata(State.valueOf(Fields.readString(input)), Membership.read(input));
+  }
+}

@@ -1,0 +1,34 @@
+package io.epochstream.replication;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One replica's view of its group.
+ *
+ * @param leaderId 0 if unknown
+ * @param membership the latest committed membership that this replica knows
+ * @param followerLag on a leader, the number of entries that each other member has not acknowledged
+ * @param awaitedNodeIds while recovering, the voters that have not answered
+ */
+public record GroupStatus(
+    int shardId,
+    Role role,
+    long term,
+    int leaderId,
+    long lastIndex,
+    long commitIndex,
+    long appliedIndex,
+    Membership membership,
+    Map<Integer, Long> followerLag,
+    List<Integer> awaitedNodeIds) {
+  /** A replica's part in its group. */
+  public enum Role {
+    /** Probes its peers or copies their state, and neither votes nor acknowledges entries. */
+    RECOVERING,
+    LEARNER,
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+}

@@ -1,0 +1,15 @@
+package io.epochstream.replication;
+
+/** Identifies a log entry. The order is Raft's "at least as up to date": term, then index. */
+record LogPosition(long term, long index) implements Comparable<LogPosition> {
+  static final LogPosition ORIGIN = new LogPosition(0, 0);
+
+  @Override
+  public int compareTo(LogPosition other) {
+    return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+  }
+
+  boolean isAtLeast(LogPosition other) {
+    return compareTo(other) >= 0;
+  }
+}

@@ -1,0 +1,91 @@
+package io.epochstream.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.protocol.Fields;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of one group.
+ *
+ * @param voters the nodes that form quorums, with the preferred leader first
+ * @param learners the nodes that only receive the log
+ */
+public record Membership(List<Integer> voters, List<Integer> learners) {
+  /** The membership of a replica that knows nothing about its group. */
+  static final Membership NONE = new Membership(List.of(), List.of());
+
+  public Membership {
+    voters = List.copyOf(voters);
+    learners = List.copyOf(learners);
+    List<Integer> members = concatenate(voters, learners);
+    checkArgument(
+        members.stream().filter(nodeId -> nodeId > 0).distinct().count() == members.size(),
+        "voters %s and learners %s must be distinct, positive node ids",
+        voters,
+        learners);
+  }
+
+  /** Returns the voters, then the learners. */
+  public List<Integer> getMembers() {
+    return concatenate(voters, learners);
+  }
+
+  /** Adds {@code nodeId} as a learner, unless it is already a member. */
+  public Membership withLearner(int nodeId) {
+    return getMembers().contains(nodeId)
+        ? this
+        : new Membership(voters, concatenate(learners, List.of(nodeId)));
+  }
+
+  /** Makes {@code nodeId} a voter. */
+  public Membership withVoter(int nodeId) {
+    return voters.contains(nodeId)
+        ? this
+        : new Membership(concatenate(voters, List.of(nodeId)), exclude(learners, nodeId));
+  }
+
+  /** Makes {@code nodeId} the first voter. */
+  public Membership withPreferredLeader(int nodeId) {
+    return new Membership(
+        concatenate(List.of(nodeId), exclude(voters, nodeId)), exclude(learners, nodeId));
+  }
+
+  public Membership without(int nodeId) {
+    return new Membership(exclude(voters, nodeId), exclude(learners, nodeId));
+  }
+
+  int getQuorumSize() {
+    return voters.size() / 2 + 1;
+  }
+
+  void write(ByteBuf output) {
+    for (List<Integer> nodeIds : List.of(voters, learners)) {
+      Fields.writeVarLong(output, nodeIds.size());
+      nodeIds.forEach(nodeId -> Fields.writeVarLong(output, nodeId));
+    }
+  }
+
+  static Membership read(ByteBuf input) {
+    return new Membership(readNodeIds(input), readNodeIds(input));
+  }
+
+  private static List<Integer> readNodeIds(ByteBuf input) {
+    List<Integer> nodeIds = new ArrayList<>();
+    for (int remaining = Fields.readLength(input); remaining > 0; remaining--) {
+      nodeIds.add(Fields.readVarInt(input));
+    }
+    return nodeIds;
+  }
+
+  private static List<Integer> concatenate(List<Integer> first, List<Integer> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  private static List<Integer> exclude(List<Integer> nodeIds, int excludedId) {
+    return nodeIds.stream().filter(nodeId -> nodeId != excludedId).toList();
+  }
+}

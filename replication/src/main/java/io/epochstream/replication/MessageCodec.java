@@ -1,0 +1,155 @@
+package io.epochstream.replication;
+
+import static io.epochstream.protocol.Fields.readBoolean;
+import static io.epochstream.protocol.Fields.readBytes;
+import static io.epochstream.protocol.Fields.readLength;
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeBytes;
+import static io.epochstream.protocol.Fields.writeVarLong;
+
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.replication.PeerMessage.FetchLog;
+import io.epochstream.replication.PeerMessage.FetchPage;
+import io.epochstream.replication.PeerMessage.LibraryMessage;
+import io.epochstream.replication.PeerMessage.LogBatch;
+import io.epochstream.replication.PeerMessage.LogMismatch;
+import io.epochstream.replication.PeerMessage.OpenSnapshot;
+import io.epochstream.replication.PeerMessage.Probe;
+import io.epochstream.replication.PeerMessage.ProbeReply;
+import io.epochstream.replication.PeerMessage.SnapshotHeader;
+import io.epochstream.replication.PeerMessage.SnapshotPage;
+import io.epochstream.replication.PeerMessage.Unavailable;
+import io.epochstream.storage.wal.LogEntry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
+final class MessageCodec {
+  /** Exchanged in the handshake. Nodes with different versions refuse each other. */
+  static final int WIRE_VERSION = 1;
+
+  private static final int PROBE = 1;
+  private static final int PROBE_REPLY = 2;
+  private static final int FETCH_LOG = 3;
+  private static final int LOG_BATCH = 4;
+  private static final int LOG_MISMATCH = 5;
+  private static final int UNAVAILABLE = 6;
+  private static final int OPEN_SNAPSHOT = 7;
+  private static final int SNAPSHOT_HEADER = 8;
+  private static final int FETCH_PAGE = 9;
+  private static final int SNAPSHOT_PAGE = 10;
+  private static final int LIBRARY_MESSAGE = 32;
+
+  private MessageCodec() {}
+
+  static void write(ByteBuf output, PeerMessage message) {
+    if (message instanceof LibraryMessage library) {
+      writeNumbers(output, LIBRARY_MESSAGE, library.kind(), library.fields().length);
+      writeNumbers(output, library.fields());
+      writeEntries(output, library.entries());
+    } else if (message instanceof Probe probe) {
+      writeNumbers(output, PROBE, probe.nonce());
+    } else if (message instanceof ProbeReply reply) {
+      writeNumbers(
+          output,
+          PROBE_REPLY,
+          reply.nonce(),
+          reply.term(),
+          reply.last().term(),
+          reply.last().index());
+      reply.membership().write(output);
+      output.writeBoolean(reply.hasState());
+    } else if (message instanceof FetchLog fetch) {
+      writeNumbers(
+          output, FETCH_LOG, fetch.nonce(), fetch.previous().term(), fetch.previous().index());
+    } else if (message instanceof LogBatch batch) {
+      writeNumbers(output, LOG_BATCH, batch.nonce(), batch.commitIndex());
+      writeEntries(output, batch.entries());
+    } else if (message instanceof LogMismatch mismatch) {
+      writeNumbers(
+          output, LOG_MISMATCH, mismatch.nonce(), mismatch.hint().term(), mismatch.hint().index());
+    } else if (message instanceof Unavailable unavailable) {
+      writeNumbers(output, UNAVAILABLE, unavailable.nonce());
+    } else if (message instanceof OpenSnapshot open) {
+      writeNumbers(output, OPEN_SNAPSHOT, open.nonce());
+    } else if (message instanceof SnapshotHeader header) {
+      writeNumbers(
+          output,
+          SNAPSHOT_HEADER,
+          header.nonce(),
+          header.stateIndex(),
+          header.marker().term(),
+          header.marker().index());
+      header.membership().write(output);
+    } else if (message instanceof FetchPage fetch) {
+      writeNumbers(output, FETCH_PAGE, fetch.nonce());
+    } else if (message instanceof SnapshotPage page) {
+      writeNumbers(output, SNAPSHOT_PAGE, page.nonce());
+      writeBytes(output, page.page());
+    } else {
+      throw new IllegalArgumentException("no encoding for " + message.getClass());
+    }
+  }
+
+  static PeerMessage read(ByteBuf input) {
+    int type = readVarInt(input);
+    return switch (type) {
+      case LIBRARY_MESSAGE ->
+          new LibraryMessage(
+              readVarInt(input),
+              java.util.stream.LongStream.range(0, readLength(input))
+                  .map(unused -> readVarLong(input))
+                  .toArray(),
+              readEntries(input));
+      case PROBE -> new Probe(readVarLong(input));
+      case PROBE_REPLY ->
+          new ProbeReply(
+              readVarLong(input),
+              readVarLong(input),
+              readPosition(input),
+              Membership.read(input),
+              readBoolean(input));
+      case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input));
+      case LOG_BATCH -> new LogBatch(readVarLong(input), readVarLong(input), readEntries(input));
+      case LOG_MISMATCH -> new LogMismatch(readVarLong(input), readPosition(input));
+      case UNAVAILABLE -> new Unavailable(readVarLong(input));
+      case OPEN_SNAPSHOT -> new OpenSnapshot(readVarLong(input));
+      case SNAPSHOT_HEADER ->
+          new SnapshotHeader(
+              readVarLong(input), readVarLong(input), readPosition(input), Membership.read(input));
+      case FETCH_PAGE -> new FetchPage(readVarLong(input));
+      case SNAPSHOT_PAGE -> new SnapshotPage(readVarLong(input), readBytes(input));
+      default -> throw new MalformedDataException("unknown peer message type " + type);
+    };
+  }
+
+  private static void writeNumbers(ByteBuf output, long... values) {
+    for (long value : values) {
+      writeVarLong(output, value);
+    }
+  }
+
+  private static LogPosition readPosition(ByteBuf input) {
+    return new LogPosition(readVarLong(input), readVarLong(input));
+  }
+
+  private static void writeEntries(ByteBuf output, List<LogEntry> entries) {
+    writeVarLong(output, entries.size());
+    for (LogEntry entry : entries) {
+      writeNumbers(output, entry.index(), entry.term(), entry.kind());
+      writeBytes(output, entry.payload());
+    }
+  }
+
+  private static List<LogEntry> readEntries(ByteBuf input) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (int remaining = readLength(input); remaining > 0; remaining--) {
+      entries.add(
+          new LogEntry(
+              readVarLong(input), readVarLong(input), (byte) readVarInt(input), readBytes(input)));
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,116 @@
+package io.epochstream.replication;
+
+import io.epochstream.protocol.Fields;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one peer, with its frame batching and heartbeats.
+ *
+ * <p>A <em>session</em> is a connection whose handshake has completed. Messages are delivered in
+ * order and without loss within a session, and are dropped outside one. No session outlives a boot
+ * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
+ *
+ * <p>A frame is the sender's clock, the echo of the recipient's clock plus the time it was held (0
+ * if none), and any number of (group id, message) pairs. A heartbeat is a frame without messages.
+ */
+final class PeerLink {
+  static final long HEARTBEAT_NANOS = 2 * FailureDetector.TICK_NANOS;
+
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** Leaders send no entries while more than this is waiting for the socket. */
+  private static final long WRITABLE_LIMIT_BYTES = 4L << 20;
+
+  /** The session ends when more than this is waiting for the socket. */
+  private static final long MAX_PENDING_BYTES = 128L << 20;
+
+  private final EventLoop loop;
+  private final Connection connection;
+  private final Handshake handshake;
+  private final FailureDetector detector;
+  private @Nullable ByteBuf frame;
+  private long idleNanos;
+
+  /** The peer's clock in its latest frame minus the local clock on arrival, or 0 before that. */
+  private long clockOffsetNanos;
+
+  private long roundTripSampleNanos = -1;
+
+  PeerLink(EventLoop loop, Connection connection, Handshake handshake, FailureDetector detector) {
+    this.loop = loop;
+    this.connection = connection;
+    this.handshake = handshake;
+    this.detector = detector;
+  }
+
+  /** Returns whether the peer sent {@code other} before the handshake of this session. */
+  boolean supersedes(Handshake other) {
+    return handshake.bootId() == other.bootId() && handshake.sequence() > other.sequence();
+  }
+
+  boolean isWritable() {
+    return connection.getPendingBytes() < WRITABLE_LIMIT_BYTES;
+  }
+
+  /** Adds {@code message} to a frame that is sent after the tasks already queued on the loop. */
+  void send(int groupId, PeerMessage message) {
+    if (frame == null) {
+      frame = startFrame();
+      loop.execute(this::flush);
+    }
+    Fields.writeVarLong(frame, groupId);
+    MessageCodec.write(frame, message);
+    if (frame.readableBytes() >= MAX_BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  void readFrameHeader(ByteBuf input) {
+    long now = loop.nanoTime();
+    clockOffsetNanos = input.readLong() - now;
+    long echoNanos = input.readLong();
+    if (echoNanos != 0) {
+      roundTripSampleNanos = now - echoNanos;
+    }
+    detector.recordFrame();
+  }
+
+  void tick() {
+    if (roundTripSampleNanos >= 0) {
+      detector.recordRoundTrip(roundTripSampleNanos);
+      roundTripSampleNanos = -1;
+    }
+    idleNanos += FailureDetector.TICK_NANOS;
+    if (idleNanos >= HEARTBEAT_NANOS && frame == null) {
+      connection.send(startFrame());
+    }
+  }
+
+  void close() {
+    flush();
+    connection.close();
+  }
+
+  private ByteBuf startFrame() {
+    long now = loop.nanoTime();
+    idleNanos = 0;
+    return connection
+        .allocateFrame()
+        .writeLong(now)
+        .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos);
+  }
+
+  private void flush() {
+    ByteBuf completed = frame;
+    if (completed != null) {
+      frame = null;
+      connection.send(completed);
+      if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
+        connection.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.epochstream.replication;
+
+import io.epochstream.storage.wal.LogEntry;
+import java.util.List;
+
+/** A message between two replicas of one group. {@link MessageCodec} defines the encoding. */
+sealed interface PeerMessage {
+  /** A request that any replica answers, outside Raft. */
+  sealed interface TransferRequest extends PeerMessage {}
+
+  /** The answer to the {@link TransferRequest} with the same random nonce. */
+  sealed interface TransferReply extends PeerMessage {
+    long nonce();
+  }
+
+  record Probe(long nonce) implements TransferRequest {}
+
+  record ProbeReply(
+      long nonce, long term, LogPosition last, Membership membership, boolean hasState)
+      implements TransferReply {}
+
+  /** Asks for the entries after {@code previous}. */
+  record FetchLog(long nonce, LogPosition previous) implements TransferRequest {}
+
+  record LogBatch(long nonce, long commitIndex, List<LogEntry> entries) implements TransferReply {}
+
+  /** The logs differ at the requested position, and may agree at {@code hint}. */
+  record LogMismatch(long nonce, LogPosition hint) implements TransferReply {}
+
+  /** The requested entries or snapshot cannot be served. */
+  record Unavailable(long nonce) implements TransferReply {}
+
+  record OpenSnapshot(long nonce) implements TransferRequest {}
+
+  /** Describes a pinned state. {@code marker} is committed, and not above {@code stateIndex}. */
+  record SnapshotHeader(long nonce, long stateIndex, LogPosition marker, Membership membership)
+      implements TransferReply {}
+
+  /** Asks for the next page of the snapshot that was opened with {@code nonce}. */
+  record FetchPage(long nonce) implements TransferRequest {}
+
+  /** One page of a snapshot. An empty page follows the last. */
+  record SnapshotPage(long nonce, byte[] page) implements TransferReply {}
+
+  /** A MicroRaft message, as its numeric fields and entries. */
+  record LibraryMessage(int kind, long[] fields, List<LogEntry> entries) implements PeerMessage {}
+}

@@ -1,0 +1,337 @@
+package io.epochstream.replication;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.Fields;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import io.epochstream.runtime.Service;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one {@link PeerLink} to each node that shares a group with this one. Either side dials when
+ * it first needs the other, and a link that neither side uses is closed.
+ */
+final class PeerTransport {
+  private static final Logger logger = LoggerFactory.getLogger(PeerTransport.class);
+  private static final long REDIAL_DELAY_NANOS = 100_000_000;
+  private static final long HANDSHAKE_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** A new connection recovers from a partition sooner than TCP's retransmission backoff. */
+  private static final long SILENT_SESSION_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private static final long UNUSED_PEER_TIMEOUT_NANOS = 30_000_000_000L;
+  private static final long REFUSAL_LOG_INTERVAL_NANOS = 10_000_000_000L;
+
+  /** Receives the events of all sessions in order, each in a loop task. */
+  interface Listener {
+    void onMessage(int peerId, int groupId, PeerMessage message);
+
+    /** A session with {@code peerId} started or ended, so earlier messages may have been lost. */
+    void onSessionChange(int peerId);
+  }
+
+  private final EventLoop loop;
+  private final Network network;
+  private final String clusterId;
+  private final int localId;
+  private final IntFunction<@Nullable HostAndPort> addresses;
+  private final Duration failureTimeout;
+  private final Listener listener;
+  private final long bootId;
+  private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private long handshakeCount;
+  private long nextRefusalLogNanos;
+  private boolean closed;
+
+  PeerTransport(
+      EventLoop loop,
+      Network network,
+      String clusterId,
+      int localId,
+      IntFunction<@Nullable HostAndPort> addresses,
+      Duration failureTimeout,
+      Listener listener) {
+    this.loop = loop;
+    this.network = network;
+    this.clusterId = clusterId;
+    this.localId = localId;
+    this.addresses = addresses;
+    this.failureTimeout = failureTimeout;
+    this.listener = listener;
+    bootId = loop.getRandom().nextLong();
+    nextRefusalLogNanos = loop.nanoTime();
+  }
+
+  ConnectionHandler accept(Connection connection) {
+    Endpoint endpoint = new Endpoint(null);
+    endpoint.attach(connection);
+    return endpoint;
+  }
+
+  /** Opens a session with {@code peerId}, or keeps the current one from closing as unused. */
+  void retainPeer(int peerId) {
+    if (peerId != localId) {
+      usePeer(peerId);
+    }
+  }
+
+  /** Sends {@code message} in the current session, or drops it if there is none. */
+  void send(int peerId, int groupId, PeerMessage message) {
+    PeerLink link = usePeer(peerId).link;
+    if (link != null) {
+      link.send(groupId, message);
+    }
+  }
+
+  /** Sends {@code message} once {@code log} is durable, unless the session has changed by then. */
+  void sendWhenDurable(int peerId, ReplicaLog log, PeerMessage message) {
+    Peer peer = usePeer(peerId);
+    PeerLink link = peer.link;
+    if (link != null) {
+      log.whenDurable(
+          () -> {
+            if (peer.link == link) {
+              link.send(log.getGroupId(), message);
+            }
+          });
+    }
+  }
+
+  boolean isAlive(int peerId) {
+    Peer peer = peers.get(peerId);
+    return peer != null && peer.link != null && !peer.detector.isTimedOut();
+  }
+
+  boolean isWritable(int peerId) {
+    PeerLink link = usePeer(peerId).link;
+    return link != null && link.isWritable();
+  }
+
+  /** Returns the highest smoothed round-trip time to any of {@code peerIds}. */
+  long getRoundTripNanos(List<Integer> peerIds) {
+    long highestNanos = 0;
+    for (int peerId : peerIds) {
+      Peer peer = peers.get(peerId);
+      if (peer != null) {
+        highestNanos = Math.max(highestNanos, peer.detector.getRoundTripNanos());
+      }
+    }
+    return highestNanos;
+  }
+
+  void tick() {
+    for (Peer peer : List.copyOf(peers.values())) {
+      peer.detector.tick();
+      peer.unusedNanos += FailureDetector.TICK_NANOS;
+      if (peer.unusedNanos > UNUSED_PEER_TIMEOUT_NANOS) {
+        peer.replaceLink(null);
+        peers.remove(peer.id);
+      } else if (peer.link == null) {
+        peer.dialIfDue();
+      } else if (peer.detector.isTimedOut()
+          && peer.detector.getSilenceNanos() > SILENT_SESSION_TIMEOUT_NANOS) {
+        peer.replaceLink(null);
+      } else {
+        peer.link.tick();
+      }
+    }
+  }
+
+  void close() {
+    closed = true;
+    peers.values().forEach(peer -> peer.replaceLink(null));
+  }
+
+  private Peer usePeer(int peerId) {
+    Peer peer = peers.computeIfAbsent(peerId, Peer::new);
+    peer.unusedNanos = 0;
+    return peer;
+  }
+
+  /** The state that outlives the sessions with one node. */
+  private final class Peer {
+    final int id;
+    final FailureDetector detector = new FailureDetector(failureTimeout);
+    @Nullable PeerLink link;
+    @Nullable Endpoint dial;
+    long nextDialNanos = loop.nanoTime();
+    long unusedNanos;
+    boolean refusedSimultaneousDial;
+
+    Peer(int id) {
+      this.id = id;
+    }
+
+    void dialIfDue() {
+      if (dial != null || loop.nanoTime() - nextDialNanos < 0) {
+        return;
+      }
+      nextDialNanos =
+          loop.nanoTime() + REDIAL_DELAY_NANOS + loop.getRandom().nextLong(REDIAL_DELAY_NANOS);
+      HostAndPort address = addresses.apply(id);
+      if (address != null) {
+        dial = new Endpoint(this);
+        Connection connection = network.connect(address, Service.PEER, dial);
+        dial.attach(connection);
+        sendHandshake(connection);
+      }
+    }
+
+    void sendHandshake(Connection connection) {
+      new Handshake(clusterId, localId, id, bootId, ++handshakeCount).send(connection);
+    }
+
+    /**
+     * When both nodes dial at once, the dial of the lower id wins. It wins only once in a row,
+     * because it may be unable to complete.
+     */
+    boolean admitInbound(Handshake handshake) {
+      if (dial != null && localId < id && !refusedSimultaneousDial) {
+        refusedSimultaneousDial = true;
+        return false;
+      }
+      return link == null || !link.supersedes(handshake);
+    }
+
+    void replaceLink(@Nullable PeerLink newLink) {
+      if (dial != null) {
+        dial.close();
+        dial = null;
+      }
+      if (link != null) {
+        link.close();
+      }
+      if (link != newLink) {
+        link = newLink;
+        refusedSimultaneousDial = false;
+        detector.resetSilence();
+        loop.execute(() -> listener.onSessionChange(id));
+      }
+    }
+  }
+
+  private record Envelope(int groupId, PeerMessage message) {}
+
+  /** The local end of one connection, dialed or accepted. */
+  private final class Endpoint implements ConnectionHandler {
+    private @Nullable Peer peer;
+    private @Nullable Connection connection;
+    private @Nullable PeerLink link;
+
+    Endpoint(@Nullable Peer dialedPeer) {
+      peer = dialedPeer;
+    }
+
+    void attach(Connection newConnection) {
+      connection = newConnection;
+      loop.schedule(
+          HANDSHAKE_TIMEOUT_NANOS,
+          () -> {
+            if (link == null) {
+              close();
+            }
+          });
+    }
+
+    void close() {
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      if (closed || connection == null) {
+        close();
+      } else if (link == null) {
+        completeHandshake(connection, Handshake.read(frame));
+      } else if (peer != null && peer.link == link) {
+        link.readFrameHeader(frame);
+        dispatchMessages(peer.id, frame);
+      }
+    }
+
+    @Override
+    public void onClose() {
+      connection = null;
+      if (peer != null && peer.dial == this) {
+        peer.dial = null;
+      } else if (peer != null && link != null && peer.link == link) {
+        peer.replaceLink(null);
+      }
+    }
+
+    /**
+     * Decodes here, where an exception closes the connection, and handles the messages in a task,
+     * where an exception stops the node.
+     */
+    private void dispatchMessages(int peerId, ByteBuf frame) {
+      List<Envelope> envelopes = new ArrayList<>();
+      while (frame.isReadable()) {
+        envelopes.add(new Envelope(Fields.readVarInt(frame), MessageCodec.read(frame)));
+      }
+      if (!envelopes.isEmpty()) {
+        usePeer(peerId);
+        loop.execute(
+            () ->
+                envelopes.forEach(
+                    envelope ->
+                        listener.onMessage(peerId, envelope.groupId(), envelope.message())));
+      }
+    }
+
+    private void completeHandshake(Connection established, Handshake handshake) {
+      if (!isExpected(handshake)) {
+        logRefusal(handshake);
+        close();
+        return;
+      }
+      Peer sender = usePeer(handshake.senderId());
+      if (sender.dial == this) {
+        sender.dial = null;
+      } else if (sender.admitInbound(handshake)) {
+        sender.sendHandshake(established);
+      } else {
+        close();
+        return;
+      }
+      peer = sender;
+      link = new PeerLink(loop, established, handshake, sender.detector);
+      sender.replaceLink(link);
+    }
+
+    private boolean isExpected(Handshake handshake) {
+      return handshake.clusterId().equals(clusterId)
+          && handshake.recipientId() == localId
+          && handshake.senderId() != localId
+          && handshake.senderId() > 0
+          && (peer == null || peer.id == handshake.senderId());
+    }
+
+    private void logRefusal(Handshake handshake) {
+      if (loop.nanoTime() - nextRefusalLogNanos >= 0) {
+        nextRefusalLogNanos = loop.nanoTime() + REFUSAL_LOG_INTERVAL_NANOS;
+        logger.warn(
+            "Node {} of cluster {} refused a connection from node {} of cluster {} for node {}",
+            localId,
+            clusterId,
+            handshake.senderId(),
+            String.format("%.64s", CharMatcher.inRange(' ', '~').retainFrom(handshake.clusterId())),
+            handshake.recipientId());
+      }
+    }
+  }
+}

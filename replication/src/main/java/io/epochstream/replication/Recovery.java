@@ -1,0 +1,239 @@
+package io.epochstream.replication;
+
+import io.epochstream.replication.GroupMetadata.State;
+import io.epochstream.replication.PeerMessage.Probe;
+import io.epochstream.replication.PeerMessage.ProbeReply;
+import io.epochstream.replication.PeerMessage.TransferReply;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores what a replica may have forgotten, before it takes part in Raft.
+ *
+ * <p>A replica cannot tell that its disk is old or was replaced. But every election or commit that
+ * it took part in was started by another voter, or needed one, and that voter remembers. So on
+ * every start the replica probes <em>all</em> other voters, adopts the highest term with its vote
+ * spent, and copies the most up-to-date log. A majority is not enough: the voter left out may be a
+ * candidate that holds the forgotten vote. Recovering replicas answer probes and serve their logs,
+ * so a cold start needs no leader.
+ *
+ * <p>The voters are those named by the most up-to-date log reported, so an old membership leads to
+ * the current one. A running replica that has fallen behind the leader's retained log uses the same
+ * steps, but has forgotten nothing and needs only one source.
+ */
+final class Recovery {
+  private static final Logger logger = LoggerFactory.getLogger(Recovery.class);
+  private static final long PROBE_INTERVAL_NANOS = 100_000_000;
+  private static final long WARNING_DELAY_NANOS = 10_000_000_000L;
+
+  /** Puts a forced recovery above any term that the unreachable voters are likely to hold. */
+  private static final long FORCED_TERM_INCREMENT = 1 << 16;
+
+  private static final Comparator<ProbeReply> BY_LOG =
+      Comparator.comparing(ProbeReply::last).thenComparing(ProbeReply::hasState);
+
+  private final NodeContext node;
+  private final ReplicaLog log;
+  private final StateMachineDriver driver;
+  private final List<Integer> seedNodeIds;
+  private final Runnable callback;
+  private final Map<Integer, ProbeReply> replies = new TreeMap<>();
+  private @Nullable StateTransfer transfer;
+  private boolean mayHaveForgotten;
+  private boolean forced;
+  private long nonce;
+  private long elapsedNanos;
+
+  /**
+   * Prepares a recovery that runs {@code callback} once the replica may join its group.
+   *
+   * @param seedNodeIds nodes to probe beside the voters in the local log
+   * @param mayHaveForgotten false if this replica has already recovered since the node started
+   */
+  Recovery(
+      NodeContext node,
+      ReplicaLog log,
+      StateMachineDriver driver,
+      List<Integer> seedNodeIds,
+      boolean mayHaveForgotten,
+      Runnable callback) {
+    this.node = node;
+    this.log = log;
+    this.driver = driver;
+    this.seedNodeIds = seedNodeIds;
+    this.mayHaveForgotten = mayHaveForgotten;
+    this.callback = callback;
+    nonce = node.loop().getRandom().nextLong();
+  }
+
+  void sendProbes() {
+    Set<Integer> nodeIds = new TreeSet<>(seedNodeIds);
+    nodeIds.addAll(getAwaitedNodeIds());
+    for (int nodeId : nodeIds) {
+      if (nodeId != node.nodeId() && !replies.containsKey(nodeId)) {
+        node.transport().send(nodeId, log.getGroupId(), new Probe(nonce));
+      }
+    }
+    evaluateReplies();
+  }
+
+  void tick() {
+    elapsedNanos += FailureDetector.TICK_NANOS;
+    if (transfer != null) {
+      transfer.tick();
+    } else if (elapsedNanos % PROBE_INTERVAL_NANOS == 0) {
+      if (elapsedNanos == WARNING_DELAY_NANOS) {
+        logger.warn(
+            "Shard {} cannot recover yet: it needs a replica with data, and answers from nodes {}",
+            log.getGroupId(),
+            getAwaitedNodeIds());
+      }
+      sendProbes();
+    }
+  }
+
+  void onSessionChange(int peerId) {
+    if (transfer != null) {
+      transfer.onSessionChange(peerId);
+    } else {
+      replies.remove(peerId);
+      sendProbes();
+    }
+  }
+
+  void handleReply(int peerId, TransferReply reply) {
+    if (transfer != null) {
+      transfer.handleReply(reply);
+    } else if (reply instanceof ProbeReply probeReply && reply.nonce() == nonce) {
+      replies.put(peerId, probeReply);
+      evaluateReplies();
+    }
+  }
+
+  /** Stops waiting for unreachable voters, at the risk of losing what only they hold. */
+  void force() {
+    logger.warn(
+        "Shard {} is forced to recover without nodes {}", log.getGroupId(), getAwaitedNodeIds());
+    forced = true;
+  }
+
+  void cancel() {
+    if (transfer != null) {
+      transfer.cancel();
+    }
+  }
+
+  List<Integer> getAwaitedNodeIds() {
+    return getVoters().stream()
+        .filter(nodeId -> nodeId != node.nodeId() && !replies.containsKey(nodeId))
+        .toList();
+  }
+
+  private List<Integer> getVoters() {
+    List<Integer> voters = getReply(findBestNodeId()).membership().voters();
+    return voters.isEmpty() ? seedNodeIds : voters;
+  }
+
+  private ProbeReply getReply(int nodeId) {
+    ProbeReply reply = replies.get(nodeId);
+    return reply != null
+        ? reply
+        : TransferSource.answerProbe(new Probe(nonce), log, driver.hasState());
+  }
+
+  /** Returns the node with the most up-to-date log, which is this node in a tie. */
+  private int findBestNodeId() {
+    int bestId = node.nodeId();
+    for (Map.Entry<Integer, ProbeReply> reply : replies.entrySet()) {
+      if (BY_LOG.compare(reply.getValue(), getReply(bestId)) > 0) {
+        bestId = reply.getKey();
+      }
+    }
+    return bestId;
+  }
+
+  private boolean hasEnoughReplies() {
+    List<Integer> awaited = getAwaitedNodeIds();
+    if (awaited.isEmpty()) {
+      return true;
+    }
+    if (forced || !mayHaveForgotten) {
+      // A live node that has not started this group never answers.
+      return elapsedNanos > WARNING_DELAY_NANOS
+          ? elapsedNanos % PROBE_INTERVAL_NANOS == 0 && (forced || !replies.isEmpty())
+          : awaited.stream().noneMatch(node.transport()::isAlive);
+    }
+    // A learner must be able to replace a dead voter. If a majority of an odd number of voters
+    // knows of no promotion, none has committed, and any two quorums of an uncommitted one share
+    // another voter. So nothing depends on what this replica has forgotten.
+    List<Integer> voters = getVoters();
+    long informedCount =
+        voters.stream()
+            .filter(nodeId -> replies.containsKey(nodeId) && getReply(nodeId).hasState())
+            .count();
+    return !voters.contains(node.nodeId())
+        && voters.size() % 2 == 1
+        && informedCount > voters.size() / 2;
+  }
+
+  private void evaluateReplies() {
+    if (!hasEnoughReplies()) {
+      return;
+    }
+    int bestId = findBestNodeId();
+    LogPosition target = getReply(bestId).last();
+    int sourceId = driver.hasState() ? bestId : findSnapshotSourceId();
+    if (sourceId == 0) {
+      // No replica holds the group. It is never created implicitly.
+      discardReplies();
+      return;
+    }
+    if (mayHaveForgotten) {
+      long term =
+          replies.values().stream()
+              .mapToLong(ProbeReply::term)
+              .reduce(log.getCurrentTerm(), Math::max);
+      log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
+    }
+    transfer = new StateTransfer(node, log, driver, sourceId, target, this::finishTransfer);
+    transfer.start();
+  }
+
+  private int findSnapshotSourceId() {
+    return replies.entrySet().stream()
+        .filter(reply -> reply.getValue().hasState())
+        .max(Map.Entry.comparingByValue(BY_LOG))
+        .map(Map.Entry::getKey)
+        .orElse(0);
+  }
+
+  private void finishTransfer(StateTransfer.Outcome outcome) {
+    if (outcome == StateTransfer.Outcome.COMPLETED) {
+      callback.run();
+      return;
+    }
+    if (outcome == StateTransfer.Outcome.DIVERGED) {
+      logger.warn(
+          "Shard {} discards its replica: the group's log differs at or below applied index {}",
+          log.getGroupId(),
+          driver.getAppliedIndex());
+      mayHaveForgotten = true;
+      driver.invalidateState();
+      log.reset(LogPosition.ORIGIN, log.getMembership(), State.INSTALLING);
+    }
+    transfer = null;
+    discardReplies();
+  }
+
+  private void discardReplies() {
+    replies.clear();
+    nonce = node.loop().getRandom().nextLong();
+  }
+}

@@ -1,0 +1,242 @@
+package io.epochstream.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.replication.GroupMetadata.State;
+import io.epochstream.storage.wal.HardState;
+import io.epochstream.storage.wal.LogEntry;
+import io.epochstream.storage.wal.SnapshotMarker;
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's view of the shared write-ahead log: entries, term, vote, commit index and membership,
+ * with the newest entries cached on the heap.
+ *
+ * <p>The commit index starts at the snapshot marker, not at the state machine's applied index. An
+ * entry may be applied before the local fsync, so after a crash the state can be ahead of the log.
+ */
+final class ReplicaLog {
+  static final byte DATA_ENTRY = 0;
+  static final byte MEMBERSHIP_ENTRY = 1;
+
+  /** The payload limit of one read, which a single larger entry may exceed. */
+  static final int MAX_READ_BYTES = 512 << 10;
+
+  private final WriteAheadLog wal;
+  private final int groupId;
+
+  /** Memberships by the index at which they take effect, from the marker on. */
+  private final TreeMap<Long, Membership> memberships = new TreeMap<>();
+
+  private final EntryCache cache = new EntryCache();
+  private State state;
+  private long commitIndex;
+  private long writePosition;
+
+  ReplicaLog(WriteAheadLog wal, int groupId) {
+    this.wal = wal;
+    this.groupId = groupId;
+    SnapshotMarker marker = wal.getSnapshotMarker(groupId);
+    GroupMetadata metadata = GroupMetadata.decode(marker.membership());
+    state = metadata.state();
+    commitIndex = marker.index();
+    memberships.put(marker.index(), metadata.membership());
+  }
+
+  /** Reads the membership entries above {@code afterIndex} from disk. Required once, before use. */
+  void loadMemberships(long afterIndex, Runnable callback) {
+    for (long index = afterIndex + 1; index <= getLastIndex(); index++) {
+      if (wal.getKind(groupId, index) == MEMBERSHIP_ENTRY) {
+        readFromDisk(
+            index,
+            index,
+            entries -> {
+              recordMembership(entries.get(0));
+              loadMemberships(entries.get(0).index(), callback);
+            });
+        return;
+      }
+    }
+    callback.run();
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  long getCurrentTerm() {
+    return wal.getHardState(groupId).term();
+  }
+
+  int getVotedFor() {
+    return wal.getHardState(groupId).votedFor();
+  }
+
+  void saveTerm(long term, int votedFor) {
+    writePosition = wal.saveHardState(groupId, new HardState(term, votedFor));
+  }
+
+  long getMarkerIndex() {
+    return wal.getSnapshotMarker(groupId).index();
+  }
+
+  long getLastIndex() {
+    return wal.getLastIndex(groupId);
+  }
+
+  LogPosition getLastPosition() {
+    return getPosition(getLastIndex());
+  }
+
+  LogPosition getPosition(long index) {
+    return new LogPosition(getTerm(index), index);
+  }
+
+  long getTerm(long index) {
+    return index == 0 ? 0 : wal.getTerm(groupId, index);
+  }
+
+  /** Returns the lowest index whose term is known and whose successors are all retained. */
+  long getBaseIndex() {
+    long firstIndex = wal.getFirstIndex(groupId);
+    return firstIndex == 1 ? 0 : Math.min(firstIndex, getMarkerIndex());
+  }
+
+  boolean contains(LogPosition position) {
+    return position.index() >= getBaseIndex()
+        && position.index() <= getLastIndex()
+        && getTerm(position.index()) == position.term();
+  }
+
+  /**
+   * Returns the last position that another log containing {@code bound} could share with this one,
+   * at or below {@code bound}, or null if that lies below the base index.
+   */
+  @Nullable LogPosition findPossibleMatch(LogPosition bound) {
+    long low = getBaseIndex();
+    long high = Math.min(bound.index(), getLastIndex());
+    if (high < low || getTerm(low) > bound.term()) {
+      return null;
+    }
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (getTerm(middle) <= bound.term()) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return getPosition(low);
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  void advanceCommitIndex(long index) {
+    checkState(
+        index <= getLastIndex(), "commit index %s is beyond the log of group %s", index, groupId);
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  /** Returns the membership in effect, which is the latest in the log, committed or not. */
+  Membership getMembership() {
+    return memberships.lastEntry().getValue();
+  }
+
+  long getMembershipIndex() {
+    return memberships.lastKey();
+  }
+
+  /** Returns the membership at {@code index}, which is at least the marker index. */
+  Membership getMembershipAt(long index) {
+    return requireNonNull(memberships.floorEntry(index)).getValue();
+  }
+
+  void append(LogEntry entry) {
+    writePosition = wal.appendEntry(groupId, entry);
+    cache.add(entry);
+    if (entry.kind() == MEMBERSHIP_ENTRY) {
+      recordMembership(entry);
+    }
+  }
+
+  /**
+   * Stores consecutive entries whose predecessor this log contains, replacing a conflicting suffix.
+   *
+   * @return false, with nothing stored, if that would replace a committed or applied entry
+   */
+  boolean merge(List<LogEntry> entries, long appliedIndex) {
+    for (LogEntry entry : entries) {
+      if (entry.index() <= getLastIndex()) {
+        if (entry.index() < getBaseIndex() || getTerm(entry.index()) == entry.term()) {
+          continue;
+        }
+        if (entry.index() <= Math.max(commitIndex, appliedIndex)) {
+          return false;
+        }
+        truncateSuffix(entry.index());
+      }
+      append(entry);
+    }
+    return true;
+  }
+
+  void truncateSuffix(long fromIndex) {
+    writePosition = wal.truncateSuffix(groupId, fromIndex);
+    memberships.tailMap(fromIndex).clear();
+    cache.clear();
+  }
+
+  EntryCache getCache() {
+    return cache;
+  }
+
+  /** Reads a non-empty prefix of {@code [fromIndex, toIndex]}, as the log is now. */
+  void readFromDisk(long fromIndex, long toIndex, Consumer<List<LogEntry>> callback) {
+    wal.readEntries(groupId, fromIndex, toIndex, MAX_READ_BYTES, callback);
+  }
+
+  /** Runs {@code callback}, never inline, once all earlier writes of this group are durable. */
+  void whenDurable(Runnable callback) {
+    wal.whenDurable(writePosition, callback);
+  }
+
+  /** Moves the marker to the committed {@code index}, and keeps all entries. */
+  void saveMarker(long index, State newState) {
+    Membership membership = getMembershipAt(index);
+    state = newState;
+    writePosition = wal.saveSnapshotMarker(groupId, createMarker(getPosition(index), membership));
+    memberships.headMap(index).clear();
+    memberships.put(index, membership);
+    advanceCommitIndex(index);
+  }
+
+  /** Drops all entries, and continues after the committed {@code position}. Keeps term and vote. */
+  void reset(LogPosition position, Membership membership, State newState) {
+    state = newState;
+    writePosition = wal.resetGroup(groupId, createMarker(position, membership));
+    memberships.clear();
+    memberships.put(position.index(), membership);
+    cache.clear();
+    commitIndex = position.index();
+  }
+
+  private SnapshotMarker createMarker(LogPosition position, Membership membership) {
+    return new SnapshotMarker(
+        position.index(), position.term(), new GroupMetadata(state, membership).encode());
+  }
+
+  private void recordMembership(LogEntry entry) {
+    memberships.put(entry.index(), GroupMetadata.decode(entry.payload()).membership());
+  }
+}

@@ -1,0 +1,64 @@
+package io.epochstream.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * Tuning of one node's replication. No value affects safety.
+ *
+ * @param failureTimeout silence after which a peer counts as failed, before the allowances for
+ *     round-trip time and scheduling delay
+ * @param diskStallTimeout duration of one fsync after which a leader hands its groups over
+ * @param checkpointBytes log growth that triggers a checkpoint; bounds the replay after a restart
+ * @param retainedLogBytes log kept on disk so that a lagging replica needs no snapshot
+ * @param logCacheBytes entries kept on the heap per group, beside a leader's unapplied proposals
+ * @param catchUpBytesPerSecond limit on the snapshots and on-disk log that this node sends
+ */
+public record ReplicationSettings(
+    Duration failureTimeout,
+    Duration diskStallTimeout,
+    long checkpointBytes,
+    long retainedLogBytes,
+    long logCacheBytes,
+    long catchUpBytesPerSecond) {
+  public static final ReplicationSettings DEFAULTS =
+      new ReplicationSettings(
+          Duration.ofMillis(150),
+          Duration.ofMillis(1000),
+          128L << 20,
+          512L << 20,
+          4L << 20,
+          128L << 20);
+
+  public ReplicationSettings {
+    checkArgument(
+        failureTimeout.toMillis() >= 100,
+        "failureTimeout %s is below 100 ms, two heartbeat intervals",
+        failureTimeout);
+    checkArgument(
+        diskStallTimeout.toMillis() > 0, "diskStallTimeout %s is below 1 ms", diskStallTimeout);
+    checkArgument(checkpointBytes > 0, "checkpointBytes %s is not positive", checkpointBytes);
+    checkArgument(
+        retainedLogBytes >= checkpointBytes,
+        "retainedLogBytes %s is below checkpointBytes %s",
+        retainedLogBytes,
+        checkpointBytes);
+    checkArgument(logCacheBytes > 0, "logCacheBytes %s is not positive", logCacheBytes);
+    checkArgument(
+        catchUpBytesPerSecond > 0,
+        "catchUpBytesPerSecond %s is not positive",
+        catchUpBytesPerSecond);
+  }
+
+  public ReplicationSettings withLogLimits(
+      long checkpointBytes, long retainedLogBytes, long logCacheBytes) {
+    return new ReplicationSettings(
+        failureTimeout,
+        diskStallTimeout,
+        checkpointBytes,
+        retainedLogBytes,
+        logCacheBytes,
+        catchUpBytesPerSecond);
+  }
+}

@@ -1,0 +1,121 @@
+package io.epochstream.replication;
+
+import io.epochstream.replication.GroupMetadata.State;
+import io.epochstream.replication.ReplicatedStateMachine.SnapshotInstaller;
+import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.storage.wal.LogEntry;
+import java.util.function.Consumer;
+
+/** Feeds committed entries to a state machine, and tracks whether its state is complete. */
+final class StateMachineDriver {
+  static final byte[] EMPTY_PAYLOAD = {};
+
+  private final ReplicaLog log;
+  private final ReplicatedStateMachine stateMachine;
+  private final Runnable progressListener;
+  private long appliedIndex;
+  private boolean hasState;
+  private boolean reading;
+
+  /** Rises when the state is discarded, which invalidates reads and checkpoints in progress. */
+  private long generation;
+
+  StateMachineDriver(
+      ReplicaLog log, ReplicatedStateMachine stateMachine, Runnable progressListener) {
+    this.log = log;
+    this.stateMachine = stateMachine;
+    this.progressListener = progressListener;
+  }
+
+  void start() {
+    appliedIndex = stateMachine.getAppliedIndex();
+    hasState = log.getState() == State.COMPLETE && appliedIndex >= log.getMarkerIndex();
+  }
+
+  /** Returns false if only a snapshot can make the state usable. */
+  boolean hasState() {
+    return hasState;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  void applyCommitted() {
+    while (hasState && !reading && appliedIndex < log.getCommitIndex()) {
+      LogEntry entry = log.getCache().get(appliedIndex + 1);
+      if (entry == null) {
+        replayFromDisk();
+      } else {
+        applyEntry(entry);
+      }
+    }
+    progressListener.run();
+  }
+
+  /**
+   * Writes the state to the store, then passes {@code callback} the action that moves the log's
+   * marker. The caller runs that action after it has flushed the store.
+   */
+  void writeCheckpoint(Consumer<Runnable> callback) {
+    long startGeneration = generation;
+    stateMachine.writeCheckpoint(
+        writtenIndex ->
+            callback.accept(
+                () -> {
+                  long index = Math.min(writtenIndex, log.getCommitIndex());
+                  if (generation == startGeneration && index > log.getMarkerIndex()) {
+                    log.saveMarker(index, State.COMPLETE);
+                  }
+                }));
+  }
+
+  /** Pins the state. The callback is dropped if the state is discarded first. */
+  void openSnapshot(Consumer<SnapshotReader> callback) {
+    long startGeneration = generation;
+    stateMachine.openSnapshot(
+        reader -> {
+          if (generation == startGeneration) {
+            callback.accept(reader);
+          } else {
+            reader.close();
+          }
+        });
+  }
+
+  /** Stops applying entries until the next {@link #start}. */
+  void invalidateState() {
+    generation++;
+    hasState = false;
+    reading = false;
+    appliedIndex = 0;
+  }
+
+  SnapshotInstaller installSnapshot() {
+    return stateMachine.installSnapshot();
+  }
+
+  private void replayFromDisk() {
+    long startGeneration = generation;
+    reading = true;
+    log.readFromDisk(
+        appliedIndex + 1,
+        log.getCommitIndex(),
+        entries -> {
+          for (LogEntry entry : entries) {
+            if (generation != startGeneration) {
+              return;
+            }
+            applyEntry(entry);
+          }
+          reading = false;
+          applyCommitted();
+        });
+  }
+
+  private void applyEntry(LogEntry entry) {
+    appliedIndex = entry.index();
+    stateMachine.apply(
+        entry.index(), entry.kind() == ReplicaLog.DATA_ENTRY ? entry.payload() : EMPTY_PAYLOAD);
+  }
+}

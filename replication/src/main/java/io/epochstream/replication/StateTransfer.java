@@ -1,0 +1,234 @@
+package io.epochstream.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.replication.GroupMetadata.State;
+import io.epochstream.replication.PeerMessage.FetchLog;
+import io.epochstream.replication.PeerMessage.FetchPage;
+import io.epochstream.replication.PeerMessage.LogBatch;
+import io.epochstream.replication.PeerMessage.LogMismatch;
+import io.epochstream.replication.PeerMessage.OpenSnapshot;
+import io.epochstream.replication.PeerMessage.SnapshotHeader;
+import io.epochstream.replication.PeerMessage.SnapshotPage;
+import io.epochstream.replication.PeerMessage.TransferReply;
+import io.epochstream.replication.PeerMessage.TransferRequest;
+import io.epochstream.replication.ReplicatedStateMachine.SnapshotInstaller;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies one peer's log until the local log reaches a target position, preceded by a snapshot if
+ * the log does not suffice. It runs outside Raft, with one request outstanding.
+ *
+ * <p>Entries are merged under Raft's consistency check, so the local log remains a prefix of some
+ * leader's log. The caller chooses a source whose log holds every entry committed with this
+ * replica's acknowledgement, so no such entry is replaced.
+ */
+final class StateTransfer {
+  private static final Logger logger = LoggerFactory.getLogger(StateTransfer.class);
+  private static final long REPLY_TIMEOUT_NANOS = 30_000_000_000L;
+
+  /** Long enough that a brief pause of the source does not discard a partial snapshot. */
+  private static final long SOURCE_FAILURE_TIMEOUT_NANOS = 1_000_000_000L;
+
+  /** How a transfer ended. */
+  enum Outcome {
+    COMPLETED,
+    FAILED,
+    /** The source's log contradicts entries that this replica has applied. */
+    DIVERGED
+  }
+
+  private final NodeContext node;
+  private final ReplicaLog log;
+  private final StateMachineDriver driver;
+  private final int sourceId;
+  private final LogPosition target;
+  private final Consumer<Outcome> callback;
+  private final long nonce;
+  private @Nullable TransferRequest request;
+  private @Nullable SnapshotHeader header;
+  private @Nullable SnapshotInstaller installer;
+  private long waitNanos;
+  private boolean finished;
+
+  StateTransfer(
+      NodeContext node,
+      ReplicaLog log,
+      StateMachineDriver driver,
+      int sourceId,
+      LogPosition target,
+      Consumer<Outcome> callback) {
+    this.node = node;
+    this.log = log;
+    this.driver = driver;
+    this.sourceId = sourceId;
+    this.target = target;
+    this.callback = callback;
+    nonce = node.loop().getRandom().nextLong();
+  }
+
+  void start() {
+    if (driver.hasState()) {
+      fetchAfter(log.getLastPosition());
+    } else {
+      sendRequest(new OpenSnapshot(nonce));
+    }
+  }
+
+  void cancel() {
+    finished = true;
+  }
+
+  void tick() {
+    waitNanos += FailureDetector.TICK_NANOS;
+    long timeoutNanos =
+        node.transport().isAlive(sourceId) ? REPLY_TIMEOUT_NANOS : SOURCE_FAILURE_TIMEOUT_NANOS;
+    if (request != null && waitNanos > timeoutNanos) {
+      finish(Outcome.FAILED);
+    }
+  }
+
+  /** Fails the transfer if the source may have restarted, because its log may now be older. */
+  void onSessionChange(int peerId) {
+    if (peerId == sourceId) {
+      finish(Outcome.FAILED);
+    }
+  }
+
+  void handleReply(TransferReply reply) {
+    TransferRequest answered = request;
+    if (finished || answered == null || reply.nonce() != nonce) {
+      return;
+    }
+    request = null;
+    if (answered instanceof FetchLog fetch) {
+      handleLogReply(fetch.previous(), reply);
+    } else if (reply instanceof SnapshotHeader received) {
+      startInstallation(received);
+    } else if (reply instanceof SnapshotPage page) {
+      installPage(page.page());
+    } else {
+      finish(Outcome.FAILED);
+    }
+  }
+
+  private void fetchAfter(LogPosition previous) {
+    if (log.getLastPosition().isAtLeast(target)) {
+      log.whenDurable(unlessFinished(() -> finish(Outcome.COMPLETED)));
+    } else {
+      sendRequest(new FetchLog(nonce, previous));
+    }
+  }
+
+  private void handleLogReply(LogPosition previous, TransferReply reply) {
+    if (reply instanceof LogBatch batch) {
+      if (batch.entries().isEmpty()) {
+        // A new leader truncated the source's log below the target.
+        finish(Outcome.FAILED);
+      } else if (log.merge(batch.entries(), driver.getAppliedIndex())) {
+        LogPosition matched = log.getPosition(previous.index() + batch.entries().size());
+        adoptLastTerm();
+        log.advanceCommitIndex(Math.min(batch.commitIndex(), matched.index()));
+        log.whenDurable(unlessFinished(() -> fetchAfter(matched)));
+        driver.applyCommitted();
+      } else {
+        finish(Outcome.DIVERGED);
+      }
+    } else if (reply instanceof LogMismatch mismatch) {
+      LogPosition candidate = log.findPossibleMatch(mismatch.hint());
+      if (candidate == null) {
+        finish(Outcome.DIVERGED);
+      } else {
+        fetchAfter(candidate);
+      }
+    } else {
+      sendRequest(new OpenSnapshot(nonce));
+    }
+  }
+
+  private void startInstallation(SnapshotHeader received) {
+    LogPosition marker = received.marker();
+    LogPosition committed = log.getPosition(log.getCommitIndex());
+    if (marker.index() <= committed.index() && marker.term() > committed.term()) {
+      finish(Outcome.DIVERGED);
+      return;
+    }
+    if (received.stateIndex() < log.getMarkerIndex()) {
+      // The local log cannot continue this state. The source will apply more entries.
+      finish(Outcome.FAILED);
+      return;
+    }
+    logger.info(
+        "Shard {} installs a snapshot at index {} from node {}",
+        log.getGroupId(),
+        received.stateIndex(),
+        sourceId);
+    header = received;
+    driver.invalidateState();
+    log.saveMarker(log.getMarkerIndex(), State.INSTALLING);
+    log.whenDurable(
+        unlessFinished(
+            () -> {
+              installer = driver.installSnapshot();
+              sendRequest(new FetchPage(nonce));
+            }));
+  }
+
+  private void installPage(byte[] page) {
+    SnapshotHeader installed = requireNonNull(header);
+    if (page.length > 0) {
+      requireNonNull(installer)
+          .writePage(page, unlessFinished(() -> sendRequest(new FetchPage(nonce))));
+    } else {
+      requireNonNull(installer)
+          .finish(installed.stateIndex(), unlessFinished(() -> completeInstallation(installed)));
+    }
+  }
+
+  private void completeInstallation(SnapshotHeader installed) {
+    LogPosition marker = installed.marker();
+    boolean continuesSnapshot = log.contains(marker) || marker.index() < log.getMarkerIndex();
+    if (continuesSnapshot && !log.getMembership().equals(Membership.NONE)) {
+      // The entries above the marker may have been acknowledged, so they must stay.
+      log.saveMarker(Math.max(marker.index(), log.getMarkerIndex()), State.COMPLETE);
+    } else {
+      log.reset(marker, installed.membership(), State.COMPLETE);
+      adoptLastTerm();
+    }
+    driver.start();
+    driver.applyCommitted();
+    fetchAfter(log.getLastPosition());
+  }
+
+  /** Keeps the current term at or above the term of every entry, with its vote spent. */
+  private void adoptLastTerm() {
+    long lastTerm = log.getLastPosition().term();
+    if (lastTerm > log.getCurrentTerm()) {
+      log.saveTerm(lastTerm, node.nodeId());
+    }
+  }
+
+  private void sendRequest(TransferRequest next) {
+    request = next;
+    waitNanos = 0;
+    node.transport().send(sourceId, log.getGroupId(), next);
+  }
+
+  private Runnable unlessFinished(Runnable step) {
+    return () -> {
+      if (!finished) {
+        step.run();
+      }
+    };
+  }
+
+  private void finish(Outcome outcome) {
+    if (!finished) {
+      finished = true;
+      callback.accept(outcome);
+    }
+  }
+}

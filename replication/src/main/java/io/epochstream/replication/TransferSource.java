@@ -1,0 +1,162 @@
+package io.epochstream.replication;
+
+import io.epochstream.replication.PeerMessage.FetchLog;
+import io.epochstream.replication.PeerMessage.FetchPage;
+import io.epochstream.replication.PeerMessage.LogBatch;
+import io.epochstream.replication.PeerMessage.LogMismatch;
+import io.epochstream.replication.PeerMessage.OpenSnapshot;
+import io.epochstream.replication.PeerMessage.Probe;
+import io.epochstream.replication.PeerMessage.ProbeReply;
+import io.epochstream.replication.PeerMessage.SnapshotHeader;
+import io.epochstream.replication.PeerMessage.SnapshotPage;
+import io.epochstream.replication.PeerMessage.TransferReply;
+import io.epochstream.replication.PeerMessage.TransferRequest;
+import io.epochstream.replication.PeerMessage.Unavailable;
+import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Answers probes, and serves the log and snapshots of one replica, in every role. */
+final class TransferSource {
+  private static final long IDLE_SNAPSHOT_TIMEOUT_NANOS = 30_000_000_000L;
+
+  private final NodeContext node;
+  private final ReplicaLog log;
+  private final StateMachineDriver driver;
+  private final Map<Integer, PinnedSnapshot> snapshotsByPeer = new TreeMap<>();
+
+  TransferSource(NodeContext node, ReplicaLog log, StateMachineDriver driver) {
+    this.node = node;
+    this.log = log;
+    this.driver = driver;
+  }
+
+  static ProbeReply answerProbe(Probe probe, ReplicaLog log, boolean hasState) {
+    return new ProbeReply(
+        probe.nonce(), log.getCurrentTerm(), log.getLastPosition(), log.getMembership(), hasState);
+  }
+
+  void handleRequest(int peerId, TransferRequest request) {
+    if (request instanceof Probe probe) {
+      send(peerId, answerProbe(probe, log, driver.hasState()));
+    } else if (request instanceof FetchLog fetch) {
+      serveLog(peerId, fetch);
+    } else if (request instanceof OpenSnapshot open) {
+      openSnapshot(peerId, open.nonce());
+    } else if (request instanceof FetchPage fetch) {
+      PinnedSnapshot snapshot = snapshotsByPeer.get(peerId);
+      if (snapshot != null && snapshot.nonce == fetch.nonce() && snapshot.idleReader != null) {
+        snapshot.servePage(snapshot.idleReader);
+      } else {
+        send(peerId, new Unavailable(fetch.nonce()));
+      }
+    }
+  }
+
+  /** Returns the lowest index that the receiver of a snapshot will ask for the successors of. */
+  long getPinnedIndex() {
+    return snapshotsByPeer.values().stream()
+        .mapToLong(snapshot -> snapshot.markerIndex)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void closeIdleSnapshots() {
+    for (PinnedSnapshot snapshot : List.copyOf(snapshotsByPeer.values())) {
+      if (node.loop().nanoTime() - snapshot.lastUseNanos > IDLE_SNAPSHOT_TIMEOUT_NANOS) {
+        closeSnapshot(snapshot.peerId);
+      }
+    }
+  }
+
+  void closeSnapshot(int peerId) {
+    PinnedSnapshot snapshot = snapshotsByPeer.remove(peerId);
+    if (snapshot != null && snapshot.idleReader != null) {
+      snapshot.idleReader.close();
+    }
+  }
+
+  void close() {
+    List.copyOf(snapshotsByPeer.keySet()).forEach(this::closeSnapshot);
+  }
+
+  private void serveLog(int peerId, FetchLog fetch) {
+    long commitIndex = log.getCommitIndex();
+    if (!log.contains(fetch.previous())) {
+      LogPosition hint = log.findPossibleMatch(fetch.previous());
+      send(
+          peerId,
+          hint == null ? new Unavailable(fetch.nonce()) : new LogMismatch(fetch.nonce(), hint));
+    } else if (fetch.previous().index() == log.getLastIndex()) {
+      send(peerId, new LogBatch(fetch.nonce(), commitIndex, List.of()));
+    } else {
+      node.throttle()
+          .readEntries(
+              log,
+              fetch.previous().index() + 1,
+              entries -> send(peerId, new LogBatch(fetch.nonce(), commitIndex, entries)));
+    }
+  }
+
+  private void openSnapshot(int peerId, long nonce) {
+    closeSnapshot(peerId);
+    if (!driver.hasState()) {
+      send(peerId, new Unavailable(nonce));
+      return;
+    }
+    PinnedSnapshot snapshot = new PinnedSnapshot(peerId, nonce);
+    snapshotsByPeer.put(peerId, snapshot);
+    LogPosition marker = log.getPosition(snapshot.markerIndex);
+    Membership membership = log.getMembershipAt(snapshot.markerIndex);
+    driver.openSnapshot(
+        reader ->
+            snapshot.sendReply(
+                reader, new SnapshotHeader(nonce, reader.getIndex(), marker, membership)));
+  }
+
+  private void send(int peerId, PeerMessage message) {
+    node.transport().send(peerId, log.getGroupId(), message);
+  }
+
+  private final class PinnedSnapshot {
+    final int peerId;
+    final long nonce;
+    final long markerIndex = Math.min(driver.getAppliedIndex(), log.getCommitIndex());
+    long lastUseNanos = node.loop().nanoTime();
+
+    /** Null while an operation owns the reader, and after the last page. */
+    @Nullable SnapshotReader idleReader;
+
+    PinnedSnapshot(int peerId, long nonce) {
+      this.peerId = peerId;
+      this.nonce = nonce;
+    }
+
+    void servePage(SnapshotReader reader) {
+      idleReader = null;
+      lastUseNanos = node.loop().nanoTime();
+      reader.readPage(
+          page -> {
+            SnapshotPage reply = new SnapshotPage(nonce, page);
+            if (page.length == 0) {
+              // The log stays pinned until the idle timeout, while the peer flushes its store.
+              reader.close();
+              send(peerId, reply);
+            } else {
+              node.throttle().submit(page.length, () -> sendReply(reader, reply));
+            }
+          });
+    }
+
+    void sendReply(SnapshotReader reader, TransferReply reply) {
+      if (snapshotsByPeer.get(peerId) == this) {
+        idleReader = reader;
+        send(peerId, reply);
+      } else {
+        reader.close();
+      }
+    }
+  }
+}

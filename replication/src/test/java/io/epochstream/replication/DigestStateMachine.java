@@ -1,0 +1,155 @@
+package io.epochstream.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Folds every entry into a digest, and checks the contracts of {@link ReplicaGroup}. */
+final class DigestStateMachine implements ReplicatedStateMachine {
+  record State(long index, long digest) {
+    static final State EMPTY = new State(0, 0);
+  }
+
+  private record Proposal(byte[] entry, long startNanos) {}
+
+  State state;
+  ReplicaGroup group;
+  boolean leading;
+  private final TestNode node;
+  private final int groupId;
+  private final GroupChecker checker;
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+  private long term;
+
+  DigestStateMachine(TestNode node, int groupId, State state, GroupChecker checker) {
+    this.node = node;
+    this.groupId = groupId;
+    this.state = state;
+    this.checker = checker;
+  }
+
+  void proposeIfLeading(int sizeBytes) {
+    if (leading && proposals.size() < ReplicaGroup.MAX_UNAPPLIED_PROPOSALS) {
+      byte[] entry = Arrays.copyOf(Longs.toByteArray(node.loop.getRandom().nextLong()), sizeBytes);
+      proposals.add(new Proposal(entry, node.loop.nanoTime()));
+      group.propose(entry);
+    }
+  }
+
+  void confirmIfLeading() {
+    if (leading) {
+      long servingTerm = checker.getHighestServingTerm();
+      group.confirmLeadership(
+          () -> {
+            checkState(
+                leading && term >= servingTerm,
+                "term %s was confirmed after term %s began to serve",
+                term,
+                servingTerm);
+            checker.confirmationCount++;
+          });
+    }
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return state.index();
+  }
+
+  @Override
+  public void apply(long index, byte[] entry) {
+    checkState(index > state.index(), "index %s follows %s", index, state.index());
+    state = new State(index, state.digest() * 1_000_003 + Arrays.hashCode(entry));
+    checker.recordApply(node.id, state);
+    if (leading && entry.length > 0) {
+      Proposal proposal = proposals.remove();
+      checkState(proposal.entry() == entry, "entry %s is not the proposed instance", index);
+      checker.commitLatenciesNanos.add(node.loop.nanoTime() - proposal.startNanos());
+    }
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    checkState(!leading);
+    leading = true;
+    term = node.getStatus(groupId).term();
+    checker.recordLeadershipGained(term, state.index());
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    checkState(leading);
+    leading = false;
+    checker.abandonedProposalCount += proposals.size();
+    proposals.clear();
+  }
+
+  @Override
+  public void writeCheckpoint(LongConsumer callback) {
+    long index = state.index();
+    runAfterIo(() -> callback.accept(index));
+  }
+
+  /** Sends the digest one byte per page, so that a lost or repeated page changes it. */
+  @Override
+  public void openSnapshot(Consumer<SnapshotReader> callback) {
+    runAfterIo(
+        () ->
+            callback.accept(
+                new SnapshotReader() {
+                  private final State pinned = state;
+                  private int pageIndex;
+                  private boolean closed;
+
+                  @Override
+                  public long getIndex() {
+                    return pinned.index();
+                  }
+
+                  @Override
+                  public void readPage(Consumer<byte[]> pageCallback) {
+                    checkState(!closed);
+                    byte[] page =
+                        pageIndex == Long.BYTES
+                            ? new byte[0]
+                            : new byte[] {Longs.toByteArray(pinned.digest())[pageIndex++]};
+                    runAfterIo(() -> pageCallback.accept(page));
+                  }
+
+                  @Override
+                  public void close() {
+                    checkState(!closed);
+                    closed = true;
+                  }
+                }));
+  }
+
+  @Override
+  public SnapshotInstaller installSnapshot() {
+    checkState(!leading);
+    state = State.EMPTY;
+    return new SnapshotInstaller() {
+      @Override
+      public void writePage(byte[] page, Runnable callback) {
+        state = new State(0, (state.digest() << Byte.SIZE) | Byte.toUnsignedLong(page[0]));
+        runAfterIo(callback);
+      }
+
+      @Override
+      public void finish(long index, Runnable callback) {
+        state = new State(index, state.digest());
+        checker.recordApply(node.id, state);
+        checker.installedSnapshotCount++;
+        node.flushStore(callback);
+      }
+    };
+  }
+
+  private void runAfterIo(Runnable task) {
+    node.loop.schedule(node.loop.getRandom().nextLong(8 * node.syncNanos), task);
+  }
+}

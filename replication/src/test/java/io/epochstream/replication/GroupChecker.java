@@ -1,0 +1,71 @@
+package io.epochstream.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.protocol.ShardLeader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The safety invariants of one group, over all its replicas and their boots. */
+final class GroupChecker {
+  final List<Long> commitLatenciesNanos = new ArrayList<>();
+  int installedSnapshotCount;
+  int confirmationCount;
+  int abandonedProposalCount;
+  private final Map<Long, Long> digestsByIndex = new HashMap<>();
+  private final TreeMap<Long, Integer> leadersByTerm = new TreeMap<>();
+  private long highestAppliedIndex;
+  private long highestServingTerm;
+
+  void recordApply(int nodeId, DigestStateMachine.State state) {
+    long expected = digestsByIndex.computeIfAbsent(state.index(), unused -> state.digest());
+    checkState(
+        expected == state.digest(),
+        "node %s applied a different history at index %s",
+        nodeId,
+        state.index());
+    highestAppliedIndex = Math.max(highestAppliedIndex, state.index());
+  }
+
+  void recordLeader(ShardLeader leader) {
+    if (leader.nodeId() != 0) {
+      int expected = leadersByTerm.computeIfAbsent(leader.term(), unused -> leader.nodeId());
+      checkState(
+          expected == leader.nodeId(), "node %s already led the term of %s", expected, leader);
+    }
+  }
+
+  void recordLeadershipGained(long term, long appliedIndex) {
+    if (term > highestServingTerm) {
+      highestServingTerm = term;
+    }
+    checkState(
+        digestsByIndex.containsKey(appliedIndex),
+        "the leader of term %s has applied nothing",
+        term);
+  }
+
+  /** Accepts the loss of the entries above {@code index}, as a forced recovery does. */
+  void forgetEntriesAfter(long index) {
+    digestsByIndex.keySet().removeIf(key -> key > index);
+  }
+
+  long getHighestAppliedIndex() {
+    return highestAppliedIndex;
+  }
+
+  long getHighestServingTerm() {
+    return highestServingTerm;
+  }
+
+  int getElectionCount() {
+    return leadersByTerm.size();
+  }
+
+  int getCommitCount() {
+    return commitLatenciesNanos.size();
+  }
+}

@@ -1,0 +1,97 @@
+package io.epochstream.replication;
+
+import static io.epochstream.replication.Scheduler.MILLISECOND;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Injects random faults under load while {@link GroupChecker} checks safety, then heals and
+ * requires progress. {@code -Dreplication.firstSeed} and {@code -Dreplication.seedCount} select the
+ * seeds.
+ */
+class RandomFaultTest {
+  private TestCluster cluster;
+  private Random random;
+  private final Map<Integer, TestNode.DiskImage> oldDisks = new HashMap<>();
+
+  /** The nodes that lost data and have not recovered. The promise covers a minority of them. */
+  private final Set<TestNode> rolledBackNodes = new LinkedHashSet<>();
+
+  static LongStream getSeeds() {
+    long firstSeed = Long.getLong("replication.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("replication.seedCount", 100));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void keepsOneHistoryAndResumes(long seed) {
+    try {
+      runSimulation(seed);
+    } catch (RuntimeException | AssertionError failure) {
+      throw new AssertionError("seed " + seed + ": " + failure, failure);
+    }
+  }
+
+  private void runSimulation(long seed) {
+    cluster = new TestCluster(seed, seed % 10 == 0 ? 1 : seed % 3 == 0 ? 5 : 3, 2);
+    random = cluster.scheduler.random;
+    cluster.network.latencyNanos = 50_000L << random.nextInt(10);
+    cluster.nodes.forEach(node -> node.syncNanos = 100_000L << random.nextInt(8));
+    cluster.start();
+    for (int step = 0; step < 60; step++) {
+      rolledBackNodes.removeIf(TestNode::isRecovered);
+      injectFault(chooseNode());
+      cluster.scheduler.runFor(random.nextLong(MILLISECOND << random.nextInt(13)));
+    }
+    cluster.network.heal();
+    startStoppedNodes();
+    cluster.awaitProgress();
+    cluster.awaitPreferredLeaders();
+  }
+
+  private void injectFault(TestNode node) {
+    switch (random.nextInt(14)) {
+      case 0 -> node.crash();
+      case 1 -> cluster.restartNode(node.id);
+      case 2 -> oldDisks.put(node.id, node.copyDisk());
+      case 3, 4 -> rollBackDisk(node);
+      case 5 -> cluster.isolateNode(node.id);
+      case 6 -> cluster.network.block(node.id, chooseNode().id);
+      case 7 -> cluster.network.closeConnections(node.id);
+      case 8 -> node.loop.pause(random.nextLong(1000 * MILLISECOND));
+      case 9 -> node.diskResumeNanos = node.loop.nanoTime() + random.nextLong(2000 * MILLISECOND);
+      case 10, 11 -> startStoppedNodes();
+      default -> cluster.network.heal();
+    }
+  }
+
+  private void rollBackDisk(TestNode node) {
+    if (rolledBackNodes.contains(node) || rolledBackNodes.size() < cluster.nodes.size() / 2) {
+      rolledBackNodes.add(node);
+      node.crash();
+      if (oldDisks.containsKey(node.id) && random.nextInt(3) > 0) {
+        node.restoreDisk(oldDisks.get(node.id));
+      } else {
+        node.eraseDisk();
+      }
+      cluster.restartNode(node.id);
+    }
+  }
+
+  private void startStoppedNodes() {
+    cluster.nodes.stream()
+        .filter(node -> !node.running)
+        .forEach(node -> cluster.restartNode(node.id));
+  }
+
+  private TestNode chooseNode() {
+    return cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+  }
+}

@@ -1,0 +1,138 @@
+package io.epochstream.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.replication.GroupStatus.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void replaysTheLogAfterAllNodesCrash(int voterCount) {
+    TestCluster cluster = new TestCluster(1, voterCount, 2).start();
+    cluster.runMillis(2000);
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.forEach(node -> cluster.restartNode(node.id));
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void checkpointsBoundTheLog() {
+    TestCluster cluster = new TestCluster(2, 3, 3).start();
+    cluster.runMillis(20_000);
+    for (TestNode node : cluster.nodes) {
+      assertThat(node.wal.getAppendedPosition())
+          .isGreaterThan(10 * cluster.settings.retainedLogBytes());
+      assertThat(node.wal.getSizeBytes()).isLessThan(2 * cluster.settings.retainedLogBytes());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 20_000})
+  void catchesUpBySnapshotOnlyWhenTheLogWasReleased(int outageMillis) {
+    TestCluster cluster = new TestCluster(3, 3, 1).start();
+    cluster.runMillis(100);
+    cluster.getNode(3).crash();
+    cluster.runMillis(outageMillis);
+    cluster.restartNode(3);
+    cluster.awaitProgress();
+    assertThat(cluster.getChecker(0).installedSnapshotCount)
+        .isEqualTo(outageMillis == 1000 ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 20_000})
+  void isolatedFollowerCatchesUpWithoutAnElection(int outageMillis) {
+    TestCluster cluster = new TestCluster(4, 3, 1).start();
+    cluster.runMillis(100);
+    int electionCount = cluster.getChecker(0).getElectionCount();
+    cluster.isolateNode(3);
+    cluster.runMillis(outageMillis);
+    cluster.network.heal();
+    cluster.awaitProgress();
+    assertThat(cluster.getChecker(0).installedSnapshotCount)
+        .isEqualTo(outageMillis == 1000 ? 0 : 1);
+    assertThat(cluster.getChecker(0).getElectionCount()).isEqualTo(electionCount);
+  }
+
+  /** Plain Raft would let nodes 2 and 3 elect a leader that lacks the entries of nodes 1 and 2. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaWithOldOrEmptyDiskWaitsForTheOnlyCompleteReplica(boolean empty) {
+    TestCluster cluster = loseSecondCopy(empty);
+    assertThat(cluster.getNode(2).getStatus(0).role()).isEqualTo(Role.RECOVERING);
+    assertThat(cluster.getNode(2).getStatus(0).awaitedNodeIds()).containsExactly(1);
+    assertThat(cluster.isLeading(3, 0)).isFalse();
+
+    cluster.restartNode(1);
+    cluster.awaitProgress();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedRecoveryResumesAndReplacesTheDivergedReplica(boolean empty) {
+    TestCluster cluster = loseSecondCopy(empty);
+    cluster.getChecker(0).forgetEntriesAfter(cluster.getNode(3).getStatus(0).appliedIndex());
+
+    assertThat(cluster.getNode(3).service.forceRecovery(0)).isFalse();
+    assertThat(cluster.getNode(2).service.forceRecovery(0)).isTrue();
+    cluster.waitUntil("a leader", () -> cluster.isLeading(2, 0) || cluster.isLeading(3, 0));
+
+    cluster.restartNode(1);
+    cluster.awaitPreferredLeaders();
+    cluster.awaitProgress();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void emptyDisksNeverCreateAGroup(int voterCount) {
+    TestCluster cluster = new TestCluster(6, voterCount, 1);
+    cluster.nodes.forEach(node -> cluster.startNode(node, false));
+    cluster.runMillis(15_000);
+    assertThat(cluster.nodes)
+        .allMatch(node -> !node.isRecovered() && node.wal.getGroupIds().isEmpty());
+  }
+
+  @Test
+  void creatingAnExistingGroupOnAnEmptyDiskKeepsItsData() {
+    TestCluster cluster = new TestCluster(7, 3, 1).start();
+    cluster.runMillis(500);
+    cluster.getNode(1).crash();
+    cluster.getNode(1).eraseDisk();
+    cluster.startNode(cluster.getNode(1), true);
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void refusesANodeOfAnotherCluster() {
+    TestCluster cluster = new TestCluster(8, 3, 1).start();
+    cluster.runMillis(100);
+    cluster.getNode(3).clusterId = "other";
+    cluster.restartNode(3);
+    cluster.runMillis(3000);
+    assertThat(cluster.getNode(3).getStatus(0).awaitedNodeIds()).containsExactly(1, 2);
+    assertThat(cluster.getNode(1).service.isPeerAlive(3)).isFalse();
+  }
+
+  private static TestCluster loseSecondCopy(boolean empty) {
+    TestCluster cluster = new TestCluster(5, 3, 1).start();
+    cluster.runMillis(200);
+    TestNode second = cluster.getNode(2);
+    TestNode.DiskImage oldDisk = second.copyDisk();
+    cluster.isolateNode(3);
+    cluster.runMillis(3000);
+    cluster.getNode(1).crash();
+    second.crash();
+    cluster.network.closeConnections(3);
+    second.restoreDisk(oldDisk);
+    if (empty) {
+      second.eraseDisk();
+    }
+    cluster.network.heal();
+    cluster.restartNode(2);
+    cluster.runMillis(5000);
+    return cluster;
+  }
+}

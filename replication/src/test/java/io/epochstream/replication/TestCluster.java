@@ -1,0 +1,153 @@
+package io.epochstream.replication;
+
+import static io.epochstream.replication.Scheduler.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Simulated nodes whose leaders propose continuously. Group g prefers voter g + 1. */
+final class TestCluster {
+  final Scheduler scheduler;
+  final TestNetwork network;
+  final List<TestNode> nodes = new ArrayList<>();
+  final int groupCount;
+  ReplicationSettings settings =
+      ReplicationSettings.DEFAULTS.withLogLimits(16 << 10, 64 << 10, 4 << 10);
+  long proposalIntervalNanos = 5 * MILLISECOND;
+  int entryBytes = 64;
+  boolean proposing = true;
+  private final int voterCount;
+  private final Map<Integer, GroupChecker> checkers = new TreeMap<>();
+
+  TestCluster(long seed, int voterCount, int groupCount) {
+    scheduler = new Scheduler(seed);
+    network = new TestNetwork(scheduler);
+    this.voterCount = voterCount;
+    this.groupCount = groupCount;
+    IntStream.range(0, voterCount).forEach(unused -> addNode());
+  }
+
+  TestNode addNode() {
+    nodes.add(new TestNode(this, nodes.size() + 1));
+    return getNode(nodes.size());
+  }
+
+  TestNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  GroupChecker getChecker(int groupId) {
+    return checkers.computeIfAbsent(groupId, unused -> new GroupChecker());
+  }
+
+  /** Creates the groups, starts the load, and waits for the preferred leaders. */
+  TestCluster start() {
+    nodes.forEach(node -> startNode(node, true));
+    generateLoad();
+    awaitPreferredLeaders();
+    return this;
+  }
+
+  void startNode(TestNode node, boolean create) {
+    node.boot();
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      node.startGroup(
+          groupId,
+          IntStream.range(groupId, groupId + voterCount)
+              .mapToObj(index -> index % voterCount + 1)
+              .toList(),
+          create);
+    }
+  }
+
+  void restartNode(int nodeId) {
+    getNode(nodeId).crash();
+    startNode(getNode(nodeId), false);
+  }
+
+  void isolateNode(int nodeId) {
+    for (TestNode other : nodes) {
+      network.block(nodeId, other.id);
+      network.block(other.id, nodeId);
+    }
+  }
+
+  boolean isLeading(int nodeId, int groupId) {
+    TestNode node = getNode(nodeId);
+    return node.running
+        && node.stateMachines.containsKey(groupId)
+        && node.stateMachines.get(groupId).leading;
+  }
+
+  void runMillis(long millis) {
+    scheduler.runFor(millis * MILLISECOND);
+  }
+
+  /** Returns the simulated milliseconds until {@code condition} held. */
+  long waitUntil(String description, BooleanSupplier condition) {
+    for (long millis = 0; millis < 30_000; millis++) {
+      if (condition.getAsBoolean()) {
+        return millis;
+      }
+      runMillis(1);
+    }
+    throw new AssertionError(
+        "timed out waiting for "
+            + description
+            + nodes.stream()
+                .filter(node -> node.running)
+                .map(node -> "\n" + node.id + ": " + node.service.getGroupStatuses())
+                .toList());
+  }
+
+  void awaitPreferredLeaders() {
+    waitUntil(
+        "preferred leaders",
+        () ->
+            IntStream.range(0, groupCount)
+                .allMatch(groupId -> isLeading(groupId % voterCount + 1, groupId)));
+  }
+
+  /** Waits until every running replica has applied entries that were proposed after this call. */
+  void awaitProgress() {
+    new TreeMap<>(checkers)
+        .forEach(
+            (groupId, checker) -> {
+              long targetIndex =
+                  checker.getHighestAppliedIndex() + ReplicaGroup.MAX_UNAPPLIED_PROPOSALS + 1;
+              waitUntil(
+                  "index " + targetIndex + " of group " + groupId,
+                  () ->
+                      nodes.stream()
+                          .filter(node -> node.running && node.stateMachines.containsKey(groupId))
+                          .allMatch(
+                              node ->
+                                  node.stateMachines.get(groupId).state.index() >= targetIndex));
+            });
+  }
+
+  private void generateLoad() {
+    scheduler.scheduleAt(
+        scheduler.getNowNanos() + scheduler.random.nextLong(2 * proposalIntervalNanos),
+        this::generateLoad);
+    for (TestNode node : nodes) {
+      if (proposing && node.running) {
+        node.loop.execute(
+            () ->
+                node.stateMachines
+                    .values()
+                    .forEach(
+                        stateMachine -> {
+                          stateMachine.proposeIfLeading(entryBytes);
+                          if (scheduler.random.nextInt(4) == 0) {
+                            stateMachine.confirmIfLeading();
+                          }
+                        }));
+      }
+    }
+  }
+}

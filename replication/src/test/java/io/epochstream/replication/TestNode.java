@@ -1,0 +1,155 @@
+package io.epochstream.replication;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.replication.DigestStateMachine.State;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.storage.MemoryDisk;
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/** A simulated node: the real service and write-ahead log over a memory disk. */
+final class TestNode {
+  /** A copy of everything that a node stores. */
+  record DiskImage(MemoryDisk disk, Map<Integer, State> states) {}
+
+  final int id;
+  final Map<Integer, DigestStateMachine> stateMachines = new TreeMap<>();
+  final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+  Map<Integer, State> durableStates = new TreeMap<>();
+  String clusterId = "test";
+  long syncNanos = 500_000;
+  long diskResumeNanos;
+  TestLoop loop;
+  WriteAheadLog wal;
+  ReplicationService service;
+  boolean running;
+  private final TestCluster cluster;
+  private MemoryDisk disk = new MemoryDisk();
+
+  TestNode(TestCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+  }
+
+  void boot() {
+    running = true;
+    loop = new TestLoop(cluster.scheduler);
+    stateMachines.clear();
+    leaders.clear();
+    wal =
+        WriteAheadLog.open(
+            disk,
+            loop,
+            new DiskExecutor(),
+            new DiskExecutor(),
+            cluster.settings.checkpointBytes() / 2);
+    service =
+        new ReplicationService(
+            loop,
+            (address, unused, handler) ->
+                cluster.network.connect(this, cluster.getNode(address.getPort()), handler),
+            wal,
+            this::flushStore,
+            clusterId,
+            id,
+            nodeId -> HostAndPort.fromParts("simulated", nodeId),
+            cluster.settings,
+            leader -> {
+              leaders.put(leader.shardId(), leader);
+              cluster.getChecker(leader.shardId()).recordLeader(leader);
+            });
+  }
+
+  void startGroup(int groupId, List<Integer> voters, boolean create) {
+    DigestStateMachine stateMachine =
+        addStateMachine(groupId, durableStates.getOrDefault(groupId, State.EMPTY));
+    stateMachine.group = service.startGroup(groupId, voters, stateMachine, create);
+  }
+
+  DigestStateMachine addStateMachine(int groupId, State state) {
+    DigestStateMachine stateMachine =
+        new DigestStateMachine(this, groupId, state, cluster.getChecker(groupId));
+    stateMachines.put(groupId, stateMachine);
+    return stateMachine;
+  }
+
+  /** Loses unsynced log writes. The store may have flushed by itself, ahead of the log. */
+  void crash() {
+    if (running) {
+      running = false;
+      loop.terminate();
+      cluster.network.closeConnections(id);
+      disk.crash(loop.getRandom());
+      if (loop.getRandom().nextBoolean()) {
+        durableStates.putAll(captureStates());
+      }
+    }
+  }
+
+  DiskImage copyDisk() {
+    return new DiskImage(disk.copy(), new TreeMap<>(durableStates));
+  }
+
+  void restoreDisk(DiskImage image) {
+    disk = image.disk().copy();
+    durableStates = new TreeMap<>(image.states());
+  }
+
+  void eraseDisk() {
+    restoreDisk(new DiskImage(new MemoryDisk(), Map.of()));
+  }
+
+  GroupStatus getStatus(int groupId) {
+    return service.getGroupStatuses().stream()
+        .filter(status -> status.shardId() == groupId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  boolean isRecovered() {
+    return running
+        && service.getGroupStatuses().stream()
+            .noneMatch(status -> status.role() == GroupStatus.Role.RECOVERING);
+  }
+
+  void flushStore(Runnable callback) {
+    loop.schedule(
+        4 * syncNanos,
+        () -> {
+          durableStates.putAll(captureStates());
+          loop.schedule(syncNanos, callback);
+        });
+  }
+
+  private Map<Integer, State> captureStates() {
+    Map<Integer, State> states = new TreeMap<>();
+    stateMachines.forEach((groupId, stateMachine) -> states.put(groupId, stateMachine.state));
+    return states;
+  }
+
+  private final class DiskExecutor implements BlockingExecutor {
+    @Override
+    public <T> void submit(Callable<T> operation, Consumer<T> callback) {
+      long delayNanos =
+          Math.max(0, diskResumeNanos - loop.nanoTime())
+              + syncNanos / 2
+              + loop.getRandom().nextLong(syncNanos);
+      loop.schedule(
+          delayNanos,
+          () -> {
+            T result;
+            try {
+              result = operation.call();
+            } catch (Exception failure) {
+              throw new AssertionError(failure);
+            }
+            callback.accept(result);
+          });
+    }
+  }
+}
