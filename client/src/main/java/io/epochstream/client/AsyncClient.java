@@ -1,11 +1,22 @@
 package io.epochstream.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailHub;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Flow;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +32,9 @@ public final class AsyncClient implements AutoCloseable {
   private final StreamAdmin admin;
   private final OutcomeDelivery outcomeDelivery;
   private final BufferBudget budget;
+  private final TailHub tailHub;
+  private final Set<ReaderSubscription> readers = new LinkedHashSet<>();
+  private boolean closed;
 
   /** Creates a client whose {@code outcomeSource} runs on {@code loop}, and so must not block. */
   public AsyncClient(EventLoop loop, ClusterChannel channel, OutcomeSource outcomeSource) {
@@ -41,6 +55,7 @@ public final class AsyncClient implements AutoCloseable {
       long maxBufferBytes) {
     this.loop = loop;
     this.channel = channel;
+    this.tailHub = new TailHub(loop, channel);
     this.admin = new StreamAdmin(loop, channel);
     this.outcomeDelivery = new OutcomeDelivery(loop, admin, outcomeSource, outcomeExecutor);
     this.budget = new BufferBudget(maxBufferBytes);
@@ -61,6 +76,36 @@ public final class AsyncClient implements AutoCloseable {
   /** Sends any request, with the guarantees of {@link ClusterChannel#send}. */
   public void send(Request request, Consumer<Response> callback) {
     channel.send(request, callback);
+  }
+
+  /**
+   * Returns a thread-safe publisher that gives each subscriber the events from {@code start}, on
+   * the event loop.
+   */
+  public Flow.Publisher<TailEvent> createPublisher(
+      String stream, TailView view, TailPosition start) {
+    return createPublisher(stream, view, start, loop);
+  }
+
+  Flow.Publisher<TailEvent> createPublisher(
+      String stream, TailView view, TailPosition start, Executor loopExecutor) {
+    requireNonNull(stream, "stream");
+    requireNonNull(view, "view");
+    requireNonNull(start, "start");
+    return subscriber -> {
+      requireNonNull(subscriber, "subscriber");
+      loopExecutor.execute(
+          () -> {
+            ReaderSubscription reader =
+                new ReaderSubscription(loop, tailHub, stream, view, readers::remove);
+            readers.add(reader);
+            reader.start(start, subscriber);
+          });
+    };
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   public StreamAdmin getAdmin() {
@@ -86,6 +131,9 @@ public final class AsyncClient implements AutoCloseable {
   /** Closes the connections. Pending operations fail with {@link UnavailableException}. */
   @Override
   public void close() {
+    closed = true;
+    List.copyOf(readers)
+        .forEach(reader -> reader.fail(new UnavailableException(RoutingChannel.CLOSED)));
     channel.close();
   }
 }

@@ -30,6 +30,7 @@ public final class Resolver implements AutoCloseable {
   /** The hash range that a scan skips after a failure, so that one lost shard blocks no other. */
   private static final long SKIPPED_HASH_RANGE = StreamHash.END / 64;
 
+  private final AsyncClient client;
   private final EventLoop loop;
   private final StreamAdmin admin;
   private final OutcomeDelivery delivery;
@@ -38,6 +39,7 @@ public final class Resolver implements AutoCloseable {
   private volatile boolean closed;
 
   private Resolver(AsyncClient client, ResolverOptions options) {
+    this.client = client;
     this.loop = client.getLoop();
     this.admin = client.getAdmin();
     this.delivery = client.getOutcomeDelivery();
@@ -61,8 +63,12 @@ public final class Resolver implements AutoCloseable {
     closed = true;
   }
 
+  private boolean isStopped() {
+    return closed || client.isClosed();
+  }
+
   private void scanAttempts(ScanCursor cursor) {
-    if (closed) {
+    if (isStopped()) {
       return;
     }
     var unused =
@@ -110,7 +116,7 @@ public final class Resolver implements AutoCloseable {
   }
 
   private void sweepStreams(ScanCursor cursor) {
-    if (closed) {
+    if (isStopped()) {
       return;
     }
     int rate = options.sweepStreamsPerSecond();
@@ -165,7 +171,7 @@ public final class Resolver implements AutoCloseable {
 
   private void logFailure(Object subject, Throwable error) {
     Throwable cause = OutcomeDelivery.unwrapFailure(error);
-    if (!closed && !(cause instanceof StreamNotFoundException)) {
+    if (!isStopped() && !(cause instanceof StreamNotFoundException)) {
       logger.warn("The resolver skips {} until its next pass: {}", subject, cause.toString());
     }
   }

@@ -10,9 +10,9 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Inspects and administers streams and attempts. Thread-safe. Futures complete on the client's
@@ -24,10 +24,10 @@ public final class StreamAdmin {
 
   private static final int PAGE_SIZE = 1000;
 
-  private final EventLoop loop;
+  private final Executor loop;
   private final ClusterChannel channel;
 
-  StreamAdmin(EventLoop loop, ClusterChannel channel) {
+  StreamAdmin(Executor loop, ClusterChannel channel) {
     this.loop = loop;
     this.channel = channel;
   }

@@ -65,7 +65,7 @@ final class RequestTracker {
 
   private Response.@Nullable Refused checkAdmission(Request request, int payloadBytes) {
     if (topology.isClosed()) {
-      return Topology.CLOSED;
+      return RoutingChannel.CLOSED;
     }
     if (payloadBytes > MAX_PAYLOAD_BYTES) {
       return new Response.Refused(

@@ -3,6 +3,7 @@ package io.epochstream.client.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * covers all timeouts, and runs only while something is outstanding.
  */
 public final class RoutingChannel implements ClusterChannel {
+  /** The refusal of all work after {@link #close}. */
+  public static final Response.Refused CLOSED =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "the client is closed");
+
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
@@ -60,7 +65,7 @@ public final class RoutingChannel implements ClusterChannel {
     if (tickTimer != null) {
       tickTimer.cancel();
     }
-    loop.execute(() -> failOutstandingWork(Topology.CLOSED));
+    loop.execute(() -> failOutstandingWork(CLOSED));
   }
 
   private void failOutstandingWork(Response.Refused refusal) {

@@ -31,7 +31,7 @@ final class SubscriptionTracker {
     subscriptions.add(subscription);
     waitingSubscriptions.add(subscription);
     if (topology.isClosed()) {
-      loop.execute(() -> subscription.fail(Topology.CLOSED));
+      loop.execute(() -> subscription.fail(RoutingChannel.CLOSED));
     } else {
       subscription.updateRoute();
     }

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * while it has subscriptions.
  */
 final class Topology {
-  static final Response.Refused CLOSED =
-      new Response.Refused(ErrorCode.UNAVAILABLE, "the client is closed");
 
   /** After this long without progress, the routing table itself may be out of date. */
   private static final long SEED_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -227,7 +225,7 @@ final class Topology {
 
   void close() {
     closed = true;
-    connections.forEach(connection -> connection.close(CLOSED.detail()));
+    connections.forEach(connection -> connection.close(RoutingChannel.CLOSED.detail()));
   }
 
   private @Nullable ShardState findShard(long hash) {

@@ -1,0 +1,217 @@
+package io.epochstream.client;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one attempt: {@code append}, then {@link #prepare}, then completion in the engine, then
+ * {@link #commit}. Thread-safe. A writer that is dropped needs no cleanup.
+ *
+ * <p>Writes are pipelined, so a refusal surfaces in a later call, at the latest in {@code prepare},
+ * as an {@link EpochStreamException}. The attempt must then fail. An interrupted call throws {@link
+ * java.util.concurrent.CancellationException} and keeps the thread's interrupt flag.
+ */
+public final class AttemptWriter {
+  /** The bound on the records that wait for the event loop or for space in the client's buffer. */
+  private static final int MAX_QUEUED_BYTES = 64 << 10;
+
+  private final ClientThread thread;
+  private final AttemptId id;
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+
+  // Owned by the event loop.
+  private final ArrayDeque<AckWaiter> ackWaiters = new ArrayDeque<>(1);
+  private @Nullable AsyncAttemptWriter delegate;
+  private long acknowledgedSequence;
+
+  // Guarded by lock.
+  private final Object lock = new Object();
+  private final List<RecordBatch> queuedBatches = new ArrayList<>();
+  private CompletableFuture<Void> queueDrained = CompletableFuture.completedFuture(null);
+  private long queuedBytes;
+  private boolean sealed;
+  private @Nullable EpochStreamException failure;
+
+  private record AckWaiter(long sequence, CompletableFuture<Void> result) {}
+
+  AttemptWriter(
+      ClientThread thread, AsyncClient client, Command.Open open, boolean singleProducer) {
+    this.thread = thread;
+    this.id = open.attempt();
+    thread.execute(() -> delegate = client.openAttempt(open, singleProducer, new Listener()));
+  }
+
+  /** Returns the attempt's identity. Store its writer id with the engine's completion. */
+  public AttemptId getId() {
+    return id;
+  }
+
+  /** Appends one record in UTF-8. In a JSON stream, {@code record} must be one JSON value. */
+  public void append(String record) {
+    append(record.getBytes(UTF_8));
+  }
+
+  /** Appends a copy of {@code record}. */
+  public void append(byte[] record) {
+    append(RecordBatch.of(List.of(record)));
+  }
+
+  /** Appends {@code records}. Blocks only while the client's buffer is full. */
+  public void append(RecordBatch records) {
+    while (true) {
+      CompletableFuture<Void> drained;
+      synchronized (lock) {
+        if (failure != null) {
+          throw EpochStreamException.fromRefusal(failure.getRefusal());
+        }
+        checkState(!sealed, "append after prepare or abort of %s", id);
+        if (queuedBytes < MAX_QUEUED_BYTES) {
+          if (queuedBatches.isEmpty()) {
+            thread.execute(this::drainQueue);
+            queueDrained = new CompletableFuture<>();
+          }
+          queuedBatches.add(records);
+          queuedBytes += BufferBudget.getCostBytes(records);
+          return;
+        }
+        drained = queueDrained;
+      }
+      thread.awaitResult(drained);
+    }
+  }
+
+  /**
+   * Waits until the {@code open} and all earlier appends are durable. Calling it before expensive
+   * work detects early that the attempt is fenced.
+   */
+  public void flush() {
+    awaitQueueDrained(false);
+    thread.awaitResult(opened);
+    thread.runOperation(
+        () -> {
+          CompletableFuture<Void> result = new CompletableFuture<>();
+          ackWaiters.add(new AckWaiter(getDelegate().getRecordCount(), result));
+          completeAckWaiters();
+          return result;
+        });
+  }
+
+  /**
+   * Seals the attempt. Report completion to the engine only after this returns.
+   *
+   * @throws FencedException if a newer attempt has started
+   */
+  public void prepare() {
+    sendPrepare(false);
+  }
+
+  /** Like {@link #prepare}, for an attempt whose commit also closes the stream. */
+  public void prepareAndClose() {
+    sendPrepare(true);
+  }
+
+  private void sendPrepare(boolean close) {
+    awaitQueueDrained(true);
+    thread.runOperation(() -> getDelegate().prepare(close));
+  }
+
+  /**
+   * Publishes the records. Call it once the engine has recorded the completion. If it is lost or
+   * fails, the successor or the resolver delivers the outcome.
+   */
+  public Response.Committed commit() {
+    return thread.runOperation(() -> getDelegate().commit());
+  }
+
+  /**
+   * Withdraws the records. Call it only if the attempt cannot complete, never after an unclear
+   * reply from the engine.
+   */
+  public void abort() {
+    thread.runOperation(
+        () -> {
+          synchronized (lock) {
+            sealed = true;
+            clearQueue();
+          }
+          return getDelegate().abort();
+        });
+  }
+
+  private void awaitQueueDrained(boolean seal) {
+    CompletableFuture<Void> drained;
+    synchronized (lock) {
+      sealed |= seal;
+      drained = queueDrained;
+    }
+    thread.awaitResult(drained);
+  }
+
+  private AsyncAttemptWriter getDelegate() {
+    return requireNonNull(delegate);
+  }
+
+  private void drainQueue() {
+    synchronized (lock) {
+      if (!queuedBatches.isEmpty() && getDelegate().tryAppend(RecordBatch.concat(queuedBatches))) {
+        clearQueue();
+      }
+    }
+  }
+
+  private void clearQueue() {
+    queuedBatches.clear();
+    queuedBytes = 0;
+    queueDrained.complete(null);
+  }
+
+  private void completeAckWaiters() {
+    synchronized (lock) {
+      while (!ackWaiters.isEmpty() && failure != null) {
+        ackWaiters.remove().result().completeExceptionally(failure);
+      }
+    }
+    while (!ackWaiters.isEmpty() && ackWaiters.element().sequence() <= acknowledgedSequence) {
+      ackWaiters.remove().result().complete(null);
+    }
+  }
+
+  private final class Listener implements AttemptListener {
+    @Override
+    public void onOpened() {
+      opened.complete(null);
+    }
+
+    @Override
+    public void onAcknowledged(long nextSequence) {
+      acknowledgedSequence = nextSequence;
+      completeAckWaiters();
+    }
+
+    @Override
+    public void onWritable() {
+      drainQueue();
+    }
+
+    @Override
+    public void onFailure(EpochStreamException exception) {
+      synchronized (lock) {
+        failure = exception;
+        clearQueue();
+      }
+      opened.completeExceptionally(exception);
+      completeAckWaiters();
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.epochstream.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.runtime.netty.NettyNetwork;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Flow;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The thread-safe client of a cluster. It owns one I/O thread, and handles routing, batching,
+ * resends and backpressure. A process normally has one.
+ *
+ * <pre>{@code
+ * AttemptWriter writer = client.openAttempt("chat/42", new Epoch(run, task, attempt), startedAt);
+ * tokens.forEach(writer::append);
+ * writer.prepare();
+ * engine.complete(task, writer.getId().writer());
+ * writer.commit();
+ * }</pre>
+ */
+public final class EpochStreamClient implements AutoCloseable {
+  private static final int OUTCOME_THREAD_COUNT = 16;
+
+  private final SecureRandom random = new SecureRandom();
+  private final ClientThread thread = new ClientThread();
+  private final ThreadPoolExecutor outcomeExecutor;
+  private final AsyncClient delegate;
+  private final StreamAdmin admin;
+
+  private EpochStreamClient(Builder builder) {
+    // The queue holds at most one call per open attempt and one page per resolver scan.
+    outcomeExecutor =
+        new ThreadPoolExecutor(
+            OUTCOME_THREAD_COUNT,
+            OUTCOME_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            new ThreadFactoryBuilder()
+                .setNameFormat("epochstream-outcome-%d")
+                .setDaemon(true)
+                .build());
+    outcomeExecutor.allowCoreThreadTimeOut(true);
+    NettyEventLoop loop = thread.getLoop();
+    ClusterChannel channel =
+        new RoutingChannel(loop, new NettyNetwork(loop), builder.seeds, builder.options);
+    delegate =
+        new AsyncClient(
+            loop, channel, builder.outcomeSource, outcomeExecutor, builder.maxBufferBytes);
+    admin = new StreamAdmin(thread, channel);
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /**
+   * Starts an attempt of the stream's owning producer, without waiting for the cluster.
+   *
+   * @param startedAt the attempt's start time according to the engine
+   */
+  public AttemptWriter openAttempt(String stream, Epoch epoch, Instant startedAt) {
+    return openAttempt(stream, epoch, startedAt.toEpochMilli());
+  }
+
+  public AttemptWriter openAttempt(String stream, Epoch epoch, long startedAtMs) {
+    return openAttempt(AttemptSpec.builder(stream, epoch, startedAtMs).build());
+  }
+
+  public AttemptWriter openAttempt(AttemptSpec spec) {
+    return new AttemptWriter(
+        thread, delegate, spec.createOpenCommand(random), spec.singleProducer());
+  }
+
+  /** Reads the committed records from the start, and waits for a stream that does not exist yet. */
+  public StreamReader openReader(String stream) {
+    return openReader(stream, TailView.COMMITTED, TailPosition.START);
+  }
+
+  public StreamReader openReader(String stream, TailView view, TailPosition start) {
+    return new StreamReader(createPublisher(stream, view, start));
+  }
+
+  /**
+   * Returns a publisher that gives each subscriber the events from {@code start}. Signals arrive on
+   * the client's I/O thread, so a subscriber must not block.
+   */
+  public Flow.Publisher<TailEvent> createPublisher(
+      String stream, TailView view, TailPosition start) {
+    return delegate.createPublisher(stream, view, start, thread);
+  }
+
+  public StreamAdmin getAdmin() {
+    return admin;
+  }
+
+  /** Starts a resolver, which runs until it or this client is closed. */
+  public Resolver startResolver(ResolverOptions options) {
+    return Resolver.start(delegate, options);
+  }
+
+  /** Stops all threads. Unfinished and later operations fail with {@link UnavailableException}. */
+  @Override
+  public void close() {
+    thread.close(delegate::close);
+    outcomeExecutor.shutdownNow();
+  }
+
+  /** Collects the settings of a client. Only {@link #url} is required. */
+  public static final class Builder {
+    private static final int DEFAULT_PORT = 4437;
+    private static final long MAX_BUFFER_BYTES_LIMIT = 128 << 20;
+
+    private final List<HostAndPort> seeds = new ArrayList<>();
+    private ChannelOptions options = ChannelOptions.DEFAULT;
+    private OutcomeSource outcomeSource = OutcomeSource.NONE;
+    private long maxBufferBytes = AsyncClient.DEFAULT_MAX_BUFFER_BYTES;
+
+    private Builder() {}
+
+    /**
+     * Adds nodes through which the client discovers the cluster: {@code http://host:port} or {@code
+     * host:port}, with commas between several.
+     */
+    public Builder url(String url) {
+      Splitter.on(',').trimResults().split(url).forEach(item -> seeds.add(parseSeed(item)));
+      return this;
+    }
+
+    public Builder url(URI url) {
+      return url(url.toString());
+    }
+
+    public Builder urls(Collection<String> urls) {
+      urls.forEach(this::url);
+      return this;
+    }
+
+    private static HostAndPort parseSeed(String url) {
+      String authority = url.replaceFirst("^http://", "").replaceFirst("/$", "");
+      checkArgument(
+          authority.matches("[^/?#@:\\s][^/?#@\\s]*"),
+          "url must have the form http://host:port: '%s'",
+          url);
+      return HostAndPort.fromString(authority).withDefaultPort(DEFAULT_PORT);
+    }
+
+    /** Sets the engine adapter. Without one, only another client can settle a lost outcome. */
+    public Builder outcomeSource(OutcomeSource outcomeSource) {
+      this.outcomeSource = requireNonNull(outcomeSource, "outcomeSource");
+      return this;
+    }
+
+    /**
+     * Sets how long an append on a busy connection waits to share a packet. The default is 5 ms.
+     */
+    public Builder linger(Duration linger) {
+      options = options.withLinger(linger);
+      return this;
+    }
+
+    /** Bounds the unacknowledged records of all attempts. The default is 32 MiB. */
+    public Builder maxBufferBytes(long maxBufferBytes) {
+      checkArgument(
+          maxBufferBytes > 0 && maxBufferBytes <= MAX_BUFFER_BYTES_LIMIT,
+          "maxBufferBytes must be between 1 and %s: %s",
+          MAX_BUFFER_BYTES_LIMIT,
+          maxBufferBytes);
+      this.maxBufferBytes = maxBufferBytes;
+      return this;
+    }
+
+    /** Sets how long a request is resent through failovers and overload. The default is 30 s. */
+    public Builder requestTimeout(Duration timeout) {
+      options = options.withRequestTimeout(timeout).withOverloadTimeout(timeout);
+      return this;
+    }
+
+    /** Sets the credential that the handshake carries. */
+    public Builder token(String token) {
+      options = options.withToken(token);
+      return this;
+    }
+
+    /** Creates the client. It connects on first use. */
+    public EpochStreamClient build() {
+      checkState(!seeds.isEmpty(), "url is required");
+      return new EpochStreamClient(this);
+    }
+  }
+}

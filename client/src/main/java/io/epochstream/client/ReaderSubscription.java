@@ -1,0 +1,169 @@
+package io.epochstream.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import io.epochstream.client.tail.TailCursor;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailHub;
+import io.epochstream.client.tail.TailListener;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adapts a {@link TailCursor} to a {@link Flow.Subscriber}, and replaces the cursor after a
+ * retryable failure. Without demand the cursor is paused, so the queue holds only the pages that it
+ * had already requested. All state is owned by the event loop.
+ */
+final class ReaderSubscription implements Flow.Subscription, TailListener {
+  private static final Logger logger = LoggerFactory.getLogger(ReaderSubscription.class);
+  private static final long RESUME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final EventLoop loop;
+  private final TailHub hub;
+  private final String stream;
+  private final TailView view;
+  private final Consumer<ReaderSubscription> terminationListener;
+  private final ArrayDeque<TailEvent> queuedEvents = new ArrayDeque<>();
+
+  /** Null once the subscription has terminated. */
+  private Flow.@Nullable Subscriber<? super TailEvent> subscriber;
+
+  private @Nullable TailCursor cursor;
+  private Response.@Nullable Refused failure;
+  private long demand;
+  private boolean started;
+  private boolean caughtUp;
+
+  ReaderSubscription(
+      EventLoop loop,
+      TailHub hub,
+      String stream,
+      TailView view,
+      Consumer<ReaderSubscription> terminationListener) {
+    this.loop = loop;
+    this.hub = hub;
+    this.stream = stream;
+    this.view = view;
+    this.terminationListener = terminationListener;
+  }
+
+  void start(TailPosition position, Flow.Subscriber<? super TailEvent> target) {
+    subscriber = target;
+    cursor = hub.openCursor(stream, view, position, this);
+    signalSubscriber(() -> target.onSubscribe(this));
+  }
+
+  @Override
+  public void request(long count) {
+    loop.execute(
+        () -> {
+          if (count <= 0) {
+            fail(new IllegalArgumentException("the requested count must be positive: " + count));
+          } else {
+            demand = LongMath.saturatedAdd(demand, count);
+            deliverEvents();
+          }
+        });
+  }
+
+  @Override
+  public void cancel() {
+    loop.execute(this::terminate);
+  }
+
+  @Override
+  public void onStart(@Nullable StreamInfo info) {
+    started = true;
+  }
+
+  @Override
+  public void onEvent(TailEvent event) {
+    if (event instanceof TailEvent.CaughtUp) {
+      if (caughtUp) {
+        return;
+      }
+      caughtUp = true;
+    }
+    queuedEvents.add(event);
+    deliverEvents();
+  }
+
+  @Override
+  public void onFailure(Response.Refused refusal) {
+    // A reader that never started reports the failure, which may be a wrong address.
+    if (!started || !refusal.code().isRetryable()) {
+      failure = refusal;
+      deliverEvents();
+      return;
+    }
+    logger.warn("A reader resumes after {}: {}", refusal.code(), refusal.detail());
+    TailPosition position = requireNonNull(cursor).getPosition();
+    loop.schedule(
+        RESUME_DELAY_NANOS,
+        () -> {
+          if (subscriber != null) {
+            cursor = hub.resumeCursor(stream, view, position, this);
+            deliverEvents();
+          }
+        });
+  }
+
+  private void deliverEvents() {
+    while (subscriber != null && demand > 0 && !queuedEvents.isEmpty()) {
+      Flow.Subscriber<? super TailEvent> target = subscriber;
+      TailEvent event = queuedEvents.remove();
+      demand--;
+      signalSubscriber(
+          () -> {
+            target.onNext(event);
+            if (event instanceof TailEvent.End) {
+              terminate();
+              target.onComplete();
+            }
+          });
+    }
+    if (failure != null && queuedEvents.isEmpty()) {
+      fail(EpochStreamException.fromRefusal(failure));
+    } else if (queuedEvents.isEmpty()) {
+      requireNonNull(cursor).resume();
+    } else {
+      requireNonNull(cursor).pause();
+    }
+  }
+
+  void fail(RuntimeException error) {
+    Flow.Subscriber<? super TailEvent> target = subscriber;
+    if (target != null) {
+      terminate();
+      signalSubscriber(() -> target.onError(error));
+    }
+  }
+
+  /** Keeps a subscriber's exception from the other readers of the stream. */
+  private void signalSubscriber(Runnable signal) {
+    try {
+      signal.run();
+    } catch (RuntimeException e) {
+      logger.error("A Flow.Subscriber threw an exception, so its subscription is cancelled", e);
+      terminate();
+    }
+  }
+
+  private void terminate() {
+    subscriber = null;
+    queuedEvents.clear();
+    requireNonNull(cursor).cancel();
+    terminationListener.accept(this);
+  }
+}
