@@ -1,0 +1,110 @@
+package io.epochstream.client.tail;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Applies events as a browser would, checks each against the earlier ones, and resumes after an
+ * outage.
+ */
+final class CheckingReader implements TailListener {
+  final List<TailEvent> events = new ArrayList<>();
+  final List<String> committed = new ArrayList<>();
+  final Map<Epoch, List<String>> provisional = new HashMap<>();
+  final TailView view;
+  private final TailHub hub;
+  private final Set<Epoch> decidedEpochs = new HashSet<>();
+  TailCursor cursor;
+  Response.Refused failure;
+  long startOffset = -1;
+  boolean pausesAfterEvent;
+  boolean ended;
+
+  CheckingReader(TailHub hub, TailView view, TailPosition start) {
+    this.hub = hub;
+    this.view = view;
+    this.cursor = hub.openCursor(FakeStream.NAME, view, start, this);
+  }
+
+  void reconnect() {
+    cursor.cancel();
+    if (!ended) {
+      cursor = hub.resumeCursor(FakeStream.NAME, view, cursor.getPosition(), this);
+    }
+  }
+
+  @Override
+  public void onStart(StreamInfo stream) {
+    if (startOffset < 0) {
+      startOffset = cursor.getPosition().offset();
+    }
+  }
+
+  @Override
+  public void onEvent(TailEvent event) {
+    assertThat(ended).as("%s follows the end marker", event).isFalse();
+    events.add(event);
+    long nextOffset = startOffset + committed.size();
+    if (event instanceof TailEvent.Records records) {
+      assertThat(records.offset()).isEqualTo(nextOffset);
+      decideAttempt(records.epoch());
+      committed.addAll(decodeRecords(records.records()));
+    } else if (event instanceof TailEvent.Provisional staged) {
+      assertThat(view).isEqualTo(TailView.PROVISIONAL);
+      assertThat(decidedEpochs).doesNotContain(staged.epoch());
+      List<String> records =
+          provisional.computeIfAbsent(staged.epoch(), unused -> new ArrayList<>());
+      assertThat(provisional.keySet())
+          .filteredOn(staged.epoch()::isSameTask)
+          .as("shown attempts of one task")
+          .hasSize(1);
+      assertThat(staged.sequence()).isEqualTo(records.size());
+      records.addAll(decodeRecords(staged.records()));
+    } else if (event instanceof TailEvent.Commit commit) {
+      assertThat(commit.offset()).isEqualTo(nextOffset);
+      assertThat(provisional.get(commit.epoch())).hasSize((int) commit.recordCount());
+      committed.addAll(decideAttempt(commit.epoch()));
+    } else if (event instanceof TailEvent.Withdraw withdraw) {
+      assertThat(decideAttempt(withdraw.epoch())).isNotEmpty();
+    } else if (event instanceof TailEvent.Reset) {
+      provisional.clear();
+    } else if (event instanceof TailEvent.End end) {
+      assertThat(end.offset()).isEqualTo(nextOffset);
+      assertThat(provisional).isEmpty();
+      ended = true;
+    }
+    assertThat(cursor.getPosition().offset()).isEqualTo(startOffset + committed.size());
+    if (pausesAfterEvent) {
+      cursor.pause();
+    }
+  }
+
+  @Override
+  public void onFailure(Response.Refused refusal) {
+    if (refusal.code().isRetryable()) {
+      reconnect();
+    } else {
+      failure = refusal;
+    }
+  }
+
+  private List<String> decideAttempt(Epoch epoch) {
+    decidedEpochs.add(epoch);
+    return provisional.remove(epoch);
+  }
+
+  private static List<String> decodeRecords(RecordBatch records) {
+    return records.toList().stream().map(record -> new String(record, UTF_8)).toList();
+  }
+}

@@ -1,0 +1,123 @@
+package io.epochstream.client.tail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TailCursorTest {
+  private static final Epoch COMMITTED_EPOCH = new Epoch(0, 0, 0);
+  private static final Epoch OPEN_EPOCH = new Epoch(0, 1, 0);
+
+  private final FakeStream stream = new FakeStream(1);
+  private final TailHub hub = new TailHub(stream, stream);
+
+  @BeforeEach
+  void createStream() {
+    stream.createStream();
+    stream.stageRecords(COMMITTED_EPOCH, 5);
+    stream.commitAttempt(COMMITTED_EPOCH);
+    stream.stageRecords(OPEN_EPOCH, 4);
+  }
+
+  @Test
+  void readersShareOneSubscriptionAndEachLiveEvent() {
+    CheckingReader first = openReader(TailPosition.START);
+    CheckingReader second = openReader(TailPosition.NOW);
+    stream.stageRecords(OPEN_EPOCH, 1);
+    stream.commitAttempt(OPEN_EPOCH);
+    stream.runUntilIdle();
+
+    assertThat(stream.getSubscriptionCount()).isOne();
+    assertThat(stream.requests).isEmpty();
+    assertThat(first.events)
+        .hasExactlyElementsOfTypes(TailEvent.Provisional.class, TailEvent.Commit.class);
+    assertThat(second.events)
+        .zipSatisfy(first.events, (actual, expected) -> assertThat(actual).isSameAs(expected));
+  }
+
+  @Test
+  void failoverContinuesASurvivingAttempt() {
+    CheckingReader reader = openReader(TailPosition.START);
+    stream.stageRecords(OPEN_EPOCH, 1);
+    stream.failOver();
+    stream.runUntilIdle();
+
+    assertThat(stream.requests).hasSize(1);
+    assertThat(reader.events).hasExactlyElementsOfTypes(TailEvent.Provisional.class);
+    assertThat(reader.provisional).isEqualTo(stream.visible);
+  }
+
+  @Test
+  void pausedCursorNeitherDeliversNorReads() {
+    CheckingReader reader = openReader(TailPosition.START);
+    reader.cursor.pause();
+    stream.stageRecords(OPEN_EPOCH, 1);
+    stream.commitAttempt(OPEN_EPOCH);
+    stream.endStream();
+    stream.runUntilIdle();
+
+    assertThat(reader.events).isEmpty();
+    assertThat(stream.requests).isEmpty();
+  }
+
+  @Test
+  void trimPastAPausedCursorIsReported() {
+    CheckingReader reader = openReader(TailPosition.START);
+    reader.cursor.pause();
+    stream.commitAttempt(OPEN_EPOCH);
+    stream.firstOffset = 7;
+    stream.runUntilIdle();
+    reader.cursor.resume();
+    stream.runUntilIdle();
+
+    assertThat(reader.failure.code()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    assertThat(openReader(TailPosition.START).startOffset).isEqualTo(7);
+  }
+
+  @Test
+  void invalidStartPositionsAreRefused() {
+    stream.firstOffset = 2;
+
+    assertThat(openReader(new TailPosition(1, 1)).failure.code())
+        .isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    assertThat(openReader(new TailPosition(1, 6)).failure.code())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(openReader(new TailPosition(2, 3)).failure.code())
+        .isEqualTo(ErrorCode.STREAM_REPLACED);
+    assertThat(stream.getSubscriptionCount()).isZero();
+  }
+
+  @Test
+  void deletionIsReported() {
+    CheckingReader reader = openReader(TailPosition.START);
+    stream.deleteStream();
+    stream.runUntilIdle();
+
+    assertThat(reader.failure.code()).isEqualTo(ErrorCode.STREAM_NOT_FOUND);
+  }
+
+  @Test
+  void replacementDuringAFailoverIsReported() {
+    CheckingReader reader = openReader(TailPosition.START);
+    stream.deleteStream();
+    createStream();
+    stream.commitAttempt(OPEN_EPOCH);
+    stream.failOver();
+    stream.runUntilIdle();
+
+    assertThat(reader.failure.code()).isEqualTo(ErrorCode.STREAM_REPLACED);
+    assertThat(reader.events).isEmpty();
+  }
+
+  /** Returns a caught-up reader, and forgets the events and requests so far. */
+  private CheckingReader openReader(TailPosition start) {
+    CheckingReader reader = new CheckingReader(hub, TailView.PROVISIONAL, start);
+    stream.runUntilIdle();
+    reader.events.clear();
+    stream.requests.clear();
+    return reader;
+  }
+}
