@@ -90,7 +90,7 @@ final class AttemptTransitions {
     StreamHeader header = stream.header;
     producer.attempts.remove(attempt.getEpoch());
     if (attempt.isPrepared()) {
-      stream.producers.updatePreparedIndex(producer);
+      stream.producers.removePrepared(attempt);
     }
     if (--header.undecidedAttemptCount == 0) {
       header.attemptDeadlineMs = StreamState.NO_DEADLINE;

@@ -11,6 +11,7 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +135,8 @@ final class AttemptWrites {
     if (stream.getUndecidedAttemptCount() == 1) {
       return NOTHING_PREPARED;
     }
-    List<Attempt> prepared = stream.producers.listAttempts(/* onlyPrepared= */ true);
+    List<Attempt> prepared =
+        new ArrayList<>(stream.producers.listPreparedAttempts(MAX_LISTED_ATTEMPTS + 1));
     prepared.remove(opened);
     return new Response.Opened(describeAttempts(stream, prepared));
   }
@@ -233,7 +235,7 @@ final class AttemptWrites {
     attempt.phase = Attempt.Phase.PREPARED;
     attempt.closesStream = command.close();
     attempt.lastWriteMs = shard.getTimeMs();
-    stream.producers.updatePreparedIndex(producer);
+    stream.producers.addPrepared(attempt);
     transitions.recordWrite(stream, producer);
     return StreamStateMachine.DONE;
   }

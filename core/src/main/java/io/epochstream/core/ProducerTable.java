@@ -5,10 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  * producer that the overlay has not copied has no change in flight.
  */
 final class ProducerTable {
+  private static final Comparator<Attempt> OPEN_ORDER =
+      Comparator.comparingLong(Attempt::getNumber);
+
   private final @Nullable ProducerTable applied;
   private final Map<String, ProducerState> producers = new HashMap<>(2);
 
-  /** The subset of {@link #producers} with a prepared attempt, which each open reply lists. */
-  private final Map<String, ProducerState> preparedProducers = new LinkedHashMap<>(2);
+  /** The prepared attempts of {@link #producers} by attempt number, which open replies list. */
+  private final TreeMap<Long, Attempt> preparedAttempts = new TreeMap<>();
 
   /** The incarnation that the producers belong to, or 0 if the stream is absent or has ended. */
   private long incarnation;
@@ -49,7 +52,7 @@ final class ProducerTable {
    */
   void reset(long incarnation, long rowCount, int activeCount) {
     producers.clear();
-    preparedProducers.clear();
+    preparedAttempts.clear();
     this.incarnation = incarnation;
     this.rowCount = rowCount;
     this.unloadedRowCount = rowCount;
@@ -93,7 +96,7 @@ final class ProducerTable {
     if (isMissing(producer.getName())) {
       producers.put(producer.getName(), producer);
       unloadedRowCount -= producer.hasRow() ? 1 : 0;
-      updatePreparedIndex(producer);
+      indexPreparedAttempts(producer);
     }
   }
 
@@ -114,7 +117,7 @@ final class ProducerTable {
     }
     producer = original.copy();
     producers.put(name, producer);
-    updatePreparedIndex(producer);
+    indexPreparedAttempts(producer);
     return producer;
   }
 
@@ -130,42 +133,51 @@ final class ProducerTable {
     }
   }
 
-  /** Must follow each change to the set of prepared attempts of {@code producer}. */
-  void updatePreparedIndex(ProducerState producer) {
+  private void indexPreparedAttempts(ProducerState producer) {
     for (Attempt attempt : producer.attempts.values()) {
       if (attempt.isPrepared()) {
-        preparedProducers.put(producer.getName(), producer);
-        return;
+        addPrepared(attempt);
       }
     }
-    preparedProducers.remove(producer.getName());
+  }
+
+  void addPrepared(Attempt attempt) {
+    preparedAttempts.put(attempt.getNumber(), attempt);
+  }
+
+  void removePrepared(Attempt attempt) {
+    preparedAttempts.remove(attempt.getNumber());
   }
 
   /**
    * Returns the undecided attempts in the order in which they opened. They may belong to the
    * applied table, so they are read-only.
    */
-  List<Attempt> listAttempts(boolean onlyPrepared) {
+  List<Attempt> listAttempts() {
     List<Attempt> attempts = new ArrayList<>();
-    collectAttempts(onlyPrepared, Set.of(), attempts);
     ProducerTable base = findBase();
     if (base != null) {
-      base.collectAttempts(onlyPrepared, producers.keySet(), attempts);
+      base.listAttempts().stream().filter(this::isInherited).forEach(attempts::add);
     }
-    attempts.sort(Comparator.comparingLong(Attempt::getNumber));
+    producers.values().forEach(producer -> attempts.addAll(producer.attempts.values()));
+    attempts.sort(OPEN_ORDER);
     return attempts;
   }
 
-  private void collectAttempts(
-      boolean onlyPrepared, Set<String> excludedNames, List<Attempt> output) {
-    for (ProducerState producer : (onlyPrepared ? preparedProducers : producers).values()) {
-      if (!excludedNames.contains(producer.getName())) {
-        output.addAll(
-            onlyPrepared
-                ? producer.selectAttempts(Attempt::isPrepared)
-                : producer.attempts.values());
-      }
+  /** Returns the first {@code limit} prepared elements of {@link #listAttempts}. */
+  List<Attempt> listPreparedAttempts(int limit) {
+    Stream<Attempt> attempts = preparedAttempts.values().stream().limit(limit);
+    ProducerTable base = findBase();
+    if (base != null) {
+      Stream<Attempt> inherited =
+          base.preparedAttempts.values().stream().filter(this::isInherited).limit(limit);
+      attempts = Stream.concat(inherited, attempts).sorted(OPEN_ORDER).limit(limit);
     }
+    return attempts.toList();
+  }
+
+  private boolean isInherited(Attempt appliedAttempt) {
+    return !producers.containsKey(appliedAttempt.getProducer());
   }
 
   /**

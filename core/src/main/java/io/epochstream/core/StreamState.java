@@ -214,7 +214,7 @@ public final class StreamState {
 
   /** Returns the undecided attempts of all producers, in the order in which they opened. */
   public List<Attempt> listAttempts() {
-    List<Attempt> attempts = producers.listAttempts(/* onlyPrepared= */ false);
+    List<Attempt> attempts = producers.listAttempts();
     checkState(
         attempts.size() == header.undecidedAttemptCount,
         "stream %s has %s undecided attempts, but %s are loaded",

@@ -11,9 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +77,21 @@ class BoundedStateTest {
     assertThat(replica.stream.getProducerRowCount()).isEqualTo(100_000);
     assertRefused(
         replica.openAttempt(withProducer(createId(1, 1, 2), "child-0")), ErrorCode.FENCED);
+  }
+
+  @Test
+  void openReplyListsOnlyTheOldestPreparedAttempts() {
+    List<AttemptId> children = new ArrayList<>();
+    for (int child = 0; child < AttemptWrites.MAX_LISTED_ATTEMPTS + 5; child++) {
+      children.add(withProducer(createId(1, 1, 1), "child-" + child));
+      replica.writePrepared(children.get(child));
+    }
+
+    var opened = (Response.Opened) replica.openAttempt(createId(1, 1, 1));
+
+    assertThat(opened.prepared())
+        .extracting(AttemptInfo::id)
+        .isEqualTo(children.subList(0, AttemptWrites.MAX_LISTED_ATTEMPTS));
   }
 
   @Test

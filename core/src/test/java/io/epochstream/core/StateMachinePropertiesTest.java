@@ -12,6 +12,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.statistics.Statistics;
+import net.jqwik.api.statistics.StatisticsReport;
 
 class StateMachinePropertiesTest {
   private static final int STEP_COUNT = 300;
@@ -20,6 +21,7 @@ class StateMachinePropertiesTest {
   private record LogEntry(Command command, long timeMs, Response response, byte[] streamRow) {}
 
   @Property(tries = 600, seed = "1", shrinking = ShrinkingMode.OFF)
+  @StatisticsReport(onFailureOnly = true)
   void responsesAndRecordsMatchTheReferenceModel(@ForAll long seed) {
     Random random = new Random(seed);
     CommandGenerator generator = new CommandGenerator(random);
