@@ -30,9 +30,6 @@ final class CatchUpThrottle {
     log.readFromDisk(
         fromIndex,
         log.getLastIndex(),
-        entries ->
-            submit(
-                entries.stream().mapToLong(EntryCache::getSizeBytes).sum(),
-                () -> callback.accept(entries)));
+        entries -> submit(EntryCache.sumSizeBytes(entries), () -> callback.accept(entries)));
   }
 }

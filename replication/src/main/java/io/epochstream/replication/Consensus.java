@@ -25,7 +25,11 @@ interface Consensus {
 
   void confirmLeadership(Runnable callback);
 
-  void transferLeadership(int targetId);
+  /** Hands over leadership, because the node is shutting down. */
+  void retire();
+
+  /** Returns the last index that need not stay in the entry cache. */
+  long getEvictableIndex();
 
   GroupStatus.Role getRole();
 

@@ -14,7 +14,15 @@ final class EntryCache {
   private final TreeMap<Long, LogEntry> entries = new TreeMap<>();
   private long sizeBytes;
 
-  static long getSizeBytes(LogEntry entry) {
+  static long sumSizeBytes(List<LogEntry> batch) {
+    long totalBytes = 0;
+    for (LogEntry entry : batch) {
+      totalBytes += getSizeBytes(entry);
+    }
+    return totalBytes;
+  }
+
+  private static long getSizeBytes(LogEntry entry) {
     return (long) entry.payload().length + ENTRY_OVERHEAD_BYTES;
   }
 

@@ -6,6 +6,7 @@ import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -36,9 +37,7 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
 
   /** Adds {@code nodeId} as a learner, unless it is already a member. */
   public Membership withLearner(int nodeId) {
-    return getMembers().contains(nodeId)
-        ? this
-        : new Membership(voters, concatenate(learners, List.of(nodeId)));
+    return contains(nodeId) ? this : new Membership(voters, concatenate(learners, List.of(nodeId)));
   }
 
   /** Makes {@code nodeId} a voter. */
@@ -56,6 +55,19 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
 
   public Membership without(int nodeId) {
     return new Membership(exclude(voters, nodeId), exclude(learners, nodeId));
+  }
+
+  public boolean contains(int nodeId) {
+    return voters.contains(nodeId) || learners.contains(nodeId);
+  }
+
+  /** Returns whether a majority of the voters meets {@code condition}. */
+  boolean hasQuorum(IntPredicate condition) {
+    int count = 0;
+    for (int voterId : voters) {
+      count += condition.test(voterId) ? 1 : 0;
+    }
+    return count >= getQuorumSize();
   }
 
   int getQuorumSize() {

@@ -9,6 +9,9 @@ import static io.epochstream.protocol.Fields.writeBytes;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
 import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.replication.PeerMessage.Append;
+import io.epochstream.replication.PeerMessage.AppendRejection;
+import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.LibraryMessage;
@@ -17,9 +20,15 @@ import io.epochstream.replication.PeerMessage.LogMismatch;
 import io.epochstream.replication.PeerMessage.OpenSnapshot;
 import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.ProbeReply;
+import io.epochstream.replication.PeerMessage.RaftMessage;
+import io.epochstream.replication.PeerMessage.Resignation;
 import io.epochstream.replication.PeerMessage.SnapshotHeader;
 import io.epochstream.replication.PeerMessage.SnapshotPage;
+import io.epochstream.replication.PeerMessage.StaleTerm;
+import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.Unavailable;
+import io.epochstream.replication.PeerMessage.VoteReply;
+import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -40,12 +49,22 @@ final class MessageCodec {
   private static final int SNAPSHOT_HEADER = 8;
   private static final int FETCH_PAGE = 9;
   private static final int SNAPSHOT_PAGE = 10;
+  private static final int APPEND = 11;
+  private static final int APPEND_REPLY = 12;
+  private static final int APPEND_REJECTION = 13;
+  private static final int STALE_TERM = 14;
+  private static final int VOTE_REQUEST = 15;
+  private static final int VOTE_REPLY = 16;
+  private static final int RESIGNATION = 17;
+  private static final int TRANSFER_REQUIRED = 18;
   private static final int LIBRARY_MESSAGE = 32;
 
   private MessageCodec() {}
 
   static void write(ByteBuf output, PeerMessage message) {
-    if (message instanceof LibraryMessage library) {
+    if (message instanceof RaftMessage raftMessage) {
+      writeRaftMessage(output, raftMessage);
+    } else if (message instanceof LibraryMessage library) {
       writeNumbers(output, LIBRARY_MESSAGE, library.kind(), library.fields().length);
       writeNumbers(output, library.fields());
       writeEntries(output, library.entries());
@@ -96,6 +115,24 @@ final class MessageCodec {
   static PeerMessage read(ByteBuf input) {
     int type = readVarInt(input);
     return switch (type) {
+      case APPEND ->
+          new Append(
+              readVarLong(input),
+              readVarLong(input),
+              readPosition(input),
+              readVarLong(input),
+              readEntries(input));
+      case APPEND_REPLY ->
+          new AppendReply(
+              readVarLong(input), readVarLong(input), readVarLong(input), readBoolean(input));
+      case APPEND_REJECTION ->
+          new AppendRejection(readVarLong(input), readVarLong(input), readPosition(input));
+      case STALE_TERM -> new StaleTerm(readVarLong(input));
+      case VOTE_REQUEST ->
+          new VoteRequest(readVarLong(input), readBoolean(input), readPosition(input));
+      case VOTE_REPLY -> new VoteReply(readVarLong(input), readBoolean(input), readBoolean(input));
+      case RESIGNATION -> new Resignation(readVarLong(input), readVarInt(input));
+      case TRANSFER_REQUIRED -> new TransferRequired(readVarLong(input));
       case LIBRARY_MESSAGE ->
           new LibraryMessage(
               readVarInt(input),
@@ -123,6 +160,47 @@ final class MessageCodec {
       case SNAPSHOT_PAGE -> new SnapshotPage(readVarLong(input), readBytes(input));
       default -> throw new MalformedDataException("unknown peer message type " + type);
     };
+  }
+
+  private static void writeRaftMessage(ByteBuf output, RaftMessage message) {
+    long term = message.term();
+    if (message instanceof Append append) {
+      writeNumbers(
+          output,
+          APPEND,
+          term,
+          append.sequence(),
+          append.previous().term(),
+          append.previous().index(),
+          append.commitIndex());
+      writeEntries(output, append.entries());
+    } else if (message instanceof AppendReply reply) {
+      writeNumbers(output, APPEND_REPLY, term, reply.sequence(), reply.durableIndex());
+      output.writeBoolean(reply.eligible());
+    } else if (message instanceof AppendRejection rejection) {
+      writeNumbers(
+          output,
+          APPEND_REJECTION,
+          term,
+          rejection.sequence(),
+          rejection.hint().term(),
+          rejection.hint().index());
+    } else if (message instanceof VoteRequest request) {
+      writeNumbers(output, VOTE_REQUEST, term);
+      output.writeBoolean(request.preVote());
+      writeNumbers(output, request.last().term(), request.last().index());
+    } else if (message instanceof VoteReply reply) {
+      writeNumbers(output, VOTE_REPLY, term);
+      output.writeBoolean(reply.preVote()).writeBoolean(reply.granted());
+    } else if (message instanceof Resignation resignation) {
+      writeNumbers(output, RESIGNATION, term, resignation.successorId());
+    } else if (message instanceof StaleTerm) {
+      writeNumbers(output, STALE_TERM, term);
+    } else if (message instanceof TransferRequired) {
+      writeNumbers(output, TRANSFER_REQUIRED, term);
+    } else {
+      throw new IllegalArgumentException("no encoding for " + message.getClass());
+    }
   }
 
   private static void writeNumbers(ByteBuf output, long... values) {

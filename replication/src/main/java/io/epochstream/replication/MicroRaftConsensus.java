@@ -50,6 +50,7 @@ final class MicroRaftConsensus implements Consensus, RaftNodeExecutor, Transport
   private long clockSkewMillis = 1_000_000;
   private long bytesSinceSnapshot;
   private boolean stopped;
+  private boolean retired;
   private final List<byte[]> heldProposals = new ArrayList<>();
   private boolean transferring;
   private long nextTransferNanos;
@@ -171,6 +172,13 @@ final class MicroRaftConsensus implements Consensus, RaftNodeExecutor, Transport
         running.toFollower(running.state().term());
         running.leader(null);
         listener.onStateChange();
+      } else {
+        List<Integer> voters = log.getMembership().voters();
+        (retired ? voters : voters.subList(0, 1))
+            .stream()
+                .filter(node.transport()::isAlive)
+                .findFirst()
+                .ifPresent(this::transferLeadership);
       }
     } else if (!node.transport().isAlive(leaderId)) {
       clockSkewMillis += HEARTBEAT_TIMEOUT_SECONDS * 1000L;
@@ -244,7 +252,16 @@ final class MicroRaftConsensus implements Consensus, RaftNodeExecutor, Transport
   }
 
   @Override
-  public void transferLeadership(int targetId) {
+  public void retire() {
+    retired = true;
+  }
+
+  @Override
+  public long getEvictableIndex() {
+    return Long.MAX_VALUE;
+  }
+
+  private void transferLeadership(int targetId) {
     long now = node.loop().nanoTime();
     if (!transferring
         && now - nextTransferNanos >= 0

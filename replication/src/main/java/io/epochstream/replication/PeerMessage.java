@@ -5,6 +5,36 @@ import java.util.List;
 
 /** A message between two replicas of one group. {@link MessageCodec} defines the encoding. */
 sealed interface PeerMessage {
+  /** A message of the Raft protocol, which only a recovered replica handles. */
+  sealed interface RaftMessage extends PeerMessage {
+    long term();
+  }
+
+  /** Entries that follow {@code previous}. {@code sequence} rises with each append of a term. */
+  record Append(
+      long term, long sequence, LogPosition previous, long commitIndex, List<LogEntry> entries)
+      implements RaftMessage {}
+
+  /** The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead. */
+  record AppendReply(long term, long sequence, long durableIndex, boolean eligible)
+      implements RaftMessage {}
+
+  /** The logs differ at the append's previous position, and may agree at {@code hint}. */
+  record AppendRejection(long term, long sequence, LogPosition hint) implements RaftMessage {}
+
+  /** Answers an append of an earlier term. */
+  record StaleTerm(long term) implements RaftMessage {}
+
+  record VoteRequest(long term, boolean preVote, LogPosition last) implements RaftMessage {}
+
+  record VoteReply(long term, boolean preVote, boolean granted) implements RaftMessage {}
+
+  /** The sender no longer leads. The node {@code successorId}, if not 0, campaigns at once. */
+  record Resignation(long term, int successorId) implements RaftMessage {}
+
+  /** The leader has released the entries that the recipient needs. */
+  record TransferRequired(long term) implements RaftMessage {}
+
   /** A request that any replica answers, outside Raft. */
   sealed interface TransferRequest extends PeerMessage {}
 

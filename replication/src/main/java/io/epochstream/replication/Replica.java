@@ -46,7 +46,7 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
     this.log = log;
     this.stateMachine = stateMachine;
     this.leaderListener = leaderListener;
-    driver = new StateMachineDriver(log, stateMachine, this::onApplyProgress);
+    driver = new StateMachineDriver(node.loop(), log, stateMachine, this::onApplyProgress);
     source = new TransferSource(node, log, driver);
     publishedLeader = new ShardLeader(log.getGroupId(), 0, 0);
   }
@@ -128,19 +128,11 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
     }
   }
 
-  void tick(boolean shuttingDown) {
+  void tick() {
     if (recovery != null) {
       recovery.tick();
     } else if (consensus != null) {
       consensus.tick();
-      if (leadingTerm != 0) {
-        List<Integer> voters = log.getMembership().voters();
-        (shuttingDown ? voters : voters.subList(0, 1))
-            .stream()
-                .filter(node.transport()::isAlive)
-                .findFirst()
-                .ifPresent(consensus::transferLeadership);
-      }
     }
   }
 
@@ -148,6 +140,13 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
   void maintainPeers() {
     log.getMembership().getMembers().forEach(node.transport()::retainPeer);
     source.closeIdleSnapshots();
+  }
+
+  /** Hands over leadership and stops campaigning, because the node is shutting down. */
+  void retire() {
+    if (consensus != null) {
+      consensus.retire();
+    }
   }
 
   boolean forceRecovery() {
@@ -211,7 +210,11 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
 
   private void joinConsensus() {
     recovery = null;
-    consensus = new MicroRaftConsensus(node, log, this);
+    // Off while both cores are being compared. See journal/consensus-core.md.
+    consensus =
+        Boolean.getBoolean("epochstream.builtInRaft")
+            ? new RaftConsensus(node, log, driver, this)
+            : new MicroRaftConsensus(node, log, this);
     consensus.start();
   }
 

@@ -133,6 +133,7 @@ public final class ReplicationService {
   public void shutdown(Runnable callback) {
     checkState(!shuttingDown, "shutdown was already called");
     shuttingDown = true;
+    forEachReplica(Replica::retire);
     awaitHandover(node.loop().nanoTime() + HANDOVER_TIMEOUT_NANOS, callback);
   }
 
@@ -165,7 +166,7 @@ public final class ReplicationService {
   private void tick() {
     tickTimer = node.loop().schedule(FailureDetector.TICK_NANOS, this::tick);
     node.transport().tick();
-    forEachReplica(replica -> replica.tick(shuttingDown));
+    forEachReplica(Replica::tick);
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       forEachReplica(Replica::maintainPeers);
       checkpointer.maintainLog();

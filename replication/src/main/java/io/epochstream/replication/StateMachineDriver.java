@@ -3,25 +3,34 @@ package io.epochstream.replication;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.ReplicatedStateMachine.SnapshotInstaller;
 import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.function.Consumer;
 
 /** Feeds committed entries to a state machine, and tracks whether its state is complete. */
 final class StateMachineDriver {
   static final byte[] EMPTY_PAYLOAD = {};
+  private static final long MAX_BACKLOG_BYTES = 8L << 20;
+  private static final long BACKLOG_RETRY_NANOS = 1_000_000;
 
+  private final EventLoop loop;
   private final ReplicaLog log;
   private final ReplicatedStateMachine stateMachine;
   private final Runnable progressListener;
   private long appliedIndex;
   private boolean hasState;
   private boolean reading;
+  private boolean retryScheduled;
 
   /** Rises when the state is discarded, which invalidates reads and checkpoints in progress. */
   private long generation;
 
   StateMachineDriver(
-      ReplicaLog log, ReplicatedStateMachine stateMachine, Runnable progressListener) {
+      EventLoop loop,
+      ReplicaLog log,
+      ReplicatedStateMachine stateMachine,
+      Runnable progressListener) {
+    this.loop = loop;
     this.log = log;
     this.stateMachine = stateMachine;
     this.progressListener = progressListener;
@@ -42,9 +51,11 @@ final class StateMachineDriver {
   }
 
   void applyCommitted() {
-    while (hasState && !reading && appliedIndex < log.getCommitIndex()) {
+    while (hasState && !reading && !retryScheduled && appliedIndex < log.getCommitIndex()) {
       LogEntry entry = log.getCache().get(appliedIndex + 1);
-      if (entry == null) {
+      if (stateMachine.getApplyBacklogBytes() > MAX_BACKLOG_BYTES) {
+        scheduleRetry();
+      } else if (entry == null) {
         replayFromDisk();
       } else {
         applyEntry(entry);
@@ -93,6 +104,16 @@ final class StateMachineDriver {
 
   SnapshotInstaller installSnapshot() {
     return stateMachine.installSnapshot();
+  }
+
+  private void scheduleRetry() {
+    retryScheduled = true;
+    loop.schedule(
+        BACKLOG_RETRY_NANOS,
+        () -> {
+          retryScheduled = false;
+          applyCommitted();
+        });
   }
 
   private void replayFromDisk() {

@@ -1,0 +1,172 @@
+package io.epochstream.replication;
+
+import io.epochstream.replication.PeerMessage.VoteReply;
+import io.epochstream.replication.PeerMessage.VoteRequest;
+import io.epochstream.storage.wal.HardState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The pre-votes and votes of one replica, from the loss of a leader until the next is known.
+ *
+ * <p>All followers learn of a failure at nearly the same time, and each starts its pre-vote at once
+ * instead of waiting for a random timeout. A split vote is avoided by order: between equal logs, a
+ * pre-candidate grants only to a voter listed before itself, and a grant ends its own attempt.
+ */
+final class Election {
+  private static final long MIN_TIMEOUT_NANOS = 50_000_000;
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  /** The order is then ignored, because the first voter may be unable to reach a quorum. */
+  private static final int ORDERED_ROUND_COUNT = 2;
+
+  private final NodeContext node;
+  private final ReplicaLog log;
+  private final Runnable victoryCallback;
+
+  /** Includes this node while it is a pre-candidate, and is empty otherwise. */
+  private final Set<Integer> preVotes = new HashSet<>();
+
+  /** The durable votes for this node in {@link #campaignTerm}. */
+  private final Set<Integer> votes = new HashSet<>();
+
+  private long preVoteTerm;
+  private long campaignTerm = -1;
+  private int preVoteRoundCount;
+  private int castVoteCount;
+  private long remainingNanos;
+
+  Election(NodeContext node, ReplicaLog log, Runnable victoryCallback) {
+    this.node = node;
+    this.log = log;
+    this.victoryCallback = victoryCallback;
+  }
+
+  /** Ends any attempt, because a leader is known or the replica stops. */
+  void reset() {
+    preVotes.clear();
+    campaignTerm = -1;
+    preVoteRoundCount = 0;
+    castVoteCount = 0;
+  }
+
+  boolean isCandidate() {
+    return campaignTerm == log.getCurrentTerm();
+  }
+
+  /** Returns whether the current attempt, this replica's or another's, has timed out. */
+  boolean advanceTimer() {
+    remainingNanos -= FailureDetector.TICK_NANOS;
+    return remainingNanos < 0;
+  }
+
+  /** The timeout doubles with each vote cast, so that it outgrows a slow fsync. */
+  void restartTimer() {
+    long timeoutNanos =
+        (MIN_TIMEOUT_NANOS << Math.min(castVoteCount, MAX_BACKOFF_EXPONENT))
+            + 2 * node.transport().getRoundTripNanos(log.getMembership().voters());
+    remainingNanos = timeoutNanos + node.loop().getRandom().nextLong(timeoutNanos);
+  }
+
+  void startPreVote() {
+    preVoteRoundCount++;
+    preVoteTerm = log.getCurrentTerm() + 1;
+    preVotes.clear();
+    restartTimer();
+    requestVotes(preVoteTerm, true);
+    countPreVote(node.nodeId());
+  }
+
+  /** Requests votes while the fsync of its own runs. That one counts only once it is durable. */
+  void startCampaign() {
+    long term = log.getCurrentTerm() + 1;
+    campaignTerm = term;
+    votes.clear();
+    castVote(term, node.nodeId());
+    requestVotes(term, false);
+    log.whenDurable(() -> countVote(node.nodeId(), term));
+  }
+
+  void handlePreVoteRequest(int peerId, VoteRequest request, boolean hasLeader) {
+    if (hasLeader || request.term() <= log.getCurrentTerm()) {
+      send(peerId, new VoteReply(log.getCurrentTerm(), true, false));
+    } else if (outranks(peerId, request.last())) {
+      // The peer may have refused this node earlier, when it still knew a leader.
+      if (isPreCandidate()) {
+        send(peerId, new VoteRequest(preVoteTerm, true, log.getLastPosition()));
+      }
+    } else {
+      // A peer that cannot win must not postpone this node's attempts forever.
+      if (isPreCandidate()) {
+        restartTimer();
+      }
+      preVotes.clear();
+      send(peerId, new VoteReply(request.term(), true, true));
+    }
+  }
+
+  /** Handles a request of the current term. */
+  void handleVoteRequest(int peerId, VoteRequest request) {
+    if (log.getVotedFor() == HardState.NO_VOTE && request.last().isAtLeast(log.getLastPosition())) {
+      castVote(request.term(), peerId);
+      node.transport().sendWhenDurable(peerId, log, new VoteReply(request.term(), false, true));
+    }
+  }
+
+  void handleGrant(int peerId, VoteReply reply) {
+    if (!reply.preVote()) {
+      countVote(peerId, reply.term());
+    } else if (isPreCandidate() && reply.term() == preVoteTerm) {
+      countPreVote(peerId);
+    }
+  }
+
+  private boolean isPreCandidate() {
+    return !preVotes.isEmpty() && preVoteTerm == log.getCurrentTerm() + 1;
+  }
+
+  private boolean outranks(int peerId, LogPosition peerLast) {
+    int logOrder = log.getLastPosition().compareTo(peerLast);
+    if (logOrder != 0) {
+      return logOrder > 0;
+    }
+    List<Integer> voters = log.getMembership().voters();
+    return isPreCandidate()
+        && preVoteRoundCount <= ORDERED_ROUND_COUNT
+        && voters.indexOf(node.nodeId()) < voters.indexOf(peerId);
+  }
+
+  private void castVote(long term, int candidateId) {
+    log.saveTerm(term, candidateId);
+    preVotes.clear();
+    castVoteCount++;
+    restartTimer();
+  }
+
+  private void countPreVote(int voterId) {
+    preVotes.add(voterId);
+    if (log.getMembership().hasQuorum(preVotes::contains)) {
+      startCampaign();
+    }
+  }
+
+  private void countVote(int voterId, long term) {
+    if (isCandidate() && term == campaignTerm) {
+      votes.add(voterId);
+      if (votes.contains(node.nodeId()) && log.getMembership().hasQuorum(votes::contains)) {
+        victoryCallback.run();
+      }
+    }
+  }
+
+  private void requestVotes(long term, boolean preVote) {
+    for (int voterId : log.getMembership().without(node.nodeId()).voters()) {
+      send(voterId, new VoteRequest(term, preVote, log.getLastPosition()));
+    }
+  }
+
+  private void send(int peerId, PeerMessage message) {
+    node.transport().send(peerId, log.getGroupId(), message);
+  }
+}

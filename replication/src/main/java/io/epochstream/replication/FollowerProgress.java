@@ -1,0 +1,222 @@
+package io.epochstream.replication;
+
+import io.epochstream.replication.PeerMessage.Append;
+import io.epochstream.replication.PeerMessage.AppendRejection;
+import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.TransferRequired;
+import io.epochstream.storage.wal.LogEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * A leader's stream of entries to one follower. It probes with empty appends until the logs match,
+ * then pipelines entries within a window of bytes. A session loses no messages, so nothing is
+ * retransmitted unless the follower rejects an append or the session changes.
+ */
+final class FollowerProgress {
+  static final long KEEPALIVE_NANOS = 1_000_000_000L;
+  private static final long PROBE_INTERVAL_NANOS = 200_000_000;
+  private static final long MAX_IN_FLIGHT_BYTES = 4L << 20;
+
+  /** A follower is caught up if it acknowledges within this time plus two round trips. */
+  private static final long CAUGHT_UP_DELAY_NANOS = 250_000_000;
+
+  private record Batch(long lastIndex, long sizeBytes, long sendNanos) {}
+
+  private final NodeContext node;
+  private final ReplicaLog log;
+  private final int peerId;
+  private final long term;
+  private final LongSupplier sequences;
+  private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
+  private long inFlightBytes;
+  private long nextIndex;
+  private long matchIndex;
+  private long sentCommitIndex;
+  private long sentSequence;
+  private long answeredSequence;
+
+  /** The sequence of the first append since the last restart. Replies to earlier ones are stale. */
+  private long firstSequence;
+
+  private long confirmationSequence;
+  private boolean probing;
+  private boolean reading;
+  private boolean eligible;
+  private long sinceSendNanos;
+  private long sinceReplyNanos;
+  private long caughtUpNanos;
+
+  FollowerProgress(NodeContext node, ReplicaLog log, int peerId, LongSupplier sequences) {
+    this.node = node;
+    this.log = log;
+    this.peerId = peerId;
+    this.sequences = sequences;
+    term = log.getCurrentTerm();
+    // Assuming that the logs match saves a round trip in most failovers.
+    nextIndex = log.getLastIndex() + 1;
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getAnsweredSequence() {
+    return answeredSequence;
+  }
+
+  /** Returns the last index that this follower does not need from the leader's cache. */
+  long getEvictableIndex() {
+    return isResponsive() ? nextIndex - 1 : Long.MAX_VALUE;
+  }
+
+  /** Returns whether the node is alive and its replica takes part in Raft. */
+  boolean isResponsive() {
+    return sinceReplyNanos < 3 * KEEPALIVE_NANOS && node.transport().isAlive(peerId);
+  }
+
+  /** Returns whether the follower could lead, or count in quorums, without a noticeable delay. */
+  boolean isCaughtUp() {
+    if (probing || !eligible || nextIndex <= log.getCommitIndex() || !isResponsive()) {
+      return false;
+    }
+    Batch oldest = inFlight.peek();
+    return oldest == null
+        || node.loop().nanoTime() - oldest.sendNanos()
+            < CAUGHT_UP_DELAY_NANOS + 2 * node.transport().getRoundTripNanos(List.of(peerId));
+  }
+
+  long getCaughtUpNanos() {
+    return caughtUpNanos;
+  }
+
+  void resetCaughtUpTime() {
+    caughtUpNanos = 0;
+  }
+
+  /** Discards a disk read in progress. */
+  void stop() {
+    firstSequence = Long.MAX_VALUE;
+  }
+
+  /** Forgets all acknowledgements, and looks for a match at {@code previousIndex} or below. */
+  void restart(long previousIndex) {
+    probing = true;
+    reading = false;
+    matchIndex = 0;
+    nextIndex = previousIndex + 1;
+    inFlight.clear();
+    inFlightBytes = 0;
+    firstSequence = sequences.getAsLong();
+    sendKeepalive();
+  }
+
+  void tick() {
+    sinceSendNanos += FailureDetector.TICK_NANOS;
+    sinceReplyNanos += FailureDetector.TICK_NANOS;
+    caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
+    // The commit index normally travels with the next entries, which saves a frame per commit.
+    boolean hasNewCommit =
+        !probing && sentCommitIndex < Math.min(log.getCommitIndex(), nextIndex - 1);
+    if (hasNewCommit
+        || sinceSendNanos >= (probing || !eligible ? PROBE_INTERVAL_NANOS : KEEPALIVE_NANOS)) {
+      sendKeepalive();
+    }
+    sendEntries();
+  }
+
+  void sendKeepalive() {
+    sendAppend(List.of());
+  }
+
+  /** Obtains a reply to a sequence above {@code sequence}, with one such request outstanding. */
+  void requestConfirmation(long sequence) {
+    if (sentSequence <= sequence && answeredSequence >= confirmationSequence) {
+      sendKeepalive();
+      confirmationSequence = sentSequence;
+    }
+  }
+
+  void sendEntries() {
+    while (!probing
+        && !reading
+        && nextIndex <= log.getLastIndex()
+        && inFlightBytes < MAX_IN_FLIGHT_BYTES
+        && node.transport().isWritable(peerId)) {
+      List<LogEntry> entries = log.getCache().getBatch(nextIndex, ReplicaLog.MAX_READ_BYTES);
+      if (entries.isEmpty() && nextIndex > log.getBaseIndex()) {
+        sendFromDisk();
+      } else {
+        sendAppend(entries);
+      }
+    }
+  }
+
+  void handleReply(AppendReply reply) {
+    if (recordAnswer(reply.sequence())) {
+      probing = false;
+      eligible = reply.eligible();
+      matchIndex = Math.max(matchIndex, reply.durableIndex());
+      while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= matchIndex) {
+        inFlightBytes -= inFlight.remove().sizeBytes();
+      }
+    }
+  }
+
+  void handleRejection(AppendRejection rejection) {
+    if (recordAnswer(rejection.sequence())) {
+      LogPosition candidate = log.findPossibleMatch(rejection.hint());
+      if (candidate == null) {
+        node.transport().send(peerId, log.getGroupId(), new TransferRequired(term));
+      }
+      restart(candidate == null ? log.getLastIndex() : candidate.index());
+    }
+  }
+
+  private boolean recordAnswer(long sequence) {
+    sinceReplyNanos = 0;
+    answeredSequence = Math.max(answeredSequence, sequence);
+    return sequence >= firstSequence;
+  }
+
+  private void sendFromDisk() {
+    long startSequence = firstSequence;
+    reading = true;
+    node.throttle()
+        .readEntries(
+            log,
+            nextIndex,
+            entries -> {
+              if (firstSequence == startSequence) {
+                reading = false;
+                sendAppend(entries);
+                sendEntries();
+              }
+            });
+  }
+
+  private void sendAppend(List<LogEntry> entries) {
+    if (nextIndex <= log.getBaseIndex()) {
+      // The entries were released. The follower rejects the new probe, and is told to copy.
+      restart(log.getLastIndex());
+      return;
+    }
+    sinceSendNanos = 0;
+    sentSequence = sequences.getAsLong();
+    node.transport()
+        .send(
+            peerId,
+            log.getGroupId(),
+            new Append(
+                term, sentSequence, log.getPosition(nextIndex - 1), log.getCommitIndex(), entries));
+    nextIndex += entries.size();
+    sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
+    if (!entries.isEmpty()) {
+      Batch batch =
+          new Batch(nextIndex - 1, EntryCache.sumSizeBytes(entries), node.loop().nanoTime());
+      inFlight.add(batch);
+      inFlightBytes += batch.sizeBytes();
+    }
+  }
+}

@@ -1,0 +1,345 @@
+package io.epochstream.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.replication.PeerMessage.AppendRejection;
+import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.RaftMessage;
+import io.epochstream.replication.PeerMessage.Resignation;
+import io.epochstream.replication.PeerMessage.VoteRequest;
+import io.epochstream.storage.wal.LogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * The state of a leader in one term.
+ *
+ * <p>Entries go to the followers while the local fsync runs. An entry commits once it is durable on
+ * any majority, which need not include the leader, so one slow disk delays nothing.
+ */
+final class Leadership {
+  /** How long the preferred leader must stay caught up before leadership returns to it. */
+  private static final long PREFERRED_LEADER_DELAY_NANOS = 2_000_000_000L;
+
+  private static final long TRANSFER_TIMEOUT_NANOS = 250_000_000;
+
+  /** Receives the events of a leadership. Either call may end it. */
+  interface Listener {
+    void onCommit();
+
+    /** The leader must step down. {@code successorId} has the whole log, or is 0. */
+    void onResignation(int successorId);
+  }
+
+  private record Confirmation(long sequence, Runnable callback) {}
+
+  private final NodeContext node;
+  private final ReplicaLog log;
+  private final Listener listener;
+  private final long term;
+  private final long firstIndex;
+  private final Map<Integer, FollowerProgress> followers = new LinkedHashMap<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+  /** Proposals made during a transfer. They are appended only if it fails. */
+  private final List<byte[]> heldProposals = new ArrayList<>();
+
+  private long lastSequence;
+  private long durableIndex;
+  private long awaitedDurableIndex;
+  private long noQuorumNanos;
+  private int transferTargetId;
+  private long transferDeadlineNanos;
+  private boolean flushScheduled;
+  private boolean ended;
+
+  Leadership(NodeContext node, ReplicaLog log, Listener listener) {
+    this.node = node;
+    this.log = log;
+    this.listener = listener;
+    term = log.getCurrentTerm();
+    firstIndex = log.getLastIndex() + 1;
+  }
+
+  void start() {
+    log.getMembership().without(node.nodeId()).getMembers().forEach(this::addFollower);
+    propose(StateMachineDriver.EMPTY_PAYLOAD);
+  }
+
+  /**
+   * Tells the followers, who would otherwise trust this leader for as long as its node is alive.
+   */
+  void end(int successorId) {
+    ended = true;
+    followers.forEach(
+        (peerId, follower) -> {
+          follower.stop();
+          node.transport().send(peerId, log.getGroupId(), new Resignation(term, successorId));
+        });
+  }
+
+  void propose(byte[] payload) {
+    if (transferTargetId != 0) {
+      heldProposals.add(payload);
+    } else {
+      appendEntry(ReplicaLog.DATA_ENTRY, payload);
+    }
+  }
+
+  void confirm(Runnable callback) {
+    confirmations.add(new Confirmation(lastSequence, callback));
+    scheduleFlush();
+  }
+
+  long getMatchIndex(int peerId) {
+    return getFollower(peerId).getMatchIndex();
+  }
+
+  long getEvictableIndex() {
+    long index = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers.values()) {
+      index = Math.min(index, follower.getEvictableIndex());
+    }
+    return index;
+  }
+
+  void handleMessage(int peerId, RaftMessage message) {
+    FollowerProgress follower = followers.get(peerId);
+    if (follower == null) {
+      return;
+    }
+    if (message instanceof AppendReply reply) {
+      follower.handleReply(reply);
+    } else if (message instanceof AppendRejection rejection) {
+      follower.handleRejection(rejection);
+    } else if (message instanceof VoteRequest) {
+      follower.sendKeepalive();
+    }
+    scheduleFlush();
+    advanceCommitIndex();
+  }
+
+  /** The peer may have restarted with less than it acknowledged. */
+  void onSessionChange(int peerId) {
+    FollowerProgress follower = followers.get(peerId);
+    if (follower != null) {
+      follower.restart(log.getLastIndex());
+    }
+  }
+
+  /** Runs the timers. A leader that is not {@code eligible} hands over as soon as it can. */
+  void tick(boolean eligible) {
+    followers.values().forEach(FollowerProgress::tick);
+    dropRemovedFollowers();
+    noQuorumNanos =
+        hasResponsiveQuorum(log.getMembership()) ? 0 : noQuorumNanos + FailureDetector.TICK_NANOS;
+    int preferredId = log.getMembership().voters().get(0);
+    if (noQuorumNanos > node.settings().failureTimeout().toNanos()) {
+      listener.onResignation(0);
+    } else if (transferTargetId != 0) {
+      if (node.loop().nanoTime() - transferDeadlineNanos > 0) {
+        abortTransfer();
+      }
+    } else if (!eligible) {
+      transferToAny(log.getMembership());
+    } else if (preferredId != node.nodeId()
+        && getFollower(preferredId).getCaughtUpNanos() > PREFERRED_LEADER_DELAY_NANOS) {
+      transferTo(preferredId);
+    }
+  }
+
+  /** Stops appending, and resigns once every appended entry is committed and on the target. */
+  ChangeResult transferTo(int targetId) {
+    if (targetId == node.nodeId()) {
+      return ChangeResult.UNCHANGED;
+    } else if (!log.getMembership().voters().contains(targetId)) {
+      return ChangeResult.INVALID;
+    } else if (transferTargetId != 0) {
+      return ChangeResult.BUSY;
+    } else if (!getFollower(targetId).isCaughtUp()) {
+      return ChangeResult.NOT_CAUGHT_UP;
+    }
+    transferTargetId = targetId;
+    transferDeadlineNanos =
+        node.loop().nanoTime()
+            + TRANSFER_TIMEOUT_NANOS
+            + 2 * node.transport().getRoundTripNanos(log.getMembership().voters());
+    scheduleFlush();
+    return ChangeResult.ACCEPTED;
+  }
+
+  /**
+   * Appends a membership, which takes effect at once. Quorums of consecutive memberships intersect
+   * because one voter changes at a time, and only after a commit in this term.
+   */
+  ChangeResult changeMembership(Membership target) {
+    Membership current = log.getMembership();
+    if (log.getCommitIndex() < Math.max(firstIndex, log.getMembershipIndex())
+        || transferTargetId != 0) {
+      return ChangeResult.BUSY;
+    } else if (target.equals(current)) {
+      return ChangeResult.UNCHANGED;
+    }
+    List<Integer> added =
+        target.voters().stream().filter(nodeId -> !current.voters().contains(nodeId)).toList();
+    int removedCount = current.voters().size() + added.size() - target.voters().size();
+    if (target.voters().isEmpty()
+        || added.size() + removedCount > 1
+        || !current.learners().containsAll(added)) {
+      return ChangeResult.INVALID;
+    } else if (!hasResponsiveQuorum(target)
+        || !added.stream().allMatch(nodeId -> getFollower(nodeId).isCaughtUp())) {
+      return ChangeResult.NOT_CAUGHT_UP;
+    } else if (!target.voters().contains(node.nodeId())) {
+      return transferToAny(target) ? ChangeResult.BUSY : ChangeResult.NOT_CAUGHT_UP;
+    }
+    target.getMembers().stream()
+        .filter(nodeId -> !current.contains(nodeId))
+        .forEach(this::addFollower);
+    appendEntry(
+        ReplicaLog.MEMBERSHIP_ENTRY,
+        new GroupMetadata(GroupMetadata.State.COMPLETE, target).encode());
+    return ChangeResult.ACCEPTED;
+  }
+
+  private boolean transferToAny(Membership membership) {
+    for (int voterId : membership.voters()) {
+      if (transferTo(voterId) == ChangeResult.ACCEPTED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void abortTransfer() {
+    getFollower(transferTargetId).resetCaughtUpTime();
+    transferTargetId = 0;
+    heldProposals.forEach(this::propose);
+    heldProposals.clear();
+  }
+
+  private void addFollower(int peerId) {
+    FollowerProgress replaced =
+        followers.put(peerId, new FollowerProgress(node, log, peerId, () -> ++lastSequence));
+    if (replaced != null) {
+      replaced.stop();
+    }
+  }
+
+  /** A removed member receives the log until it can be told that its removal has committed. */
+  private void dropRemovedFollowers() {
+    long membershipIndex = log.getMembershipIndex();
+    followers
+        .entrySet()
+        .removeIf(
+            entry -> {
+              FollowerProgress follower = entry.getValue();
+              boolean finished =
+                  !log.getMembership().contains(entry.getKey())
+                      && log.getCommitIndex() >= membershipIndex
+                      && (follower.getMatchIndex() >= membershipIndex || !follower.isCaughtUp());
+              if (finished) {
+                follower.sendKeepalive();
+                follower.stop();
+              }
+              return finished;
+            });
+  }
+
+  private FollowerProgress getFollower(int peerId) {
+    return requireNonNull(followers.get(peerId));
+  }
+
+  private boolean hasResponsiveQuorum(Membership membership) {
+    return membership.hasQuorum(
+        nodeId -> nodeId == node.nodeId() || getFollower(nodeId).isResponsive());
+  }
+
+  private void appendEntry(byte kind, byte[] payload) {
+    log.append(new LogEntry(log.getLastIndex() + 1, term, kind, payload));
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      node.loop().execute(this::flush);
+    }
+  }
+
+  /** Acts once on all proposals, confirmations and replies of the preceding loop tasks. */
+  private void flush() {
+    flushScheduled = false;
+    if (ended) {
+      return;
+    }
+    awaitLocalDurability();
+    for (FollowerProgress follower : followers.values()) {
+      follower.sendEntries();
+      if (!confirmations.isEmpty()) {
+        follower.requestConfirmation(confirmations.getLast().sequence());
+      }
+    }
+    if (!confirmations.isEmpty()) {
+      completeConfirmations();
+    }
+    if (!ended
+        && transferTargetId != 0
+        && Math.min(log.getCommitIndex(), getMatchIndex(transferTargetId)) == log.getLastIndex()) {
+      listener.onResignation(transferTargetId);
+    }
+  }
+
+  private void awaitLocalDurability() {
+    long lastIndex = log.getLastIndex();
+    if (lastIndex > awaitedDurableIndex) {
+      awaitedDurableIndex = lastIndex;
+      log.whenDurable(
+          () -> {
+            durableIndex = lastIndex;
+            advanceCommitIndex();
+          });
+    }
+  }
+
+  private void completeConfirmations() {
+    long confirmedSequence =
+        computeQuorumValue(Long.MAX_VALUE, FollowerProgress::getAnsweredSequence);
+    for (int remaining = confirmations.size();
+        remaining > 0 && !ended && confirmations.element().sequence() < confirmedSequence;
+        remaining--) {
+      confirmations.remove().callback().run();
+    }
+  }
+
+  private void advanceCommitIndex() {
+    if (ended) {
+      return;
+    }
+    long index = computeQuorumValue(durableIndex, FollowerProgress::getMatchIndex);
+    // Counting replicas commits only entries of the leader's own term.
+    if (index >= firstIndex && index > log.getCommitIndex()) {
+      log.advanceCommitIndex(index);
+      scheduleFlush();
+      listener.onCommit();
+    }
+  }
+
+  /** Returns the highest value that a majority of the voters has reached. */
+  private long computeQuorumValue(long localValue, ToLongFunction<FollowerProgress> followerValue) {
+    Membership membership = log.getMembership();
+    long[] values = new long[membership.voters().size()];
+    for (int index = 0; index < values.length; index++) {
+      int voterId = membership.voters().get(index);
+      values[index] =
+          voterId == node.nodeId() ? localValue : followerValue.applyAsLong(getFollower(voterId));
+    }
+    Arrays.sort(values);
+    return values[values.length - membership.getQuorumSize()];
+  }
+}

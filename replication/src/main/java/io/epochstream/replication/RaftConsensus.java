@@ -1,0 +1,298 @@
+package io.epochstream.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.replication.GroupStatus.Role;
+import io.epochstream.replication.PeerMessage.Append;
+import io.epochstream.replication.PeerMessage.AppendRejection;
+import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.RaftMessage;
+import io.epochstream.replication.PeerMessage.Resignation;
+import io.epochstream.replication.PeerMessage.StaleTerm;
+import io.epochstream.replication.PeerMessage.TransferRequired;
+import io.epochstream.replication.PeerMessage.VoteReply;
+import io.epochstream.replication.PeerMessage.VoteRequest;
+import io.epochstream.storage.wal.HardState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raft for one recovered replica: the term rules, the follower, and the transitions between roles.
+ *
+ * <pre>
+ * follower  -- leader lost, pre-vote won; or named as successor --> candidate ({@link Election})
+ * candidate -- majority of durable votes --------------------------> leader ({@link Leadership})
+ * leader    -- transfer completed, or no quorum -------------------> follower
+ * any role  -- higher term ----------------------------------------> follower
+ * </pre>
+ *
+ * <p>There is no fast heartbeat per group. A follower trusts its leader while the leader's node is
+ * alive in the same session and has sent no {@link Resignation}.
+ */
+final class RaftConsensus implements Consensus, Leadership.Listener {
+  /** Covers a node that is alive but whose replica sends nothing. */
+  private static final long LEADER_TIMEOUT_NANOS = 5 * FollowerProgress.KEEPALIVE_NANOS;
+
+  private final NodeContext node;
+  private final ReplicaLog log;
+  private final StateMachineDriver driver;
+  private final Listener listener;
+  private final Election election;
+  private @Nullable Leadership leadership;
+  private int leaderId;
+  private long leaderSilenceNanos;
+
+  /**
+   * The last index that is durable here and known to match the log of the current term's leader.
+   */
+  private long durableMatchIndex;
+
+  private boolean retired;
+
+  RaftConsensus(NodeContext node, ReplicaLog log, StateMachineDriver driver, Listener listener) {
+    this.node = node;
+    this.log = log;
+    this.driver = driver;
+    this.listener = listener;
+    election = new Election(node, log, this::becomeLeader);
+  }
+
+  @Override
+  public void start() {
+    startPreVoteIfEligible();
+  }
+
+  @Override
+  public void stop() {
+    election.reset();
+    endLeadership(0);
+  }
+
+  @Override
+  public void retire() {
+    retired = true;
+    if (leadership != null) {
+      leadership.tick(false);
+    }
+  }
+
+  @Override
+  public void tick() {
+    if (leadership != null) {
+      leadership.tick(isEligible());
+    } else if (leaderId != 0) {
+      leaderSilenceNanos += FailureDetector.TICK_NANOS;
+      if (leaderSilenceNanos > LEADER_TIMEOUT_NANOS || !node.transport().isAlive(leaderId)) {
+        forgetLeader(0);
+      }
+    } else if (election.advanceTimer()) {
+      startPreVoteIfEligible();
+    }
+  }
+
+  @Override
+  public void onSessionChange(int peerId) {
+    if (leadership != null) {
+      leadership.onSessionChange(peerId);
+    } else if (peerId == leaderId) {
+      forgetLeader(0);
+    }
+  }
+
+  @Override
+  public void handleMessage(int peerId, PeerMessage received) {
+    RaftMessage message = (RaftMessage) received;
+    // A pre-vote and its grant carry a term that has not started.
+    if (message instanceof VoteRequest request && request.preVote()) {
+      election.handlePreVoteRequest(peerId, request, leaderId != 0);
+      if (leadership != null) {
+        leadership.handleMessage(peerId, request);
+      }
+    } else if (message instanceof VoteReply reply && reply.granted()) {
+      election.handleGrant(peerId, reply);
+    } else if (message.term() >= log.getCurrentTerm()) {
+      if (message.term() > log.getCurrentTerm()) {
+        adoptTerm(message.term());
+      }
+      handleCurrentMessage(peerId, message);
+    } else if (message instanceof Append) {
+      send(peerId, new StaleTerm(log.getCurrentTerm()));
+    }
+  }
+
+  @Override
+  public void propose(byte[] payload) {
+    requireNonNull(leadership).propose(payload);
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    requireNonNull(leadership).confirm(callback);
+  }
+
+  @Override
+  public long getMatchIndex(int peerId) {
+    return requireNonNull(leadership).getMatchIndex(peerId);
+  }
+
+  @Override
+  public long getEvictableIndex() {
+    return leadership == null ? Long.MAX_VALUE : leadership.getEvictableIndex();
+  }
+
+  @Override
+  public Role getRole() {
+    if (leadership != null) {
+      return Role.LEADER;
+    } else if (election.isCandidate()) {
+      return Role.CANDIDATE;
+    }
+    return isVoter() ? Role.FOLLOWER : Role.LEARNER;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  @Override
+  public void onCommit() {
+    listener.onStateChange();
+  }
+
+  @Override
+  public void onResignation(int successorId) {
+    endLeadership(successorId);
+    forgetLeader(successorId);
+  }
+
+  private void handleCurrentMessage(int peerId, RaftMessage message) {
+    if (leadership != null) {
+      checkState(
+          !(message instanceof Append),
+          "node %s also leads term %s of shard %s",
+          peerId,
+          message.term(),
+          log.getGroupId());
+      leadership.handleMessage(peerId, message);
+    } else if (message instanceof Append append) {
+      handleAppend(peerId, append);
+    } else if (message instanceof VoteRequest request) {
+      election.handleVoteRequest(peerId, request);
+    } else if (message instanceof Resignation resignation) {
+      forgetLeader(resignation.successorId());
+    } else if (message instanceof TransferRequired) {
+      listener.onTransferRequired(peerId);
+    }
+  }
+
+  private void handleAppend(int peerId, Append append) {
+    if (leaderId != peerId) {
+      leaderId = peerId;
+      election.reset();
+    }
+    leaderSilenceNanos = 0;
+    if (!log.contains(append.previous())) {
+      rejectAppend(append);
+      return;
+    }
+    if (!log.merge(append.entries(), driver.getAppliedIndex())) {
+      listener.onTransferRequired(peerId);
+      return;
+    }
+    long matchIndex = append.previous().index() + append.entries().size();
+    boolean eligible = isEligible() && driver.getAppliedIndex() >= log.getCommitIndex();
+    AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible);
+    if (matchIndex <= durableMatchIndex) {
+      send(peerId, reply);
+    } else {
+      if (append.entries().isEmpty()) {
+        // A leadership confirmation does not wait for the fsync of earlier entries.
+        send(
+            peerId, new AppendReply(append.term(), append.sequence(), durableMatchIndex, eligible));
+      }
+      acknowledgeWhenDurable(peerId, reply);
+    }
+    log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+    listener.onStateChange();
+  }
+
+  private void acknowledgeWhenDurable(int peerId, AppendReply reply) {
+    node.transport().sendWhenDurable(peerId, log, reply);
+    log.whenDurable(
+        () -> {
+          if (log.getCurrentTerm() == reply.term()) {
+            durableMatchIndex = Math.max(durableMatchIndex, reply.durableIndex());
+          }
+        });
+  }
+
+  private void rejectAppend(Append append) {
+    LogPosition hint = log.findPossibleMatch(append.previous());
+    if (hint == null) {
+      listener.onTransferRequired(leaderId);
+    } else {
+      send(leaderId, new AppendRejection(append.term(), append.sequence(), hint));
+      listener.onStateChange();
+    }
+  }
+
+  private void adoptTerm(long term) {
+    endLeadership(0);
+    log.saveTerm(term, HardState.NO_VOTE);
+    durableMatchIndex = 0;
+    leaderId = 0;
+    election.restartTimer();
+    listener.onStateChange();
+  }
+
+  private void forgetLeader(int successorId) {
+    leaderId = 0;
+    election.restartTimer();
+    if (successorId == 0) {
+      startPreVoteIfEligible();
+    } else if (successorId == node.nodeId() && isEligible()) {
+      election.startCampaign();
+    }
+    listener.onStateChange();
+  }
+
+  private void becomeLeader() {
+    if (driver.getAppliedIndex() > log.getLastIndex()) {
+      // Only after a forced recovery: no log holds these entries, so followers need a snapshot.
+      log.reset(
+          new LogPosition(log.getCurrentTerm(), driver.getAppliedIndex()),
+          log.getMembership(),
+          GroupMetadata.State.COMPLETE);
+    }
+    election.reset();
+    leaderId = node.nodeId();
+    leadership = new Leadership(node, log, this);
+    leadership.start();
+  }
+
+  private void endLeadership(int successorId) {
+    if (leadership != null) {
+      leadership.end(successorId);
+      leadership = null;
+    }
+  }
+
+  private void startPreVoteIfEligible() {
+    if (isVoter() && isEligible()) {
+      election.startPreVote();
+    }
+  }
+
+  private boolean isVoter() {
+    return log.getMembership().voters().contains(node.nodeId());
+  }
+
+  private boolean isEligible() {
+    return !retired && !node.isDiskStalled();
+  }
+
+  private void send(int peerId, PeerMessage message) {
+    node.transport().send(peerId, log.getGroupId(), message);
+  }
+}
