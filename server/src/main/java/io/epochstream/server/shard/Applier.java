@@ -128,7 +128,7 @@ final class Applier {
     while (!undecodedEntries.isEmpty() && decodedOperationCount < MAX_DECODED_OPERATIONS) {
       QueuedEntry entry = undecodedEntries.remove();
       if (entry.decoded == null) {
-        entry.decoded = ShardEntry.decode(entry.encoded, cache);
+        entry.decoded = ShardEntry.decode(entry.encoded, cache::getStream);
       }
       for (Operation operation : entry.decoded.operations()) {
         operation.stream.applierPinCount++;

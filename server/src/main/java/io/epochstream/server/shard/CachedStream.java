@@ -47,7 +47,7 @@ final class CachedStream {
   /** The leader's requests that wait for a row, or behind one that does; otherwise null. */
   @Nullable ArrayDeque<Leader.BlockedRequest> blockedRequests;
 
-  int lastUseTick;
+  long lastUseMs;
   long accountedBytes;
 
   /** Rises when a producer row that is being read may have become stale. */

@@ -38,6 +38,7 @@ public final class ShardContext {
   private final List<ShardReplica> replicas = new ArrayList<>();
   private @Nullable Cancellable timer;
   private int tickCount;
+  private long tickTimeMs;
   private boolean pollingDisk;
   private boolean diskFull;
 
@@ -96,8 +97,9 @@ public final class ShardContext {
     }
   }
 
-  int getTickCount() {
-    return tickCount;
+  /** Returns the monotonic time of the latest tick, which is cheaper than reading the clock. */
+  long getTickTimeMs() {
+    return tickTimeMs;
   }
 
   boolean isDiskFull() {
@@ -118,6 +120,7 @@ public final class ShardContext {
 
   private void runTick() {
     timer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::runTick);
+    tickTimeMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
     if (tickCount++ % DISK_POLL_TICKS == 0 && !pollingDisk) {
       pollingDisk = true;
       readExecutor.submit(

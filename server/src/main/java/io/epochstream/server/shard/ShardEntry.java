@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,9 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
     }
   }
 
-  /** Decodes an entry, and adds its streams to {@code cache}. */
-  static ShardEntry decode(byte[] encoded, StreamCache cache) {
+  /** Decodes an entry. {@code streamLookup} gets the stream name and command of each operation. */
+  static ShardEntry decode(
+      byte[] encoded, BiFunction<String, @Nullable Command, CachedStream> streamLookup) {
     if (encoded.length == 0) {
       return new ShardEntry(0, null, List.of());
     }
@@ -58,7 +60,7 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
       checkState(tag == COMMAND_TAG || tag == MAINTENANCE_TAG, "unknown operation tag %s", tag);
       Command command = tag == COMMAND_TAG ? RequestCodec.readCommand(input) : null;
       String name = command != null ? command.stream() : Fields.readString(input);
-      operations.add(new Operation(cache.getStream(name, command), command, null));
+      operations.add(new Operation(streamLookup.apply(name, command), command, null));
     }
     return new ShardEntry(timeMs, settings, operations);
   }

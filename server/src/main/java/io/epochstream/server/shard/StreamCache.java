@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamCache {
   private static final int LOADS_PER_TASK = 64;
-  private static final long IDLE_TICKS = 30_000 / ShardContext.TICK_MS;
+  private static final long MAX_IDLE_MS = 30_000;
 
   /** The number of ticks that one sweep for idle streams takes. */
   private static final int SWEEP_TICKS = 100;
@@ -71,7 +71,7 @@ final class StreamCache {
       evictionQueue.add(stream);
       loadStream(stream, command);
     }
-    stream.lastUseTick = context.getTickCount();
+    stream.lastUseMs = context.getTickTimeMs();
     return stream;
   }
 
@@ -138,7 +138,7 @@ final class StreamCache {
     for (int i = Math.min(evictionQueue.size(), evictionQueue.size() / SWEEP_TICKS + 16);
         i > 0;
         i--) {
-      considerNextStream(IDLE_TICKS);
+      considerNextStream(MAX_IDLE_MS);
     }
     evictWhileFull(MAX_EVICTION_CANDIDATES);
   }
@@ -166,9 +166,9 @@ final class StreamCache {
     memory.releaseAll();
   }
 
-  private void considerNextStream(long minIdleTicks) {
+  private void considerNextStream(long minIdleMs) {
     CachedStream stream = evictionQueue.remove();
-    if (stream.isEvictable() && context.getTickCount() - stream.lastUseTick >= minIdleTicks) {
+    if (stream.isEvictable() && context.getTickTimeMs() - stream.lastUseMs >= minIdleMs) {
       streams.remove(stream.name);
       memory.addBytes(-stream.accountedBytes);
       stream.producerGeneration++;

@@ -1,0 +1,222 @@
+package io.epochstream.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.server.shard.ShardCounters.Counter;
+import io.epochstream.storage.MemoryKeyValueStore;
+import io.epochstream.storage.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShardStorageTest {
+  private static final int BUDGET_BYTES = 8 << 20;
+
+  private final TestShard shard =
+      new TestShard(2, ReplicaSettings.DEFAULT.withMemoryBudgetBytes(BUDGET_BYTES), 1);
+  private final TestAttempt attempt = new TestAttempt("chat", 1, 1);
+
+  @Test
+  void appendsAreWrittenAsOneChunkAndReadableBeforeThat() {
+    shard.execute(attempt.open());
+    String[] records = createRecords(200, 20);
+    for (int sequence = 0; sequence < records.length; sequence++) {
+      shard.execute(attempt.append(sequence, records[sequence]));
+    }
+    shard.execute(attempt.prepare(records.length), attempt.commit());
+    assertThat(shard.getLeader().getCount(Counter.ROW_WRITES)).isZero();
+    assertThat(shard.readStream("chat", 100)).containsExactly(records);
+
+    shard.runFor(60_000);
+    assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).hasSize(1);
+    assertThat(shard.getLeader().getCount(Counter.ROW_WRITES))
+        .as("shard, stream, producer, commit and chunk")
+        .isEqualTo(5);
+    assertThat(shard.readStream("chat", 100)).containsExactly(records);
+  }
+
+  @Test
+  void withdrawnChunksAreReclaimedEvenIfTheNodeCrashesFirst() {
+    shard.execute(attempt.open(), attempt.append(0, createRecords(100, 10_000)));
+    shard.writeCheckpoints();
+    shard.execute(attempt.abort());
+    TestReplica node = shard.getLeader();
+    node.replica.writeCheckpoint(
+        index -> {
+          node.store.flush();
+          node.loop.writesStalled = true;
+        });
+    shard.runUntilIdle();
+    assertThat(getChunkBytes()).isGreaterThan(1_000_000);
+
+    shard.crashNode(0);
+    shard.runUntilIdle();
+    assertThat(getChunkBytes()).isZero();
+  }
+
+  @Test
+  void trimReclaimsWholeCommitsAndTheChunksOfAPartialOne() {
+    for (int task = 1; task <= 500; task++) {
+      shard.execute(new TestAttempt("chat", task, 1).writeAll(createRecords(1, 1_000)));
+    }
+    String[] records = createRecords(100, 10_000);
+    shard.execute(new TestAttempt("chat", 501, 1).writeAll(records));
+    shard.execute(new Command.Trim("chat", 0, 590));
+    shard.writeCheckpoints();
+
+    assertThat(getChunkBytes()).isBetween(100_000, 180_000);
+    assertThat(shard.getLeader().dumpRows(Table.STATE))
+        .as("shard, stream, producer and commit")
+        .hasSize(4);
+    assertThat(shard.readStream("chat", 25_000))
+        .containsExactly(Arrays.copyOfRange(records, 90, 100));
+  }
+
+  @Test
+  void childProducersLeaveMemoryAndKeepTheirFences() {
+    for (int round = 0; round < 1_000; round++) {
+      List<Command> commands = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        commands.addAll(new TestAttempt("chat", "child" + (round * 100 + i), 1, 1).writeAll("a"));
+      }
+      shard.execute(commands);
+      for (TestReplica node : shard.nodes) {
+        assertThat(node.context.getCacheBytes() + node.context.getPendingBytes())
+            .isLessThan(BUDGET_BYTES / 2);
+      }
+    }
+    assertThat(shard.describeStream("chat").nextOffset()).isEqualTo(100_000);
+
+    long loadCount = shard.getLeader().getCount(Counter.ROW_LOADS);
+    for (int child = 0; child < 90_000; child += 1_000) {
+      assertThat(shard.getErrorCode(new TestAttempt("chat", "child" + child, 1, 2).open()))
+          .isEqualTo(ErrorCode.FENCED);
+    }
+    assertThat(shard.getLeader().getCount(Counter.ROW_LOADS) - loadCount).isEqualTo(90);
+
+    shard.execute(new Command.Delete("chat", 0));
+    shard.writeCheckpoints();
+    assertThat(getChunkBytes()).isZero();
+    assertThat(shard.getLeader().dumpRows(Table.STATE))
+        .as("shard, tombstone and deadline")
+        .hasSize(3);
+  }
+
+  @Test
+  void cacheStaysWithinItsBudgetAndIdleSubscribedStreamsLeaveIt() {
+    RecordingSubscriber subscriber = new RecordingSubscriber(shard, "s0", false);
+    for (int i = 0; i < 20_000; i++) {
+      shard.execute(new TestAttempt("s" + i, 1, 1).writeAll("a"));
+      shard.advanceClocks(1);
+      assertThat(shard.getLeader().context.getCacheBytes()).isLessThan(BUDGET_BYTES * 6L / 10);
+    }
+    assertThat(shard.listStreams("s1999", 4)).hasSize(11);
+    shard.runFor(15_000);
+    shard.runFor(60_000);
+    shard.runFor(15_000);
+    for (TestReplica node : shard.nodes) {
+      assertThat(node.replica.getCachedStreamCount()).isZero();
+      assertThat(node.context.getCacheBytes()).isZero();
+    }
+
+    shard.execute(new TestAttempt("s0", 2, 1).writeAll("b"));
+    assertThat(subscriber.changes)
+        .last()
+        .isEqualTo(
+            new StreamChange.Committed(
+                AttemptId.DEFAULT_PRODUCER, new Epoch(1, 2, 1), 1, 1, RecordBatch.ofStrings("b")));
+  }
+
+  @Test
+  void listingsMergeUnwrittenChangesWithStoredRows() {
+    List<TestAttempt> attempts = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      attempts.add(new TestAttempt("s" + i / 2, "child" + i % 2, 1, 1));
+    }
+    attempts.subList(0, 30).forEach(stored -> shard.execute(stored.open()));
+    shard.runFor(10_000);
+    attempts.subList(0, 9).forEach(decided -> shard.execute(decided.abort()));
+    attempts.subList(30, 40).forEach(unwritten -> shard.execute(unwritten.open()));
+    shard.execute(new Command.Delete("s0", 0));
+
+    List<AttemptId> ids = attempts.stream().map(TestAttempt::id).toList();
+    assertThat(shard.listAttempts(0, 3)).containsExactlyInAnyOrderElementsOf(ids.subList(9, 40));
+    assertThat(shard.listAttempts(5_000, 3))
+        .containsExactlyInAnyOrderElementsOf(ids.subList(9, 30));
+    assertThat(shard.listStreams("", 3)).hasSize(19).doesNotHaveDuplicates().doesNotContain("s0");
+  }
+
+  @Test
+  void interruptedInstallationLeavesAnEmptyReplica() {
+    String[] records = createRecords(250, 10_000);
+    shard.execute(attempt.writeAll(records));
+    shard.writeCheckpoints();
+    assertThat(shard.transferSnapshot(shard.nodes.get(1), 2)).isFalse();
+    shard.nodes.get(1).store.flush();
+    shard.crashNode(1);
+    assertThat(shard.nodes.get(1).replica.getAppliedIndex()).isZero();
+    assertThat(shard.nodes.get(1).dumpRows(Table.CHUNKS)).isEmpty();
+
+    assertThat(shard.transferSnapshot(shard.nodes.get(1), 10)).isTrue();
+    shard.crashNode(1);
+    assertThat(shard.nodes.get(1).replica.getAppliedIndex()).isEqualTo(shard.log.size());
+    shard.electLeader(1);
+    assertThat(shard.readStream("chat", 1 << 20)).containsExactly(records);
+  }
+
+  @Test
+  void snapshotLeavesTheOtherShardOfAStoreAlone() {
+    List<MemoryKeyValueStore> stores =
+        List.of(new MemoryKeyValueStore(), new MemoryKeyValueStore());
+    long middle = StreamHash.END / 2;
+    TestShard lower =
+        new TestShard(stores, new ShardRoute(0, 0, middle, List.of(1)), ReplicaSettings.DEFAULT, 1);
+    TestShard upper =
+        new TestShard(
+            stores,
+            new ShardRoute(1, middle, StreamHash.END, List.of(1)),
+            ReplicaSettings.DEFAULT,
+            2);
+    for (int i = 0; i < 20; i++) {
+      TestShard owner = StreamHash.hashName("s" + i) < middle ? lower : upper;
+      owner.execute(new TestAttempt("s" + i, 1, 1).writeAll("a"));
+      owner.execute(new TestAttempt("s" + i, 2, 1).open());
+      owner.writeCheckpoints();
+    }
+    for (TestShard source : List.of(lower, upper)) {
+      assertThat(source.transferSnapshot(source.nodes.get(1), 10)).isTrue();
+      for (Table table : Table.values()) {
+        assertThat(source.nodes.get(1).dumpRows(table))
+            .isEqualTo(source.nodes.get(0).dumpRows(table));
+      }
+    }
+    var page =
+        (Response.StreamPage) lower.call(new Query.ListStreams(ScanCursor.START, "", true, 0, 100));
+    assertThat(page.streams())
+        .isNotEmpty()
+        .allMatch(stream -> StreamHash.hashName(stream.name()) < middle);
+    assertThat(page.next()).isEqualTo(new ScanCursor(middle, ""));
+  }
+
+  private int getChunkBytes() {
+    return shard.getLeader().dumpRows(Table.CHUNKS).stream().mapToInt(String::length).sum();
+  }
+
+  private static String[] createRecords(int recordCount, int paddingBytes) {
+    String[] records = new String[recordCount];
+    Arrays.setAll(records, i -> i + "x".repeat(paddingBytes));
+    return records;
+  }
+}
