@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * needs no cleanup.
  */
 public final class AsyncAttemptWriter {
+  private static final int IMMEDIATE_IN_DOUBT_RETRIES = 8;
   private static final long MIN_IN_DOUBT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_IN_DOUBT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long IN_DOUBT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -40,6 +41,7 @@ public final class AsyncAttemptWriter {
   private final LongArrayFIFOQueue pendingAppends = new LongArrayFIFOQueue();
 
   private long nextSequence;
+  private int inDoubtRetryCount;
   private long acknowledgedSequence;
   private boolean predecessorsSettled;
   private boolean waitingForBuffer;
@@ -129,7 +131,11 @@ public final class AsyncAttemptWriter {
     return result;
   }
 
-  /** Publishes the records. Call it once the engine has recorded the attempt's completion. */
+  /**
+   * Publishes the records. Call it once the engine has recorded the completion. If it is lost or
+   * fails, the successor or the resolver delivers the outcome. A call long after they did fails
+   * with {@code ALREADY_RESOLVED}, because the offsets are no longer known.
+   */
   public CompletableFuture<Response.Committed> commit() {
     checkState(prepared, "commit before prepare of %s has succeeded", id);
     return sendOutcome(new Command.Commit(id), Response.Committed.class);
@@ -228,7 +234,7 @@ public final class AsyncAttemptWriter {
     settleAttempts(
         refusal.prepared(),
         allDecided -> {
-          if (allDecided) {
+          if (allDecided && ++inDoubtRetryCount <= IMMEDIATE_IN_DOUBT_RETRIES) {
             sendPrepareIfReady();
           } else {
             // Another client or a resolver may deliver the outcome in the meantime.

@@ -128,7 +128,8 @@ public final class AttemptWriter {
 
   /**
    * Publishes the records. Call it once the engine has recorded the completion. If it is lost or
-   * fails, the successor or the resolver delivers the outcome.
+   * fails, the successor or the resolver delivers the outcome. A call long after they did fails
+   * with {@code ALREADY_RESOLVED}, because the offsets are no longer known.
    */
   public Response.Committed commit() {
     return thread.runOperation(() -> getDelegate().commit());

@@ -189,11 +189,15 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       return;
     }
     if (++silentTicks == PING_AFTER_TICKS) {
-      encoder.writePing();
-      scheduleFlush();
+      sendPing();
     } else if (silentTicks > CLOSE_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK) {
       close("silent for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos()) + " ms");
     }
+  }
+
+  void sendPing() {
+    encoder.writePing();
+    scheduleFlush();
   }
 
   void close(String reason) {

@@ -207,6 +207,11 @@ final class Topology {
       shard.term = report.term();
       shard.leaderRefused = false;
       leader.resetBackoff();
+      NodeConnection connection = leader.getConnection();
+      if (leader != source && connection != null) {
+        // If the leader has restarted after a power loss, the ping draws a reset at once.
+        connection.sendPing();
+      }
       listener.onRoutesChanged();
     }
   }

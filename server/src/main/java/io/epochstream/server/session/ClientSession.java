@@ -231,7 +231,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private void sendFrame(ByteBuf frame) {
     long pendingBytes = connection.getPendingBytes();
-    if (pendingBytes > MAX_PENDING_OUTPUT_BYTES) {
+    if (closed || pendingBytes > MAX_PENDING_OUTPUT_BYTES) {
       frame.release();
       closeConnection("the client has left " + pendingBytes + " bytes unread");
     } else {

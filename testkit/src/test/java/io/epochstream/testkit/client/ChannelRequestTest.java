@@ -1,0 +1,182 @@
+package io.epochstream.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.Cancellable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ChannelRequestTest extends ChannelFixture {
+  @Test
+  void idleClientHasNoTimersAndConnectsLazily() {
+    cluster.runForMillis(1000);
+    assertThat(cluster.connectCount).isZero();
+    openAttempt();
+    assertThat(cluster.connectCount).as("one seed and the leader").isBetween(1, 2);
+    cluster.runForMillis(5000);
+    long traceHash = cluster.scheduler.getTraceHash();
+    cluster.runForMillis(600_000);
+    assertThat(cluster.scheduler.getTraceHash()).isEqualTo(traceHash);
+  }
+
+  @Test
+  void appendsLingerAndMergeOnlyOnABusyConnection() {
+    openAttempt();
+    sendRequests(createAppend(0));
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(1);
+    sendRequests(createAppend(1));
+    cluster.runForMillis(2);
+    sendRequests(createAppend(2));
+    cluster.runForMillis(6);
+    assertThat(cluster.requests)
+        .containsExactly(
+            createAppend(0), new Command.Append(ATTEMPT, 1, RecordBatch.ofStrings("1", "2")));
+    assertThat(responses).hasSize(3).endsWith(new Response.Appended(3));
+  }
+
+  @Test
+  void underLoadAppendAcksAreDelayedButPrepareIsNot() {
+    openAttempt();
+    int appendCount = 3000;
+    for (int sequence = 0; sequence < appendCount; sequence++) {
+      // A new callback for each append prevents merging.
+      client.send(createAppend(sequence), responses::add);
+      cluster.scheduler.runFor(Duration.ofNanos(100_000));
+    }
+    cluster.runForMillis(25);
+    assertThat(responses).hasSize(appendCount);
+    sendRequests(createAppend(appendCount));
+    cluster.runForMillis(10);
+    assertThat(cluster.requests).hasSize(appendCount + 1);
+    assertThat(responses).hasSize(appendCount);
+    sendRequests(
+        createAppend(appendCount + 1), new Command.Prepare(ATTEMPT, appendCount + 2, false));
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(appendCount + 3).endsWith(new Response.Done());
+  }
+
+  @Test
+  void duplicateAppendGetsTheServersNextSequence() {
+    openAttempt();
+    sendRequests(createAppend(0), createAppend(1), createAppend(0));
+    cluster.runForMillis(10);
+    assertThat(responses).hasSize(3).containsOnly(new Response.Appended(2));
+  }
+
+  @Test
+  void invalidRecordNeverReachesTheShardOrAffectsAnotherCaller() {
+    openAttempt();
+    List<Response> otherResponses = new ArrayList<>();
+    client.send(createAppend(0), otherResponses::add);
+    sendRequests(
+        new Command.Append(
+            ATTEMPT, 1, RecordBatch.of(List.of(new byte[Limits.DEFAULT.maxRecordBytes() + 1]))),
+        new Command.Append(
+            new AttemptId("x".repeat(5000), "p", ATTEMPT.epoch(), "w"),
+            0,
+            RecordBatch.ofStrings("1")));
+    subscribeToStream("");
+    cluster.runForMillis(10);
+    assertThat(getRefusalCodes())
+        .containsExactlyInAnyOrder(
+            ErrorCode.LIMIT_EXCEEDED, ErrorCode.LIMIT_EXCEEDED, ErrorCode.INVALID_REQUEST);
+    assertThat(otherResponses).containsExactly(new Response.Appended(1));
+    assertThat(cluster.requests).containsExactly(createAppend(0));
+  }
+
+  @Test
+  void appendBehindAnOverloadedOpenReportsTheOverload() {
+    client =
+        cluster.createClient(ChannelOptions.DEFAULT.withOverloadTimeout(Duration.ofSeconds(2)));
+    cluster.script = request -> request instanceof Command.Open ? OVERLOADED : null;
+    sendRequests(OPEN, createAppend(0), new Command.Prepare(ATTEMPT, 1, false));
+    cluster.runForMillis(3000);
+    assertThat(getRefusalCodes()).hasSize(3).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(cluster.getRequests(Command.Open.class))
+        .as("resends with backoff")
+        .hasSizeBetween(10, 30);
+  }
+
+  @Test
+  void outcomePassesAnOverloadedOpenOfItsStream() {
+    cluster.script = request -> request instanceof Command.Open ? OVERLOADED : null;
+    sendRequests(OPEN);
+    cluster.runForMillis(1000);
+    sendRequests(new Command.Commit(new AttemptId("s", "child", ATTEMPT.epoch(), "w")));
+    cluster.runForMillis(210);
+    assertThat(responses).containsExactly(new Response.Committed(0, 0));
+  }
+
+  @Test
+  void sendWindowBoundsTheRequestsInFlight() {
+    openAttempt();
+    cluster.script = request -> ScriptedCluster.NO_RESPONSE;
+    int requestCount = 3 * WireProtocol.WINDOW_REQUESTS;
+    for (int i = 0; i < requestCount; i++) {
+      sendRequests(new Command.RenewTtl("s" + i));
+    }
+    cluster.runForMillis(120);
+    assertThat(cluster.requests).hasSize(WireProtocol.WINDOW_REQUESTS);
+    cluster.script = request -> null;
+    cluster.electLeader(1, 1, 2);
+    cluster.runForMillis(50);
+    assertThat(responses).hasSize(requestCount).allMatch(Response.Done.class::isInstance);
+  }
+
+  @Test
+  void serverRefusesRequestsBeyondItsBoundButAcceptsOutcomes() {
+    client =
+        cluster.createClient(
+            ChannelOptions.DEFAULT
+                .withRequestTimeout(Duration.ofMillis(100))
+                .withOverloadTimeout(Duration.ZERO));
+    cluster.script = request -> request instanceof Query.Read ? ScriptedCluster.NO_RESPONSE : null;
+    // Each timeout frees the client's window, but the read stays in flight on the server.
+    for (int i = 0; i < 20; i++) {
+      sendRequests(new Query.Read("s", 0, 0, 4 << 20));
+      cluster.runForMillis(200);
+    }
+    assertThat(cluster.requests).hasSize(16);
+    assertThat(getRefusalCodes()).endsWith(ErrorCode.OVERLOADED);
+    sendRequests(new Command.Commit(ATTEMPT));
+    cluster.runForMillis(10);
+    assertThat(responses).endsWith(new Response.Committed(0, 0));
+  }
+
+  @Test
+  void cancelAndCloseReleaseTheServersSubscriptions() {
+    Cancellable first = subscribeToStream("a");
+    subscribeToStream("b");
+    cluster.runForMillis(10);
+    cluster
+        .nodes
+        .get(0)
+        .subscribers
+        .forEach(subscriber -> subscriber.onChange(new StreamChange.Ended(0, "done")));
+    first.cancel();
+    cluster.runForMillis(10);
+    assertThat(changes).as("two snapshots and one end marker").hasSize(3);
+    assertThat(cluster.nodes.get(0).subscribers).hasSize(1);
+
+    sendRequests(OPEN);
+    client.close();
+    sendRequests(OPEN);
+    assertThat(responses).as("inline callbacks").isEmpty();
+    cluster.runForMillis(10);
+    assertThat(getRefusalCodes()).hasSize(3).containsOnly(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.nodes.get(0).subscribers).isEmpty();
+  }
+}

@@ -1,0 +1,84 @@
+package io.epochstream.testkit.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Limits;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.server.session.SessionGroup;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Feeds raw frames to a session, over an in-memory connection. */
+class SessionGuardTest implements Connection {
+  private static final String HELLO = "0101000001";
+  private static final String PING = "07";
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
+  private final ConnectionHandler session =
+      new SessionGroup(node.process.createLoop(), node.process.createLoop(), node, Limits.DEFAULT)
+          .acceptConnection(this);
+  private final List<String> sentFrames = new ArrayList<>();
+  private long pendingBytes;
+  private boolean closed;
+
+  @ParameterizedTest
+  @CsvSource({
+    "0102, protocol version 2",
+    PING + ", expected exactly one HELLO",
+    HELLO + "3f, unknown client message type 63",
+    HELLO + "0400050000, attempt handle 5 is not bound",
+    HELLO + "0200407f, length 127 exceeds",
+    HELLO + "05000173000500017300, subscription id 0 is in use"
+  })
+  void protocolErrorIsExplainedAndClosesTheConnection(String frame, String expectedDetail) {
+    receiveFrame(frame);
+    assertThat(sentFrames).singleElement().asString().contains(expectedDetail);
+    assertThat(closed).isTrue();
+    assertThat(cluster.requests).isEmpty();
+  }
+
+  @Test
+  void clientThatStopsReadingIsDisconnected() {
+    receiveFrame(HELLO + PING);
+    assertThat(closed).isFalse();
+    sentFrames.clear();
+    pendingBytes = 65 << 20;
+    receiveFrame(PING);
+    assertThat(closed).isTrue();
+    assertThat(sentFrames).isEmpty();
+  }
+
+  private void receiveFrame(String hex) {
+    session.onFrame(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex)));
+    cluster.runForMillis(10);
+  }
+
+  @Override
+  public ByteBuf allocateFrame() {
+    return Unpooled.buffer();
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    sentFrames.add(frame.toString(UTF_8));
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}
