@@ -1,5 +1,6 @@
 package io.epochstream.server.shard;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
@@ -54,9 +55,11 @@ final class ChangeRecorder implements StreamEffects {
     } else {
       machine.runMaintenance(state, shard.getTimeMs());
     }
-    if (state.getChangeCount() != changeCount) {
-      writer.markChanged(stream);
-    }
+    checkState(
+        state.getChangeCount() != changeCount,
+        "stream %s differs from the leader's: a logged operation changed nothing",
+        stream.name);
+    writer.markChanged(stream);
     subscriptions.deliverChanges();
   }
 

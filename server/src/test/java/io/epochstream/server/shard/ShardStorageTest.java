@@ -14,6 +14,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.server.shard.ShardCounters.Counter;
+import io.epochstream.server.shard.store.ShardRow;
 import io.epochstream.storage.MemoryKeyValueStore;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ class ShardStorageTest {
   void withdrawnChunksAreReclaimedEvenIfTheNodeCrashesFirst() {
     shard.execute(attempt.open(), attempt.append(0, createRecords(100, 10_000)));
     shard.writeCheckpoints();
-    shard.execute(attempt.abort());
+    shard.execute(attempt.append(100, "unwritten"), attempt.abort());
     TestReplica node = shard.getLeader();
     node.replica.writeCheckpoint(
         index -> {
@@ -208,6 +209,55 @@ class ShardStorageTest {
         .isNotEmpty()
         .allMatch(stream -> StreamHash.hashName(stream.name()) < middle);
     assertThat(page.next()).isEqualTo(new ScanCursor(middle, ""));
+  }
+
+  @Test
+  void writeBatchExcludesEntriesAppliedWhileItIsCaptured() {
+    List<TestAttempt> attempts = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) {
+      attempts.add(new TestAttempt("s" + i, 1, 1));
+    }
+    shard.execute(attempts.stream().map(TestAttempt::open).toList());
+    long checkpointIndex = shard.log.size();
+    shard.commitsStalled = true;
+    attempts.forEach(opened -> shard.submit(opened.append(0, "a")));
+    shard.runUntilIdle();
+
+    TestReplica node = shard.getLeader();
+    node.replica.writeCheckpoint(index -> node.store.flush());
+    shard.commitProposal();
+    shard.runUntilIdle();
+    shard.crashNode(0);
+    assertThat(ShardRow.recover(node.store, TestShard.FULL_ROUTE).appliedIndex())
+        .isEqualTo(checkpointIndex);
+    assertThat(getChunkBytes()).isZero();
+    assertThat(shard.call(attempts.get(999).readStaged(0)))
+        .isEqualTo(new Response.StagedRecords(RecordBatch.ofStrings("a")));
+  }
+
+  @Test
+  void producerRowOfADeletedIncarnationDoesNotFenceItsSuccessor() {
+    TestAttempt child = new TestAttempt("chat", "child", 1, 1);
+    shard.execute(child.writeAll("a"));
+    shard.writeCheckpoints();
+    shard.crashNode(0);
+    shard.describeStream("chat");
+    shard.getLeader().loop.readsStalled = true;
+    shard.submit(child.open());
+    shard.runUntilIdle();
+    Runnable staleLoad = shard.getLeader().loop.runReadAndHoldCallback();
+
+    shard.getLeader().loop.readsStalled = false;
+    shard.electLeader(0);
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(10_000);
+    for (int i = 0; i < 20; i++) {
+      TestAttempt other = new TestAttempt("chat", "other" + i, 1, 1);
+      shard.execute(other.open(shard.nowMs, 0), other.abort());
+    }
+    shard.writeCheckpoints();
+    staleLoad.run();
+    shard.execute(child.open(shard.nowMs, 0));
   }
 
   private int getChunkBytes() {

@@ -56,6 +56,12 @@ final class ShuffledLoop implements EventLoop {
     return false;
   }
 
+  /** Runs the oldest read, and returns its callback instead of queueing it. */
+  Runnable runReadAndHoldCallback() {
+    reads.remove(0).run();
+    return tasks.removeLast();
+  }
+
   /** Moves both clocks at once, so a periodic timer fires only once. */
   void advanceTime(long millis) {
     nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
