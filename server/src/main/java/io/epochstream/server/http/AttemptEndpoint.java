@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -102,10 +104,10 @@ final class AttemptEndpoint {
     private @Nullable ContentKind findKind(Command.AttemptCommand command) {
       ContentKind kind = null;
       if (command instanceof Command.Open open) {
-        kind = ContentKind.of(open.contentType());
-        openedKinds.putIfAbsent(open.attempt(), kind);
+        openedKinds.putIfAbsent(open.attempt(), ContentKind.of(open.contentType()));
+        kindCache.removeKind(open.attempt());
       } else if (command instanceof Command.Append) {
-        kind = openedKinds.getOrDefault(command.attempt(), kindCache.findKind(command.attempt()));
+        kind = kindCache.findKind(command.attempt());
         if (kind == null) {
           unknownStreams.add(command.stream());
         }
@@ -134,25 +136,32 @@ final class AttemptEndpoint {
     private void sendCommand(Step step) {
       try {
         if (step.command() instanceof Command.Append append) {
-          ContentKind kind = step.kind() != null ? step.kind() : getDescribedKind(append.stream());
+          ContentKind kind = step.kind() != null ? step.kind() : getDescribedKind(append.attempt());
           exchange.forwardRequest(
               AttemptOperation.decodeRecords(append, kind),
               response -> setResult(step, kind, response));
         } else {
-          exchange.forwardRequest(
-              step.command(), response -> setResult(step, step.kind(), response));
+          exchange.forwardRequest(step.command(), response -> setResult(step, null, response));
         }
       } catch (RefusalException e) {
         setResult(step, null, e.getRefusal());
       }
     }
 
-    private ContentKind getDescribedKind(String stream) {
-      Response response = requireNonNull(descriptions.get(stream));
+    private ContentKind getDescribedKind(AttemptId attempt) {
+      Response response = requireNonNull(descriptions.get(attempt.stream()));
+      // If the attempt is not open yet, its append succeeds only after this batch's open has.
+      ContentKind openedKind = openedKinds.get(attempt);
       if (response instanceof Response.Refused refusal) {
-        throw new RefusalException(refusal);
+        if (openedKind == null || refusal.code() != ErrorCode.STREAM_NOT_FOUND) {
+          throw new RefusalException(refusal);
+        }
+        return openedKind;
       }
-      return ContentKind.of(((Response.Described) response).stream().contentType());
+      StreamInfo stream = ((Response.Described) response).stream();
+      return openedKind != null && stream.undecidedAttemptCount() == 0
+          ? openedKind
+          : ContentKind.of(stream.contentType());
     }
 
     private void setResult(Step step, @Nullable ContentKind kind, Response response) {

@@ -48,9 +48,13 @@ final class ContentKindCache {
     return kinds.getIfPresent(attempt);
   }
 
-  /** Records the kind of an attempt whose command the cluster has accepted. */
+  /** Records the kind of an attempt whose append the cluster has accepted. */
   void putKind(AttemptId attempt, ContentKind kind) {
     kinds.put(attempt, kind);
+  }
+
+  void removeKind(AttemptId attempt) {
+    kinds.invalidate(attempt);
   }
 
   /** Asks the cluster on behalf of a writer, which needs no read access. */

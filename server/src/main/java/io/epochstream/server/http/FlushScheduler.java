@@ -41,10 +41,15 @@ final class FlushScheduler {
     this.windowStartNanos = loop.nanoTime();
   }
 
-  /** Counts a provisional event, and returns whether the load calls for delaying it. */
-  boolean shouldDelayProvisionalEvent() {
+  /**
+   * Counts a provisional event, and returns whether to delay it.
+   *
+   * @param gapNanos the time since its connection's previous one. After a long gap no second event
+   *     is likely to join it, and a delay would save nothing.
+   */
+  boolean shouldDelayProvisionalEvent(long nowNanos, long gapNanos) {
     windowEventCount++;
-    long elapsedNanos = loop.nanoTime() - windowStartNanos;
+    long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= RATE_WINDOW_NANOS) {
       double load =
           (windowEventCount * 1e9 / elapsedNanos - MIN_DELAYED_EVENTS_PER_SECOND)
@@ -53,7 +58,7 @@ final class FlushScheduler {
       windowStartNanos += elapsedNanos;
       windowEventCount = 0;
     }
-    return delayNanos > 0;
+    return gapNanos < 2 * delayNanos;
   }
 
   void scheduleImmediateFlush(SseWriter writer) {

@@ -3,14 +3,13 @@ package io.epochstream.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Bytes;
 import io.epochstream.protocol.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -22,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class IncomingRequest {
   private final HttpRequest head;
   private final QueryStringDecoder target;
-  private final List<byte[]> bodyParts = new ArrayList<>(1);
-  private int bodySize;
+  private final ByteBuf body = Unpooled.buffer(0);
   private Response.@Nullable Refused refusal;
 
   IncomingRequest(HttpRequest head) {
@@ -91,12 +89,7 @@ public final class IncomingRequest {
   }
 
   public byte[] getBody() {
-    if (bodyParts.size() != 1) {
-      byte[] body = Bytes.concat(bodyParts.toArray(byte[][]::new));
-      bodyParts.clear();
-      bodyParts.add(body);
-    }
-    return bodyParts.get(0);
+    return ByteBufUtil.getBytes(body);
   }
 
   HttpRequest getHead() {
@@ -108,19 +101,17 @@ public final class IncomingRequest {
   }
 
   int getBodySize() {
-    return bodySize;
+    return body.readableBytes();
   }
 
   void appendBody(ByteBuf content) {
-    bodyParts.add(ByteBufUtil.getBytes(content));
-    bodySize += content.readableBytes();
+    body.writeBytes(content);
   }
 
   /** Drops the body and returns its size. */
   int discardBody() {
-    int discardedSize = bodySize;
-    bodyParts.clear();
-    bodySize = 0;
+    int discardedSize = getBodySize();
+    body.clear().capacity(0);
     return discardedSize;
   }
 

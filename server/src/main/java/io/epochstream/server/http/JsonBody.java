@@ -24,9 +24,12 @@ import java.util.Map;
  * so their text is preserved and memory stays proportional to the body's size.
  */
 final class JsonBody {
-  static final int MAX_NESTING_DEPTH = 1000;
-  static final int MAX_OPERATION_COUNT = 10_000;
-  private static final int MAX_ARRAY_LENGTH = 1 << 16;
+  private static final int MAX_NESTING_DEPTH = 1000;
+  private static final int MAX_OPERATION_COUNT = 10_000;
+
+  /** Bounds the values outside records, each of which becomes an object. */
+  private static final int MAX_SCALAR_COUNT = 1 << 18;
+
   private static final int MAX_LONG_DIGITS = 18;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -47,6 +50,7 @@ final class JsonBody {
 
   private final byte[] bytes;
   private final JsonParser parser;
+  private int scalarCount;
 
   private JsonBody(byte[] bytes, JsonParser parser) {
     this.bytes = bytes;
@@ -114,7 +118,7 @@ final class JsonBody {
         operations =
             readArray(name, MAX_OPERATION_COUNT, json -> json.readObject(fieldNames, false));
       } else {
-        value = new ArrayNode(NODES, readArray(name, MAX_ARRAY_LENGTH, JsonBody::readScalar));
+        value = new ArrayNode(NODES, readArray(name, MAX_SCALAR_COUNT, JsonBody::readScalar));
       }
       if (values.put(name, value) != null) {
         throw RefusalException.invalidRequest("field %s appears twice", name);
@@ -137,6 +141,10 @@ final class JsonBody {
 
   /** Reads a value. No field accepts a container here, so its content is skipped. */
   private JsonNode readScalar() throws IOException {
+    if (++scalarCount > MAX_SCALAR_COUNT) {
+      throw RefusalException.limitExceeded(
+          "the body has more than %d values outside its records", MAX_SCALAR_COUNT);
+    }
     JsonToken token = parser.currentToken();
     parser.skipChildren();
     if (token == JsonToken.VALUE_NUMBER_INT && parser.getTextLength() <= MAX_LONG_DIGITS) {

@@ -7,6 +7,7 @@ import io.epochstream.runtime.Cancellable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,20 +20,28 @@ final class SseWriter {
   /** A buffer of this size goes to the channel, where it counts towards backpressure. */
   private static final int MAX_BUFFERED_BYTES = 16 << 10;
 
+  /** The space for eight hex digits and CRLF. */
+  private static final int CHUNK_HEADER_BYTES = 10;
+
   private final HttpExchange exchange;
   private final FlushScheduler scheduler;
+
+  /** Writes bypass the HTTP encoder, which makes three buffers and promises of each chunk. */
   private final ChannelHandlerContext context;
+
   private final long keepAliveMs;
   private @Nullable ByteBuf buffer;
   private Cancellable keepAliveTimer = () -> {};
   private long lastFlushNanos;
+  private long lastProvisionalNanos;
+  private boolean chunked;
   private boolean immediateFlushScheduled;
   private boolean delayedFlushScheduled;
 
   SseWriter(HttpExchange exchange, FlushScheduler scheduler) {
     this.exchange = exchange;
     this.scheduler = scheduler;
-    this.context = exchange.getContext();
+    this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
     this.keepAliveMs =
         exchange.getRequest().getIntegerParameter("keepAliveMs", defaultIntervalMs, 100, 300_000);
@@ -47,6 +56,7 @@ final class SseWriter {
         .set("Cache-Control", "no-cache, no-store, no-transform")
         .set("X-Accel-Buffering", "no");
     exchange.beginStreamingResponse();
+    chunked = exchange.getResponseHeaders().contains("Transfer-Encoding");
     exchange.cancelOnFinish(() -> keepAliveTimer.cancel());
     exchange.setWritabilityListener(
         () ->
@@ -61,7 +71,7 @@ final class SseWriter {
   /** Returns the buffer to append to. The caller then requests a flush, which releases it. */
   ByteBuf getBuffer() {
     if (buffer == null) {
-      buffer = context.alloc().ioBuffer(1024);
+      buffer = context.alloc().ioBuffer(1024).setIndex(CHUNK_HEADER_BYTES, CHUNK_HEADER_BYTES);
     }
     return buffer;
   }
@@ -76,7 +86,7 @@ final class SseWriter {
       getBuffer().writeBytes(shared, shared.readerIndex(), shared.readableBytes());
     } else {
       writeBuffer();
-      context.write(new DefaultHttpContent(shared.retainedDuplicate()));
+      exchange.getContext().write(new DefaultHttpContent(shared.retainedDuplicate()));
     }
   }
 
@@ -91,7 +101,11 @@ final class SseWriter {
 
   /** Ends a provisional event. */
   void requestCoalescedFlush() {
-    if (!scheduler.shouldDelayProvisionalEvent() || !context.channel().isWritable()) {
+    long nowNanos = exchange.getLoop().nanoTime();
+    long gapNanos = nowNanos - lastProvisionalNanos;
+    lastProvisionalNanos = nowNanos;
+    if (!scheduler.shouldDelayProvisionalEvent(nowNanos, gapNanos)
+        || !context.channel().isWritable()) {
       requestFlush();
       return;
     }
@@ -133,8 +147,16 @@ final class SseWriter {
     ByteBuf content = buffer;
     buffer = null;
     if (content != null) {
-      context.write(new DefaultHttpContent(content));
+      context.write(chunked ? frameChunk(content) : content, context.voidPromise());
     }
+  }
+
+  /** Puts the chunk's size into the space before {@code content}, and its terminator after it. */
+  private static ByteBuf frameChunk(ByteBuf content) {
+    String header = Integer.toHexString(content.readableBytes()) + "\r\n";
+    content.readerIndex(CHUNK_HEADER_BYTES - header.length());
+    content.setCharSequence(content.readerIndex(), header, UTF_8);
+    return content.writeByte('\r').writeByte('\n');
   }
 
   private void scheduleKeepAlive(long intervalNanos) {

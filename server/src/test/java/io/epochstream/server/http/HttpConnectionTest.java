@@ -1,0 +1,251 @@
+package io.epochstream.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Drives one connection with a manual clock and a scripted cluster. */
+class HttpConnectionTest {
+  private static final HttpSettings SETTINGS = HttpSettings.withLimits(Limits.DEFAULT);
+  private static final StreamInfo STREAM =
+      new StreamInfo("s", 1, "application/json", 0, 0, false, null, Expiry.NEVER, "", 0, 0);
+  private static final Response.Refused NO_LEADER =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "no leader");
+  private static final Epoch EPOCH = new Epoch(0, 1, 1);
+
+  private final EmbeddedChannel socket = new EmbeddedChannel();
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final HttpGateway gateway = new HttpGateway(cluster, cluster, SETTINGS);
+  private long stagedCount;
+
+  @BeforeEach
+  void installHandlers() {
+    gateway.installHandlers(socket.pipeline());
+  }
+
+  @AfterEach
+  void closeSocket() {
+    socket.finishAndReleaseAll();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() {
+    sendText("HEAD /v1/stream/s HTTP/1.1\r\n\r\nGET /missing HTTP/1.1\r\n\r\n");
+    assertThat(sendText("POST /v1/stream/s HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n"))
+        .isEmpty();
+
+    cluster.sendResponse(new Response.Described(STREAM));
+
+    assertThat(readText())
+        .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 404", "HTTP/1.1 413", "99999999999");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /v1/stream/%zz, 400",
+    "GET /v1/stream/%ff, 400",
+    "GET /v1/stream/, 400",
+    "GET /v1/events, 400",
+    "GET /v1/events?stream=s&view=live, 400",
+    "GET /v1/events?stream=s&offset=5, 400",
+    "GET /v1/events?stream=s&lastEventId=~~, 400",
+    "GET /v1/attempts?cursor=1.*, 400",
+    "GET /v1/attempts?minIdleMs=-1, 400",
+    "GET /v1/attempts/open, 405",
+    "nonsense, 400",
+  })
+  void malformedRequestNeverReachesTheCluster(String requestLine, int expectedStatus) {
+    assertThat(sendText(requestLine + " HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .contains("INVALID_REQUEST");
+    assertThat(cluster.callbacks).isEmpty();
+  }
+
+  @Test
+  void oversizedHeadersCloseTheConnection() {
+    assertThat(sendText("GET / HTTP/1.1\r\nCookie: " + "x".repeat(100_000) + "\r\n\r\n"))
+        .contains("LIMIT_EXCEEDED");
+    assertThat(socket.isOpen()).isFalse();
+  }
+
+  @Test
+  void oversizedChunkedBodyIsRefusedAndSkipped() {
+    assertThat(
+            sendText(
+                "POST /v1/stream/s HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n"))
+        .startsWith("HTTP/1.1 100");
+    assertThat(sendText(("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(17)))
+        .startsWith("HTTP/1.1 413");
+    assertThat(sendText("0\r\n\r\nGET /missing HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void bodiesInProgressAreBoundedAcrossConnections() {
+    int size = Limits.DEFAULT.maxRequestBytes();
+    List<EmbeddedChannel> uploads = List.of(new EmbeddedChannel(), new EmbeddedChannel());
+    for (EmbeddedChannel upload : uploads) {
+      gateway.installHandlers(upload.pipeline());
+      upload.writeInbound(
+          Unpooled.copiedBuffer("POST / HTTP/1.1\r\nContent-Length: " + size + "\r\n\r\n", UTF_8),
+          Unpooled.wrappedBuffer(new byte[size - 1]));
+    }
+    String request = "POST /missing HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc";
+
+    assertThat(sendText(request)).startsWith("HTTP/1.1 429");
+    uploads.forEach(EmbeddedChannel::finishAndReleaseAll);
+    assertThat(sendText(request)).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void slowRequestTimesOutDespiteProgress() {
+    sendText("POST /v1/stream/s HTTP/1.1\r\nContent-Length: 9\r\n\r\n");
+    cluster.advanceTime(SETTINGS.requestTimeout().minusSeconds(1));
+    sendText("x");
+    cluster.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(socket.isOpen()).isFalse();
+  }
+
+  @Test
+  void quietTailGetsCommentsAndNoTimeout() {
+    openTail();
+    cluster.advanceTime(SETTINGS.requestTimeout());
+
+    assertThat(readText()).contains(": keep-alive\n\n");
+    assertThat(socket.isOpen()).isTrue();
+    socket.close();
+    assertThat(cluster.subscribers).isEmpty();
+  }
+
+  @Test
+  void isolationEndsATailWithoutAnEndMarker() {
+    openTail().onFailure(NO_LEADER);
+
+    assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
+  }
+
+  @Test
+  void shutdownEndsATail() {
+    openTail();
+    gateway.close();
+
+    assertThat(readText()).contains("event: failure", "shutting down");
+    assertThat(socket.isOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text/event-stream, 200", "*/*, 503"})
+  void eventSourceGetsNoStatusThatStopsItsReconnects(String accept, int expectedStatus) {
+    sendText("GET /v1/events?stream=s HTTP/1.1\r\nAccept: " + accept + "\r\n\r\n");
+    cluster.sendResponse(NO_LEADER);
+
+    assertThat(readText())
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .contains("UNAVAILABLE")
+        .doesNotContain("\nid:");
+  }
+
+  @Test
+  void accessPolicySeesEachStreamBeforeTheCluster() {
+    List<Access> accesses = new ArrayList<>();
+    gateway.addRoute(
+        HttpMethod.GET, "/status", Access.Action.ADMIN, exchange -> exchange.sendJson(200, "up"));
+    gateway.setAccessPolicy(
+        (exchange, access) -> {
+          accesses.add(access);
+          return "b".equals(access.stream())
+              ? new Response.Refused(ErrorCode.FORBIDDEN, "not b")
+              : null;
+        });
+
+    assertThat(sendText("GET /v1/events?stream=a&stream=b HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 403");
+    assertThat(sendText("PUT /v1/stream/b HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 403");
+    assertThat(sendText("GET /status HTTP/1.1\r\n\r\n")).endsWith("\"up\"");
+    assertThat(accesses)
+        .containsExactly(
+            new Access(Access.Action.READ, "a"),
+            new Access(Access.Action.READ, "b"),
+            new Access(Access.Action.WRITE, "b"),
+            new Access(Access.Action.ADMIN, null));
+    assertThat(cluster.callbacks).isEmpty();
+  }
+
+  @Test
+  void provisionalEventsCoalesceOnlyUnderLoadAndNeverDelayACommit() {
+    ClusterChannel.Subscriber subscriber = openTail();
+    assertThat(stageRecords(subscriber, 1)).contains("event: provisional");
+
+    stageRecords(subscriber, 2999);
+    cluster.advanceTime(Duration.ofMillis(200));
+    assertThat(stageRecords(subscriber, 1)).as("after a long gap").contains("event: provisional");
+    assertThat(stageRecords(subscriber, 1)).isEmpty();
+    assertThat(stageRecords(subscriber, 1)).isEmpty();
+    cluster.advanceTime(SETTINGS.maxProvisionalDelay());
+    assertThat(readText()).contains("\"sequence\":3001", "\"sequence\":3002");
+
+    assertThat(stageRecords(subscriber, 1)).isEmpty();
+    subscriber.onChange(
+        new StreamChange.Committed("other", EPOCH, 0, 1, RecordBatch.ofStrings("1")));
+    assertThat(readText()).containsSubsequence("event: provisional", "event: records");
+
+    cluster.advanceTime(Duration.ofSeconds(1));
+    assertThat(stageRecords(subscriber, 1)).contains("event: provisional");
+  }
+
+  /** Stages records one at a time, and returns what the last one caused to be written. */
+  private String stageRecords(ClusterChannel.Subscriber subscriber, int count) {
+    String text = "";
+    for (int i = 0; i < count; i++) {
+      subscriber.onChange(
+          new StreamChange.Staged("workflow", EPOCH, stagedCount++, RecordBatch.ofStrings("1")));
+      text = readText();
+    }
+    return text;
+  }
+
+  private ClusterChannel.Subscriber openTail() {
+    sendText("GET /v1/events?stream=s&view=provisional HTTP/1.1\r\n\r\n");
+    ClusterChannel.Subscriber subscriber = cluster.subscribers.get(0);
+    subscriber.onChange(new StreamChange.Snapshot(STREAM, List.of()));
+    cluster.sendResponse(new Response.Described(STREAM));
+    assertThat(readText()).startsWith("HTTP/1.1 200");
+    return subscriber;
+  }
+
+  private String sendText(String text) {
+    socket.writeInbound(Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+    return readText();
+  }
+
+  private String readText() {
+    cluster.runTasks();
+    StringBuilder text = new StringBuilder();
+    for (ByteBuf bytes = socket.readOutbound(); bytes != null; bytes = socket.readOutbound()) {
+      text.append(bytes.toString(UTF_8));
+      bytes.release();
+    }
+    return text.toString();
+  }
+}
