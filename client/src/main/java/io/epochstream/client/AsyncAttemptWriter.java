@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncAttemptWriter {
   private static final int IMMEDIATE_IN_DOUBT_RETRIES = 8;
-  private static final long MIN_IN_DOUBT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_IN_DOUBT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long IN_DOUBT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long MIN_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final AsyncClient client;
   private final AttemptId id;
@@ -168,6 +168,7 @@ public final class AsyncAttemptWriter {
     }
     settleAttempts(
         ((Response.Opened) response).prepared(),
+        client.getLoop().nanoTime(),
         allDecided -> {
           if (!predecessorsSettled) {
             predecessorsSettled = true;
@@ -226,27 +227,29 @@ public final class AsyncAttemptWriter {
       pending.result().complete(null);
       return;
     }
-    long elapsedNanos = client.getLoop().nanoTime() - pending.startNanos();
-    if (refusal.code() != ErrorCode.IN_DOUBT || elapsedNanos > IN_DOUBT_TIMEOUT_NANOS) {
+    if (refusal.code() != ErrorCode.IN_DOUBT) {
       failAttempt(refusal);
       return;
     }
     settleAttempts(
         refusal.prepared(),
+        pending.startNanos(),
         allDecided -> {
           if (allDecided && ++inDoubtRetryCount <= IMMEDIATE_IN_DOUBT_RETRIES) {
             sendPrepareIfReady();
           } else {
             // Another client or a resolver may deliver the outcome in the meantime.
-            long backoffNanos =
-                Longs.constrainToRange(
-                    elapsedNanos, MIN_IN_DOUBT_BACKOFF_NANOS, MAX_IN_DOUBT_BACKOFF_NANOS);
-            client.getLoop().schedule(backoffNanos, this::sendPrepareIfReady);
+            scheduleRetry(pending.startNanos(), refusal, this::sendPrepareIfReady);
           }
         });
   }
 
-  private void settleAttempts(List<AttemptInfo> attempts, Consumer<Boolean> continuation) {
+  /**
+   * Retries a failed query to the engine: to skip it could reorder a child's and its parent's
+   * output.
+   */
+  private void settleAttempts(
+      List<AttemptInfo> attempts, long startNanos, Consumer<Boolean> continuation) {
     var unused =
         client
             .getOutcomeDelivery()
@@ -255,14 +258,36 @@ public final class AsyncAttemptWriter {
                 (allDecided, error) -> {
                   if (error == null) {
                     continuation.accept(allDecided);
+                  } else if (OutcomeDelivery.unwrapFailure(error)
+                      instanceof EpochStreamException cause) {
+                    failAttempt(cause.getRefusal());
                   } else {
-                    failAttempt(
-                        OutcomeDelivery.unwrapFailure(error) instanceof EpochStreamException cause
-                            ? cause.getRefusal()
-                            : new Response.Refused(
-                                ErrorCode.UNAVAILABLE, "outcome delivery failed: " + error));
+                    String detail =
+                        "the OutcomeSource failed: " + OutcomeDelivery.unwrapFailure(error);
+                    scheduleRetry(
+                        startNanos,
+                        new Response.Refused(ErrorCode.UNAVAILABLE, detail),
+                        () -> settleAttempts(attempts, startNanos, continuation));
                   }
                 });
+  }
+
+  /**
+   * Runs {@code retry} after a backoff, or fails the attempt with {@code refusal} after the
+   * timeout.
+   */
+  private void scheduleRetry(long startNanos, Response.Refused refusal, Runnable retry) {
+    long elapsedNanos = client.getLoop().nanoTime() - startNanos;
+    if (elapsedNanos > SETTLE_TIMEOUT_NANOS || client.isClosed()) {
+      failAttempt(refusal);
+    } else if (failure == null) {
+      client
+          .getLoop()
+          .schedule(
+              Longs.constrainToRange(
+                  elapsedNanos, MIN_SETTLE_BACKOFF_NANOS, MAX_SETTLE_BACKOFF_NANOS),
+              retry);
+    }
   }
 
   private void failAttempt(Response.Refused refusal) {

@@ -7,7 +7,6 @@ import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.EventLoop;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -44,10 +43,10 @@ final class OutcomeDelivery {
 
   /**
    * Commits or aborts {@code attempt} if the engine has decided it, and returns the engine's
-   * answer. The future fails if the store could not be reached.
+   * answer. The future fails if the engine or the store could not be reached.
    */
   CompletableFuture<Outcome> settleAttempt(AttemptInfo attempt) {
-    return querySource(() -> source.getOutcome(attempt), Outcome.UNKNOWN, attempt.id())
+    return querySource(() -> source.getOutcome(attempt))
         .thenCompose(
             outcome ->
                 sendOutcome(attempt.id(), outcome)
@@ -85,10 +84,7 @@ final class OutcomeDelivery {
     if (stream.closed()) {
       return CompletableFuture.completedFuture(false);
     }
-    return querySource(
-            () -> source.getEndReason(stream.name(), stream.reference()),
-            Optional.<String>empty(),
-            stream.name())
+    return querySource(() -> source.getEndReason(stream.name(), stream.reference()))
         .thenCompose(
             reason ->
                 reason.isEmpty()
@@ -121,17 +117,10 @@ final class OutcomeDelivery {
     }
   }
 
-  private <T> CompletableFuture<T> querySource(Supplier<T> query, T fallback, Object subject) {
+  /** Runs {@code query} on the source's executor, and returns to the loop even if it fails. */
+  private <T> CompletableFuture<T> querySource(Supplier<T> query) {
     return CompletableFuture.completedFuture(query)
         .thenApplyAsync(call -> requireNonNull(call.get(), "OutcomeSource result"), sourceExecutor)
-        .handleAsync(
-            (answer, error) -> {
-              if (error == null) {
-                return answer;
-              }
-              logger.warn("The OutcomeSource failed for {}", subject, unwrapFailure(error));
-              return fallback;
-            },
-            loop);
+        .whenCompleteAsync((answer, error) -> {}, loop);
   }
 }

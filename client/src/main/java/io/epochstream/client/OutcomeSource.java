@@ -7,7 +7,7 @@ import java.util.Optional;
  * Reports a workflow engine's decisions. An engine adapter implements it.
  *
  * <p>{@link EpochStreamClient} calls it concurrently on a thread pool, where it may block. An
- * exception is logged and decides nothing.
+ * exception decides nothing, and the call is repeated later.
  */
 @FunctionalInterface
 public interface OutcomeSource {

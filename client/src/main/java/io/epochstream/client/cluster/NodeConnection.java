@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to one node: the handshake, batching, the send window and liveness probes. */
 final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Handler {
+  static final int CLOSE_UNUSED_AFTER_TICKS = 1200;
   private static final int PING_AFTER_TICKS = 20;
   private static final int CLOSE_AFTER_TICKS = 80;
 
@@ -59,6 +60,8 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** Counts ticks and not time, so that a pause of this process is not blamed on the node. */
   private int silentTicks;
 
+  private int unusedTicks;
+  private boolean closedAsUnused;
   private boolean welcomed;
   private @Nullable String closeReason;
 
@@ -87,6 +90,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   boolean isReady() {
     return welcomed && closeReason == null;
+  }
+
+  void markUsed() {
+    unusedTicks = 0;
   }
 
   long getSilenceNanos() {
@@ -180,11 +187,16 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   /**
-   * Detects a half-open connection. Failover does not depend on it.
+   * Closes a half-open or unused connection. Failover does not depend on it.
    *
    * @param awaitsPushes whether silence matters even if no request is in flight
    */
   void checkLiveness(boolean awaitsPushes) {
+    if (requests.isEmpty() && subscriptions.isEmpty() && ++unusedTicks > CLOSE_UNUSED_AFTER_TICKS) {
+      closedAsUnused = true;
+      close("unused");
+      return;
+    }
     if (!awaitsPushes && inFlightCount == 0) {
       return;
     }
@@ -221,6 +233,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       closeReason = welcomed ? "connection lost" : "connection failed";
     }
     endpoint.recordFailure(closeReason, loop);
+    if (closedAsUnused) {
+      endpoint.resetBackoff();
+    }
     topology.onConnectionClosed(this);
   }
 

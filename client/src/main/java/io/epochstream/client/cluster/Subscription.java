@@ -41,6 +41,7 @@ final class Subscription implements Cancellable {
   /** Subscribes at the current leader, unless already subscribed there. Runs no callback. */
   void updateRoute() {
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
+    tracker.topology.watchShard(hash);
     if (leader == connection) {
       return;
     }
@@ -48,7 +49,6 @@ final class Subscription implements Cancellable {
     if (leader != null) {
       connection = leader;
       id = leader.addSubscription(this, stream, provisional);
-      tracker.topology.watchShard(hash);
     }
   }
 

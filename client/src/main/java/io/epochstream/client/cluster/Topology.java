@@ -35,6 +35,8 @@ final class Topology {
   /** After this long without progress, the routing table itself may be out of date. */
   private static final long SEED_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int RANDOM_NODE_INTERVAL_TICKS = 10;
+
   interface Listener {
     /** {@link #findLeaderConnection} may now give another result. Must not call back inline. */
     void onRoutesChanged();
@@ -64,6 +66,8 @@ final class Topology {
   private final Int2ObjectMap<Endpoint> nodes = new Int2ObjectOpenHashMap<>(4);
   private Int2ObjectMap<ShardState> shards = new Int2ObjectOpenHashMap<>(0);
   private @Nullable RoutingTable table;
+  private long tickCount;
+  private boolean discoveryNeeded;
   private boolean seedContacted;
   private boolean closed;
 
@@ -113,13 +117,16 @@ final class Topology {
       shard.replicas.forEach(this::openConnection);
     }
     if (shard == null || waitNanos > SEED_FALLBACK_NANOS) {
-      connectSeeds();
+      discoveryNeeded = true;
     }
   }
 
-  /** Keeps all replicas for {@code hash} connected whenever the channel has subscriptions. */
+  /** Keeps all replicas for {@code hash} connected. Must be repeated after each route change. */
   void watchShard(long hash) {
-    requireNonNull(findShard(hash)).subscribed = true;
+    ShardState shard = findShard(hash);
+    if (shard != null) {
+      shard.subscribed = true;
+    }
   }
 
   void onNotLeader(long hash, NodeConnection source) {
@@ -130,6 +137,19 @@ final class Topology {
 
   /** Runs on each tick of the channel: replaces lost connections and probes silent ones. */
   void checkConnections(boolean requestStalled, boolean hasSubscriptions) {
+    tickCount++;
+    if (discoveryNeeded) {
+      discoveryNeeded = false;
+      connectSeeds();
+      if (table != null
+          && !table.nodes().isEmpty()
+          && tickCount % RANDOM_NODE_INTERVAL_TICKS == 0) {
+        // The seeds may have left the cluster too.
+        openConnection(
+            getEndpoint(
+                table.nodes().get(loop.getRandom().nextInt(table.nodes().size())).address()));
+      }
+    }
     if (hasSubscriptions) {
       for (ShardState shard : shards.values()) {
         if (shard.subscribed) {
@@ -139,6 +159,11 @@ final class Topology {
     }
     for (NodeConnection connection : connections) {
       connection.checkLiveness(requestStalled || hasSubscriptions);
+    }
+    if (tickCount % NodeConnection.CLOSE_UNUSED_AFTER_TICKS == 0) {
+      // The subscriptions that still exist mark their shards again.
+      shards.values().forEach(shard -> shard.subscribed = false);
+      listener.onRoutesChanged();
     }
   }
 
@@ -247,7 +272,10 @@ final class Topology {
 
   /** Returns the current or a new connection to {@code endpoint}, or null during its backoff. */
   private @Nullable NodeConnection openConnection(Endpoint endpoint) {
-    if (endpoint.getConnection() == null && !closed && endpoint.mayConnect(loop.nanoTime())) {
+    NodeConnection current = endpoint.getConnection();
+    if (current != null) {
+      current.markUsed();
+    } else if (!closed && endpoint.mayConnect(loop.nanoTime())) {
       Hello hello =
           new Hello(
               options.token(), !options.linger().isZero(), table == null ? -1 : table.version());

@@ -56,13 +56,19 @@ class AsyncAttemptWriterTest implements AttemptListener {
 
   @Test
   void attemptListedByOpenIsCommittedBeforePrepare() {
-    source = attempt -> Outcome.COMPLETED;
+    source =
+        attempt -> {
+          throw new IllegalStateException("the engine is unreachable");
+        };
     cluster.stagedRecords.put(writer.getId(), List.of());
     cluster.script =
         request ->
             request instanceof Command.Open ? new Response.Opened(List.of(PREDECESSOR)) : null;
     CompletableFuture<Void> prepared = writer.prepare(true);
-    cluster.runForMillis(20);
+    cluster.runForMillis(2000);
+    assertThat(prepared).isNotDone();
+    source = attempt -> Outcome.COMPLETED;
+    cluster.runForMillis(600);
     assertThat(prepared).isCompleted();
     assertThat(cluster.requests)
         .hasSize(3)
