@@ -15,6 +15,8 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -113,6 +115,31 @@ class ChannelFailoverTest extends ChannelFixture {
     cluster.runForMillis(25_000);
     assertThat(getRefusalCodes()).containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
     assertThat(responses.get(1).toString()).contains("node1:1 (silent for");
+  }
+
+  @Test
+  void subscriptionWatchesTheReplicasOfItsNewShardAfterASplit() {
+    List<ShardRoute> whole = List.of(new ShardRoute(0, 0, StreamHash.END, List.of(1)));
+    List<ShardRoute> split =
+        List.of(
+            new ShardRoute(0, 0, 1, List.of(1)),
+            new ShardRoute(1, 1, StreamHash.END, List.of(1, 2, 3)));
+    cluster.nodes.forEach(
+        node ->
+            node.setRoutingTable(
+                new RoutingTable("cluster", 2, cluster.getTable().nodes(), whole)));
+    subscribeToStream("s");
+    cluster.runForMillis(70_000);
+    assertThat(cluster.connectCount - cluster.closeCount).isEqualTo(1);
+    cluster.nodes.forEach(
+        node ->
+            node.setRoutingTable(
+                new RoutingTable("cluster", 9, cluster.getTable().nodes(), split)));
+    cluster.runForMillis(100);
+    injectFault(LeaderFault.PAUSED);
+    cluster.electLeader(1, 1, 2);
+    cluster.runForMillis(10);
+    assertThat(cluster.nodes.get(1).subscribers).hasSize(1);
   }
 
   @Test

@@ -69,6 +69,20 @@ class ChannelRequestTest extends ChannelFixture {
   }
 
   @Test
+  void busyClientClosesTheConnectionsThatItNoLongerUses() {
+    Cancellable subscription = subscribeToStream("s");
+    cluster.runForMillis(200_000);
+    assertThat(cluster.closeCount).isZero();
+    subscription.cancel();
+    for (int i = 0; i < 7000; i++) {
+      sendRequests(OPEN);
+      cluster.runForMillis(10);
+    }
+    assertThat(cluster.connectCount).isEqualTo(3);
+    assertThat(cluster.closeCount).isEqualTo(2);
+  }
+
+  @Test
   void duplicateAppendGetsTheServersNextSequence() {
     openAttempt();
     sendRequests(createAppend(0), createAppend(1), createAppend(0));

@@ -25,6 +25,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
@@ -34,6 +35,7 @@ import io.epochstream.server.shard.ShardService;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedNetwork;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +62,7 @@ final class ScriptedCluster {
   Function<Request, Response> script = request -> null;
 
   int connectCount;
+  int closeCount;
 
   private final RoutingTable table;
   private long term;
@@ -110,7 +113,21 @@ final class ScriptedCluster {
     Network countingEndpoint =
         (address, service, handler) -> {
           connectCount++;
-          return endpoint.connect(address, service, handler);
+          return endpoint.connect(
+              address,
+              service,
+              new ConnectionHandler() {
+                @Override
+                public void onFrame(ByteBuf frame) {
+                  handler.onFrame(frame);
+                }
+
+                @Override
+                public void onClose() {
+                  closeCount++;
+                  handler.onClose();
+                }
+              });
         };
     ClusterChannel channel =
         new RoutingChannel(
@@ -192,7 +209,7 @@ final class ScriptedCluster {
       leader = update;
       subscribers.forEach(Subscriber::onNotLeader);
       subscribers.clear();
-      listeners.forEach(listener -> listener.onLeaderChanged(update));
+      listeners.forEach(listener -> getLeaders().forEach(listener::onLeaderChanged));
     }
 
     void setRoutingTable(RoutingTable update) {
@@ -247,7 +264,9 @@ final class ScriptedCluster {
 
     @Override
     public List<ShardLeader> getLeaders() {
-      return List.of(leader);
+      return nodeTable.shards().stream()
+          .map(shard -> new ShardLeader(shard.id(), leader.term(), leader.nodeId()))
+          .toList();
     }
 
     @Override
