@@ -13,6 +13,11 @@ public interface ReplicaGroup {
    */
   void propose(byte[] entry);
 
+  /** Returns the latest time that the wall clocks of a majority of the voters have reached. */
+  default long getMajorityWallClockMs() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Runs {@code callback} once a majority has confirmed, after this call, that this replica leads.
    * The callback is dropped if leadership is lost first. Concurrent calls share a round trip, and

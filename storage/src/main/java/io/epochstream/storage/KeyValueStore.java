@@ -1,6 +1,7 @@
 package io.epochstream.storage;
 
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A sorted, thread-safe map of byte strings, shared by the shards of one node. Every method may
@@ -14,6 +15,20 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
 
   /** Makes all earlier writes durable. */
   void flush();
+
+  /** Returns the approximate disk usage of the rows in {@code [fromKey, toKey)}. */
+  default long estimateBytes(Table table, byte[] fromKey, byte[] toKey) {
+    LongAdder bytes = new LongAdder();
+    scan(
+        table,
+        fromKey,
+        toKey,
+        (key, value) -> {
+          bytes.add(key.length + value.length);
+          return true;
+        });
+    return bytes.sum();
+  }
 
   /** Pins the current contents until the snapshot is closed. */
   Snapshot openSnapshot();

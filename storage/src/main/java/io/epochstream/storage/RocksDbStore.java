@@ -19,10 +19,12 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -163,6 +165,23 @@ public final class RocksDbStore implements KeyValueStore {
             }
             database.write(writeOptions, batch);
             return true;
+          }
+        });
+  }
+
+  @Override
+  public long estimateBytes(Table table, byte[] fromKey, byte[] toKey) {
+    return callDatabase(
+        () -> {
+          try (Slice start = new Slice(fromKey);
+              Slice limit = new Slice(toKey)) {
+            long[] sizes =
+                database.getApproximateSizes(
+                    getFamily(table),
+                    List.of(new Range(start, limit)),
+                    SizeApproximationFlag.INCLUDE_FILES,
+                    SizeApproximationFlag.INCLUDE_MEMTABLES);
+            return sizes[0];
           }
         });
   }

@@ -6,7 +6,7 @@ import io.epochstream.server.shard.store.ShardRow;
 import java.util.function.Consumer;
 
 /**
- * The parts that hold one replica's state. Installing a snapshot replaces all of them at once, and
+ * The parts that hold one replica's state. A snapshot or a split replaces all of them at once, and
  * closing the old ones drops the results of their reads and writes.
  */
 final class AppliedState {
@@ -21,19 +21,15 @@ final class AppliedState {
   private final ScopedExecutor readExecutor;
 
   AppliedState(
-      ShardContext context,
-      ShardRoute route,
-      ShardClock clock,
-      ShardRow row,
-      Consumer<CachedStream> loadListener) {
+      ShardContext context, ShardClock clock, ShardRow row, Consumer<CachedStream> loadListener) {
     this.context = context;
-    this.route = route;
+    route = row.route();
     this.clock = clock;
     shard = row.state();
     clock.advanceTo(shard.getTimeMs());
     readExecutor = new ScopedExecutor(context.readExecutor);
     cache = new StreamCache(context, readExecutor, loadListener);
-    writer = new StoreWriter(context, route, row, cache, subscriptions);
+    writer = new StoreWriter(context, row, cache, subscriptions);
     applier = new Applier(context, shard, clock, cache, writer, subscriptions);
   }
 
@@ -41,6 +37,11 @@ final class AppliedState {
   void start() {
     writer.start();
     applier.start();
+  }
+
+  /** Runs {@code callback} once all entries added so far are applied and in the store. */
+  void whenWritten(Runnable callback) {
+    applier.whenApplied(() -> writer.writeAppliedState(callback));
   }
 
   void close() {

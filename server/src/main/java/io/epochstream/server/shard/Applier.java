@@ -30,6 +30,7 @@ final class Applier {
   private final ArrayDeque<QueuedEntry> decodedEntries = new ArrayDeque<>();
   private int decodedOperationCount;
   private long backlogBytes;
+  private long appliedOperationCount;
 
   /** The next operation of the first decoded entry. */
   private int operationIndex;
@@ -80,6 +81,10 @@ final class Applier {
   void addEntry(long index, byte[] encoded, @Nullable ShardEntry decoded) {
     undecodedEntries.add(new QueuedEntry(index, encoded, decoded));
     backlogBytes += encoded.length;
+  }
+
+  long getOperationCount() {
+    return appliedOperationCount;
   }
 
   long getBacklogBytes() {
@@ -169,6 +174,7 @@ final class Applier {
     context.counters.addCount(ShardCounters.Counter.APPLIED_ENTRIES, 1);
     context.counters.addCount(ShardCounters.Counter.APPLIED_OPERATIONS, operationIndex);
     decodedOperationCount -= operationIndex;
+    appliedOperationCount += operationIndex;
     operationIndex = 0;
     backlogBytes -= entry.encoded.length;
     writer.endEntry(entry.index);

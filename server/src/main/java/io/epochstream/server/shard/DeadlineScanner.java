@@ -67,8 +67,10 @@ final class DeadlineScanner {
       cursor =
           due.size() < page.size() ? page.get(due.size()) : new Deadline(nowMs + LOOKAHEAD_MS, "");
     }
-    pendingCount = due.size();
-    for (Deadline deadline : due) {
+    List<Deadline> owned =
+        due.stream().filter(deadline -> deadline.belongsTo(state.route)).toList();
+    pendingCount = owned.size();
+    for (Deadline deadline : owned) {
       maintainer.accept(
           deadline.streamName(),
           () -> {

@@ -34,16 +34,20 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private final AppliedState state;
   private final ShardContext context;
+  private final ReplicaGroup group;
   private final Proposer proposer;
   private final PendingRequests pendingRequests;
   private final ScopedExecutor readExecutor;
   private final QueryHandler queryHandler;
   private final DeadlineScanner deadlineScanner;
 
-  /** Requests that arrived while entries of earlier terms were still being applied. */
+  /** Requests that arrived while {@link #machine} was null. */
   private final List<Runnable> earlyRequests = new ArrayList<>();
 
-  /** Runs commands on the speculative state. Null until the earlier terms are applied. */
+  /**
+   * Runs commands on the speculative state. Null until the earlier terms are applied, and once a
+   * split is proposed.
+   */
   private @Nullable StreamStateMachine machine;
 
   private boolean closed;
@@ -55,6 +59,7 @@ final class Leader {
 
   Leader(AppliedState state, ReplicaGroup group) {
     this.state = state;
+    this.group = group;
     context = state.context;
     pendingRequests = new PendingRequests(context);
     proposer = new Proposer(state, group, this::sendResponses);
@@ -68,7 +73,7 @@ final class Leader {
     if (closed) {
       return;
     }
-    state.clock.catchUpAfterDowntime();
+    state.clock.catchUpAfterDowntime(group.getMajorityWallClockMs());
     ShardState speculativeShard = state.shard.copy();
     ShardSettings settings = context.settings.shardSettings();
     if (!settings.equals(speculativeShard.getSettings())) {
@@ -91,8 +96,19 @@ final class Leader {
 
   void runTick() {
     if (machine != null) {
+      state.clock.catchUpAfterDowntime(group.getMajorityWallClockMs());
       deadlineScanner.runTick();
     }
+  }
+
+  /** Proposes {@code split} as this leader's last entry. Returns false if it does not serve. */
+  boolean proposeSplit(SplitEntry split) {
+    if (machine == null) {
+      return false;
+    }
+    machine = null;
+    proposer.addFinalEntry(split.encode());
+    return true;
   }
 
   void commitEntry(long index, byte[] encoded) {
@@ -211,13 +227,13 @@ final class Leader {
 
   /** Runs due maintenance, and returns whether the rows for {@code command} are in memory. */
   private boolean prepareStream(CachedStream stream, @Nullable Command command) {
-    if (stream.state == null) {
+    if (stream.state == null || machine == null) {
       return false;
     }
     StreamState speculative = stream.state.getSpeculative();
     long nowMs = proposer.getOperationTimeMs();
     if (speculative.getNextDeadlineMs() <= nowMs) {
-      requireNonNull(machine).runMaintenance(speculative, nowMs);
+      machine.runMaintenance(speculative, nowMs);
       proposeOperation(new Operation(stream, null, null));
     }
     return state.cache.requireProducer(stream, speculative, command);

@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,14 @@ final class Proposer {
     if (openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
       sealOpenEntry();
     }
+  }
+
+  /** Adds an entry that the replica handles itself. No operation may follow it. */
+  void addFinalEntry(byte[] encoded) {
+    sealOpenEntry();
+    sealedProposals.add(new Proposal(new ShardEntry(timeMs, null, List.of()), encoded));
+    openedCount++;
+    queueFlush();
   }
 
   /** Ends the open entry, so that the next operation gets a fresh time. */

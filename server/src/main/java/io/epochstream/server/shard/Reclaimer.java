@@ -10,10 +10,17 @@ final class Reclaimer {
   private final KeyValueStore store;
   private final ShardRoute route;
   private final BlockingExecutor writeExecutor;
+  private final Runnable deadlineListener;
   private boolean running;
   private boolean passRequested;
 
-  Reclaimer(KeyValueStore store, ShardRoute route, BlockingExecutor writeExecutor) {
+  /** {@code deadlineListener} runs after a pass that added rows to the deadline index. */
+  Reclaimer(
+      KeyValueStore store,
+      ShardRoute route,
+      BlockingExecutor writeExecutor,
+      Runnable deadlineListener) {
+    this.deadlineListener = deadlineListener;
     this.store = store;
     this.route = route;
     this.writeExecutor = writeExecutor;
@@ -35,7 +42,12 @@ final class Reclaimer {
           running = hasMoreSteps;
           if (hasMoreSteps) {
             runStep(pass);
-          } else if (passRequested) {
+            return;
+          }
+          if (pass.hasAddedDeadlines()) {
+            deadlineListener.run();
+          }
+          if (passRequested) {
             requestPass();
           }
         });

@@ -31,9 +31,12 @@ final class ShardClock {
     offsetMs = Math.max(offsetMs, timeMs - getMonotonicMs());
   }
 
-  /** Catches up with the wall clock, ignoring forward steps since the replica started. */
-  void catchUpAfterDowntime() {
-    catchUpWith(getMonotonicMs() + startOffsetMs);
+  /**
+   * Catches up with the wall clock, up to {@code majorityWallClockMs} and ignoring forward steps
+   * since the replica started.
+   */
+  void catchUpAfterDowntime(long majorityWallClockMs) {
+    catchUpWith(Math.min(majorityWallClockMs, getMonotonicMs() + startOffsetMs));
   }
 
   /** Catches up with the earlier of the wall clock and {@code otherTimeMs}. */

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
 import io.epochstream.runtime.Cancellable;
@@ -14,6 +15,8 @@ import io.epochstream.server.shard.store.ShardRow;
 import io.epochstream.server.shard.store.SnapshotPageReader;
 import io.epochstream.server.shard.store.SnapshotPageWriter;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -21,44 +24,82 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's replica of one shard: it applies the shard's log, keeps the result in the store, and
- * serves requests while it leads. After {@link #open}, all calls are on the shard loop. Requests
- * must have passed the request validator.
+ * serves requests while it leads. Once it is opened, all calls are on the shard loop. Requests must
+ * have passed the request validator.
+ *
+ * <p>A split copies no stream. The replica writes its state, has the child's log made durable,
+ * stores both shard rows atomically, and then restarts both halves from the store.
  */
 public final class ShardReplica implements ShardService, ReplicatedStateMachine {
   private final ShardContext context;
-  private final ShardRoute route;
   private final ShardClock clock;
 
   /** Callbacks of {@link #writeCheckpoint} in call order. They outlive a discarded state. */
   private final ArrayDeque<LongConsumer> checkpointCallbacks = new ArrayDeque<>();
 
+  /** Holds the entries, checkpoints and leader start that follow an unfinished split. */
+  private final TaskGate logGate = new TaskGate();
+
+  /** Holds installations and deletions until the rows of an announced split are submitted. */
+  private final TaskGate storeGate = new TaskGate();
+
+  /** The row from which {@link #state} started. */
+  private ShardRow row;
+
   private AppliedState state;
+
+  /** Whether the store matches {@link #row}, so that the state may start. */
+  private boolean storeReady;
+
   private long lastIndex;
+  private long gatedEntryBytes;
+  private long earlierOperationCount;
   private @Nullable ReplicaGroup group;
   private @Nullable Leader leader;
+  private @Nullable RangeListener rangeListener;
+  private boolean installing;
 
-  /** Runs the writes of the snapshot installation in progress, if there is one. */
-  private @Nullable ScopedExecutor installExecutor;
-
-  private ShardReplica(ShardContext context, ShardRoute route, ShardRow row) {
+  private ShardReplica(ShardContext context, ShardClock clock, ShardRow row, boolean storeReady) {
     this.context = context;
-    this.route = route;
-    clock = new ShardClock(context.loop);
-    state = new AppliedState(context, route, clock, row, this::resumeAfterLoad);
+    this.clock = clock;
+    this.row = row;
+    this.storeReady = storeReady;
+    state = new AppliedState(context, clock, row, this::resumeAfterLoad);
     lastIndex = row.appliedIndex();
   }
 
-  /** Reads the shard's applied index from the store. Blocks, and may be called on any thread. */
+  /** Opens a founding shard, with its stored range if it has one. Blocks, on any thread. */
   public static ShardReplica open(ShardContext context, ShardRoute route) {
-    return new ShardReplica(context, route, ShardRow.recover(context.store, route));
+    return open(context, ShardRow.recover(context.store, route));
+  }
+
+  private static ShardReplica open(ShardContext context, ShardRow row) {
+    return new ShardReplica(context, new ShardClock(context.loop), row, /* storeReady= */ true);
+  }
+
+  /** Opens all shards in the store. Blocks, on any thread. */
+  public static List<ShardReplica> openStored(ShardContext context) {
+    return ShardRow.recoverAll(context.store).stream().map(row -> open(context, row)).toList();
+  }
+
+  /** Creates a replica without state on a running node. Its range must overlap no local one. */
+  public static ShardReplica createEmpty(ShardContext context, ShardRoute route, long rangeIndex) {
+    ShardReplica replica = open(context, ShardRow.createInitial(route, rangeIndex));
+    replica.discardState(replica::startState);
+    return replica;
+  }
+
+  /** Must be called before the replica reaches a split. A child does not inherit the listener. */
+  public void setRangeListener(RangeListener listener) {
+    rangeListener = listener;
   }
 
   /** Starts the replica. Entries passed to {@link #apply} earlier are applied now. */
   public void attach(ReplicaGroup replicaGroup) {
-    checkState(group == null, "shard %s is attached already", route.id());
+    checkState(group == null, "shard %s is attached already", getRoute().id());
     group = replicaGroup;
     context.addReplica(this);
-    if (installExecutor == null) {
+    if (storeReady) {
       state.start();
     }
   }
@@ -66,24 +107,70 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Stops the replica, and answers its pending requests. Unwritten changes remain in the log. */
   public void close() {
     context.removeReplica(this);
-    replaceState(ShardRow.createInitial());
+    resetState();
   }
 
+  /** Closes the replica, and runs {@code callback} once all its rows are durably deleted. */
+  public void delete(Runnable callback) {
+    close();
+    ShardRow deletedRow = row;
+    submitWrite(
+        Executors.callable(() -> deletedRow.deleteShard(context.store), true),
+        result -> callback.run());
+  }
+
+  /** Returns the shard's id and current range. The node ids are not maintained. */
   public ShardRoute getRoute() {
-    return route;
+    return row.route();
+  }
+
+  /** Returns the index of the split that set the range, or 0. */
+  public long getRangeIndex() {
+    return row.rangeIndex();
   }
 
   public boolean isLeader() {
     return leader != null;
   }
 
+  public boolean isSplitting() {
+    return logGate.isClosed() || storeGate.isClosed();
+  }
+
   public int getCachedStreamCount() {
     return state.cache.getStreamCount();
   }
 
+  /** Returns the number of operations applied since the replica was opened. */
+  public long getAppliedOperationCount() {
+    return earlierOperationCount + state.applier.getOperationCount();
+  }
+
+  public void estimateStoredBytes(LongConsumer callback) {
+    ShardRow currentRow = row;
+    context.readExecutor.submit(
+        () -> currentRow.estimateShardBytes(context.store), callback::accept);
+  }
+
+  /**
+   * Proposes to give the hashes from {@code splitHash} on to a new shard. Until the split is
+   * applied the leader holds all requests. It then answers them with {@link Response.NotLeader} and
+   * ends all subscriptions, so that callers route them again.
+   *
+   * @return false if this replica does not serve requests now
+   */
+  public boolean proposeSplit(int childShardId, long splitHash) {
+    checkArgument(
+        splitHash > getRoute().startHash() && splitHash < getRoute().endHash(),
+        "splitHash %s is not inside %s",
+        splitHash,
+        getRoute());
+    return leader != null && leader.proposeSplit(new SplitEntry(childShardId, splitHash));
+  }
+
   @Override
   public void submit(Request request, Consumer<Response> callback) {
-    if (leader == null) {
+    if (leader == null || !containsHash(request.getRoutingHash())) {
       callback.accept(new Response.NotLeader(false));
     } else {
       leader.submit(request, callback);
@@ -92,45 +179,53 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
-    if (leader == null) {
+    if (leader == null || !containsHash(StreamHash.hashName(stream))) {
       subscriber.onNotLeader();
       return () -> {};
     }
     return leader.subscribe(stream, provisional, subscriber);
   }
 
-  /** Includes entries that wait for cold rows: nothing observes the state without them. */
+  /** Includes entries that are still queued: nothing observes the state without them. */
   @Override
   public long getAppliedIndex() {
     return lastIndex;
   }
 
+  @SuppressWarnings("MissingOverride")
+  public long getMinStateIndex() {
+    return getRangeIndex();
+  }
+
   @Override
   public long getApplyBacklogBytes() {
-    return state.applier.getBacklogBytes();
+    return gatedEntryBytes + state.applier.getBacklogBytes();
   }
 
   @Override
   public void apply(long index, byte[] entry) {
-    if (installExecutor != null) {
-      restartFromEmptyState();
+    if (installing) {
+      // The group abandoned the installation, and replays its log from the start instead.
+      discardState(this::startState);
     }
     checkArgument(
-        index > lastIndex, "shard %s got index %s after index %s", route.id(), index, lastIndex);
+        index > lastIndex,
+        "shard %s got index %s after index %s",
+        getRoute().id(),
+        index,
+        lastIndex);
     lastIndex = index;
-    if (leader != null && entry.length > 0) {
-      leader.commitEntry(index, entry);
-    } else {
-      state.applier.addEntry(index, entry, null);
-    }
-    state.applier.applyEntries();
+    gatedEntryBytes += entry.length;
+    boolean proposedHere = leader != null && entry.length > 0;
+    logGate.runTask(() -> applyEntry(index, entry, proposedHere));
   }
 
   @Override
   public void onLeadershipGained() {
-    checkState(leader == null, "shard %s leads already", route.id());
-    leader = new Leader(state, requireNonNull(group, "the replica is not attached"));
-    state.applier.whenApplied(leader::start);
+    checkState(leader == null, "shard %s leads already", getRoute().id());
+    Leader newLeader = new Leader(state, requireNonNull(group, "the replica is not attached"));
+    leader = newLeader;
+    logGate.runTask(() -> state.applier.whenApplied(newLeader::start));
   }
 
   @Override
@@ -145,17 +240,14 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Passes 0 to {@code callback} if the state is discarded first. */
   @Override
   public void writeCheckpoint(LongConsumer callback) {
-    AppliedState checkpointState = state;
     long index = lastIndex;
     checkpointCallbacks.add(callback);
-    checkpointState.applier.whenApplied(
-        () ->
-            checkpointState.writer.writeAppliedState(
-                () -> checkpointCallbacks.remove().accept(index)));
+    logGate.runTask(() -> state.whenWritten(() -> checkpointCallbacks.remove().accept(index)));
   }
 
   @Override
   public void openSnapshot(Consumer<SnapshotReader> callback) {
+    ShardRoute route = getRoute();
     writeCheckpoint(
         index ->
             context.writeExecutor.submit(
@@ -165,27 +257,9 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public SnapshotInstaller installSnapshot() {
-    discardStoredState(() -> {});
-    ScopedExecutor executor = new ScopedExecutor(context.writeExecutor);
-    installExecutor = executor;
-    SnapshotPageWriter pages = new SnapshotPageWriter(context.store, route);
-    return new SnapshotInstaller() {
-      @Override
-      public void writePage(byte[] page, Runnable callback) {
-        executor.submit(() -> pages.writePage(page), rowCount -> callback.run());
-      }
-
-      @Override
-      public void finish(long index, Runnable callback) {
-        executor.submit(
-            () -> pages.finish(index),
-            row -> {
-              replaceState(row);
-              state.start();
-              callback.run();
-            });
-      }
-    };
+    discardState(() -> {});
+    installing = true;
+    return new Installation();
   }
 
   void runTick() {
@@ -194,6 +268,70 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     if (leader != null) {
       leader.runTick();
     }
+  }
+
+  private boolean containsHash(long hash) {
+    return hash >= getRoute().startHash() && hash < getRoute().endHash();
+  }
+
+  private void applyEntry(long index, byte[] entry, boolean proposedHere) {
+    gatedEntryBytes -= entry.length;
+    SplitEntry split = SplitEntry.decode(entry);
+    if (split != null) {
+      logGate.close();
+      state.whenWritten(() -> announceSplit(index, split));
+    } else if (proposedHere) {
+      requireNonNull(leader).commitEntry(index, entry);
+    } else {
+      state.applier.addEntry(index, entry, null);
+    }
+    state.applier.applyEntries();
+  }
+
+  private void announceSplit(long index, SplitEntry split) {
+    ShardRow childRow =
+        new ShardRow(split.getChildRoute(getRoute()), index, index, state.shard.copy());
+    ShardRow parentRow =
+        new ShardRow(split.getParentRoute(getRoute()), index, index, state.shard.copy());
+    ShardReplica child = new ShardReplica(context, clock, childRow, /* storeReady= */ false);
+    row = parentRow;
+    Runnable resumeParent = suspendForSplit();
+    Runnable resumeChild = child.suspendForSplit();
+    RangeListener listener = requireNonNull(rangeListener, "the replica has no range listener");
+    listener.onSplit(
+        index,
+        child,
+        () -> {
+          context.writeExecutor.submit(
+              Executors.callable(
+                  () -> ShardRow.writeSplit(context.store, parentRow, childRow), true),
+              result -> {
+                resumeChild.run();
+                resumeParent.run();
+                listener.onRangeChanged();
+              });
+          storeGate.open();
+          child.storeGate.open();
+        });
+  }
+
+  /** Returns the action that restarts from the split's row, unless the state is discarded first. */
+  private Runnable suspendForSplit() {
+    logGate.close();
+    storeGate.close();
+    state.close();
+    AppliedState suspendedState = state;
+    return () -> {
+      if (state == suspendedState) {
+        boolean wasLeader = isLeader();
+        replaceState(row);
+        startState();
+        if (wasLeader) {
+          onLeadershipGained();
+        }
+        logGate.open();
+      }
+    };
   }
 
   private void resumeAfterLoad(CachedStream stream) {
@@ -205,37 +343,88 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     }
   }
 
-  /** Abandons the installation, because the group replays its log from the start instead. */
-  private void restartFromEmptyState() {
-    discardStoredState(() -> state.start());
+  /** Runs {@code callback} once the shard is empty in the store. */
+  private void discardState(Runnable callback) {
+    resetState();
+    ShardRow emptyRow = row;
+    submitWrite(
+        Executors.callable(() -> emptyRow.discardShard(context.store), true),
+        result -> callback.run());
   }
 
-  /** Runs {@code callback} once the store is empty, unless the state is replaced again first. */
-  private void discardStoredState(Runnable callback) {
-    replaceState(ShardRow.createInitial());
-    AppliedState emptyState = state;
-    context.writeExecutor.submit(
-        Executors.callable(() -> ShardRow.discardShard(context.store, route), true),
+  /** Drops {@code callback} if the state is replaced before {@code operation} completes. */
+  private <T> void submitWrite(Callable<T> operation, Consumer<T> callback) {
+    AppliedState submittingState = state;
+    Consumer<T> guardedCallback =
         result -> {
-          if (state == emptyState) {
-            callback.run();
+          if (state == submittingState) {
+            callback.accept(result);
           }
-        });
+        };
+    storeGate.runTask(() -> context.writeExecutor.submit(operation, guardedCallback));
   }
 
-  /** Switches to a state that is not started yet. */
-  private void replaceState(ShardRow row) {
-    onLeadershipLost();
-    if (installExecutor != null) {
-      installExecutor.close();
-      installExecutor = null;
+  private void startState() {
+    storeReady = true;
+    if (group != null) {
+      state.start();
     }
-    state.close();
-    state = new AppliedState(context, route, clock, row, this::resumeAfterLoad);
-    lastIndex = row.appliedIndex();
+  }
+
+  /** Switches to the empty state, and drops all queued entries. */
+  private void resetState() {
+    resetState(ShardRow.createInitial(getRoute(), getRangeIndex()));
+  }
+
+  private void resetState(ShardRow newRow) {
+    replaceState(newRow);
+    lastIndex = newRow.appliedIndex();
+    logGate.reset();
+    gatedEntryBytes = 0;
     for (LongConsumer callback : checkpointCallbacks) {
       context.loop.execute(() -> callback.accept(0));
     }
     checkpointCallbacks.clear();
+  }
+
+  /** Switches to a state that is not started yet. */
+  private void replaceState(ShardRow newRow) {
+    onLeadershipLost();
+    installing = false;
+    storeReady = false;
+    earlierOperationCount = getAppliedOperationCount();
+    state.close();
+    row = newRow;
+    state = new AppliedState(context, clock, newRow, this::resumeAfterLoad);
+  }
+
+  /** An installation into the current state. It does nothing once that state is replaced. */
+  private final class Installation implements SnapshotInstaller {
+    private final AppliedState emptyState = state;
+    private final SnapshotPageWriter pages = new SnapshotPageWriter(context.store, row);
+
+    @Override
+    public void writePage(byte[] page, Runnable callback) {
+      if (state == emptyState) {
+        submitWrite(() -> pages.writePage(page), rowCount -> callback.run());
+      }
+    }
+
+    @Override
+    public void finish(long index, Runnable callback) {
+      if (state == emptyState) {
+        submitWrite(() -> pages.finish(index), installedRow -> adoptRow(installedRow, callback));
+      }
+    }
+
+    private void adoptRow(ShardRow installedRow, Runnable callback) {
+      boolean narrowed = installedRow.route().endHash() < getRoute().endHash();
+      resetState(installedRow);
+      startState();
+      if (narrowed && rangeListener != null) {
+        rangeListener.onRangeChanged();
+      }
+      callback.run();
+    }
   }
 }

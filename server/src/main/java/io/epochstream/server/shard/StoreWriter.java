@@ -31,6 +31,7 @@ final class StoreWriter {
 
   private final ShardContext context;
   private final ShardRoute route;
+  private final long rangeIndex;
   private final ShardState shard;
   private final StreamCache cache;
   private final Subscriptions subscriptions;
@@ -63,19 +64,16 @@ final class StoreWriter {
     }
   }
 
-  StoreWriter(
-      ShardContext context,
-      ShardRoute route,
-      ShardRow row,
-      StreamCache cache,
-      Subscriptions subscriptions) {
+  StoreWriter(ShardContext context, ShardRow row, StreamCache cache, Subscriptions subscriptions) {
     this.context = context;
-    this.route = route;
+    this.route = row.route();
+    this.rangeIndex = row.rangeIndex();
     this.shard = row.state();
     this.cache = cache;
     this.subscriptions = subscriptions;
     writeExecutor = new ScopedExecutor(context.writeExecutor);
-    reclaimer = new Reclaimer(context.store, route, writeExecutor);
+    reclaimer =
+        new Reclaimer(context.store, route, writeExecutor, () -> earliestWrittenDeadlineMs = 0);
     openMemory = new MemoryAccount(context.unwrittenMemory);
     sealedMemory = new MemoryAccount(context.pendingMemory);
     openBatch = new Batch(route);
@@ -196,7 +194,7 @@ final class StoreWriter {
     openMemory.releaseAll();
     if (appliedIndex > sealedIndex) {
       sealedIndex = appliedIndex;
-      batch.rows.putShard(new ShardRow(appliedIndex, shard));
+      batch.rows.putShard(new ShardRow(route, rangeIndex, appliedIndex, shard));
     }
     for (CachedStream stream : batch.streams) {
       stream.sealedChanges = stream.openChanges;

@@ -84,6 +84,18 @@ class DeadlineTest {
   }
 
   @Test
+  void leaderThatStartsWithAWrongClockExpiresNothing() {
+    createStreamWithTtl(DAY_MS);
+    shard.nowMs += 10 * DAY_MS;
+    shard.crashNode(1);
+    shard.nodes.get(1).majorityWallClockMs = TestShard.START_MS;
+    shard.electLeader(1);
+    shard.runFor(1_000);
+
+    assertThat(shard.describeStream("expiring").idleMs()).isLessThanOrEqualTo(1_000);
+  }
+
+  @Test
   void shardTimeIncludesDowntime() {
     createStreamWithTtl(DAY_MS);
     shard.nowMs += 2 * DAY_MS;

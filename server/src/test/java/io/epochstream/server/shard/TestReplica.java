@@ -20,6 +20,7 @@ final class TestReplica implements ReplicaGroup {
   final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   long freeDiskBytes = Long.MAX_VALUE;
+  long majorityWallClockMs = Long.MAX_VALUE;
   boolean receivesEntries = true;
 
   TestReplica(
@@ -43,6 +44,11 @@ final class TestReplica implements ReplicaGroup {
   @Override
   public void confirmLeadership(Runnable callback) {
     confirmations.add(callback);
+  }
+
+  @Override
+  public long getMajorityWallClockMs() {
+    return majorityWallClockMs;
   }
 
   long getCount(ShardCounters.Counter counter) {

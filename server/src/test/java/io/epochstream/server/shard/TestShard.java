@@ -52,6 +52,9 @@ final class TestShard {
     this.route = route;
     random = new Random(seed);
     stores.forEach(store -> nodes.add(startNode(store)));
+    while (log.size() < getLeader().replica.getAppliedIndex()) {
+      log.add(new byte[0]);
+    }
     electLeader(0);
     runUntilIdle();
   }
@@ -183,7 +186,7 @@ final class TestShard {
 
   List<AttemptId> listAttempts(long minIdleMs, int pageSize) {
     List<AttemptId> attempts = new ArrayList<>();
-    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+    for (ScanCursor cursor = new ScanCursor(route.startHash(), ""); cursor != null; ) {
       var page =
           (Response.AttemptPage)
               call(new Query.ListAttempts(cursor, true, true, minIdleMs, pageSize));
@@ -196,7 +199,7 @@ final class TestShard {
 
   List<String> listStreams(String prefix, int pageSize) {
     List<String> names = new ArrayList<>();
-    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+    for (ScanCursor cursor = new ScanCursor(route.startHash(), ""); cursor != null; ) {
       var page =
           (Response.StreamPage) call(new Query.ListStreams(cursor, prefix, true, 0, pageSize));
       page.streams().forEach(stream -> names.add(stream.name()));

@@ -1,6 +1,7 @@
 package io.epochstream.server.shard.store;
 
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Table;
 import java.util.List;
@@ -11,10 +12,16 @@ public record Deadline(long timeMs, String streamName) {
   public static List<Deadline> scan(
       KeyValueReader reader, ShardRoute route, Deadline from, long endMs, int limit) {
     return new KeyRange(Table.STATE, from.getKey(route), new Deadline(endMs, "").getKey(route))
-        .readRows(reader, limit).stream()
-            .map(
-                row -> new Deadline(RowKind.getNumber(row.key(), 0), RowKind.getName(row.key(), 1)))
-            .toList();
+        .readRows(reader, limit).stream().map(row -> ofKey(row.key())).toList();
+  }
+
+  /** Returns false for a row that a split left behind for a stream of the child. */
+  public boolean belongsTo(ShardRoute route) {
+    return StreamHash.hashName(streamName) < route.endHash();
+  }
+
+  static Deadline ofKey(byte[] key) {
+    return new Deadline(RowKind.getNumber(key, 0), RowKind.getName(key, 1));
   }
 
   byte[] getKey(ShardRoute route) {

@@ -1,6 +1,9 @@
 package io.epochstream.server.shard.store;
 
 import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
 
 /**
  * A durable note that some rows are unreachable. It is stored atomically with the change that made
@@ -16,13 +19,23 @@ public record Garbage(StreamId stream, Type type, long from, long to) {
     ATTEMPT(1),
     OFFSETS(2),
     PRODUCERS(3),
-    INCARNATION(4);
+    INCARNATION(4),
+    /**
+     * After a split: the parent's deadline rows for the child's streams, from time {@code from}.
+     */
+    FOREIGN_DEADLINES(5),
+    /** After a split: the child has yet to write their replacements, from hash {@code from}. */
+    MISSING_DEADLINES(6);
 
     private final int id;
 
     Type(int id) {
       this.id = id;
     }
+  }
+
+  static Garbage ofShard(ShardRoute route, Type type, long from) {
+    return new Garbage(new StreamId(route.startHash(), 0), type, from, 0);
   }
 
   static Garbage ofKey(byte[] key) {
@@ -36,7 +49,8 @@ public record Garbage(StreamId stream, Type type, long from, long to) {
     throw new MalformedDataException("unknown garbage type " + typeId);
   }
 
-  byte[] getKey() {
-    return RowKind.GARBAGE.createKey(stream.hash(), stream.incarnation(), type.id, from, to);
+  Mutation toMutation() {
+    byte[] key = RowKind.GARBAGE.createKey(stream.hash(), stream.incarnation(), type.id, from, to);
+    return new Mutation.Put(Table.STATE, key, new byte[0]);
   }
 }

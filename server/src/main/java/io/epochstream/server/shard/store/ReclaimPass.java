@@ -18,12 +18,15 @@ public final class ReclaimPass {
   private static final int MAX_POINT_DELETES = 256;
 
   private final KeyValueStore store;
+  private final ShardRoute route;
   private final List<Mutation> mutations = new ArrayList<>();
   private KeyRange remainingRange;
   private int scanCount;
+  private boolean addedDeadlines;
 
   public ReclaimPass(KeyValueStore store, ShardRoute route) {
     this.store = store;
+    this.route = route;
     this.remainingRange = RowKind.GARBAGE.getShardRange(route);
   }
 
@@ -45,18 +48,33 @@ public final class ReclaimPass {
     return true;
   }
 
+  public boolean hasAddedDeadlines() {
+    return addedDeadlines;
+  }
+
   private void reclaimGarbage(Garbage garbage) {
     StreamId stream = garbage.stream();
     switch (garbage.type()) {
       case ATTEMPT -> deleteRange(stream.getChunkRange(garbage.from(), 0));
       case OFFSETS -> deleteOffsets(stream, garbage.from(), garbage.to());
       case PRODUCERS -> deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
+      case FOREIGN_DEADLINES -> startDeadlineStep().deleteForeignRows(garbage);
+      case MISSING_DEADLINES -> {
+        startDeadlineStep().addMissingRows(garbage);
+        addedDeadlines = true;
+      }
       case INCARNATION -> {
         deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
         deleteRange(RowKind.COMMIT.getStreamRange(stream));
         deleteRange(RowKind.CHUNK.getStreamRange(stream));
       }
     }
+  }
+
+  /** Ends the step after this task, so that the next step finds the task's remainder. */
+  private DeadlineIndexSplit startDeadlineStep() {
+    scanCount = SCANS_PER_STEP;
+    return new DeadlineIndexSplit(store, route, mutations);
   }
 
   /** Keeps the commit row and the chunk that straddle {@code toOffset}. */
@@ -74,8 +92,7 @@ public final class ReclaimPass {
       }
     }
     if (offset < toOffset && !rows.isEmpty()) {
-      Garbage remainder = new Garbage(stream, Garbage.Type.OFFSETS, offset, toOffset);
-      mutations.add(new Mutation.Put(Table.STATE, remainder.getKey(), new byte[0]));
+      mutations.add(new Garbage(stream, Garbage.Type.OFFSETS, offset, toOffset).toMutation());
     }
   }
 

@@ -4,6 +4,7 @@ import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
@@ -13,31 +14,87 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a shard after the log entry at {@code appliedIndex}, apart from its streams. */
-public record ShardRow(long appliedIndex, ShardState state) {
-  public static ShardRow createInitial() {
-    return new ShardRow(0, new ShardState());
+/**
+ * The range and state of a shard after the log entry at {@code appliedIndex}, apart from its
+ * streams. A stored row with index 0 means that any other rows in the range are incomplete.
+ *
+ * @param route the shard's id and range; its node ids are not stored
+ * @param rangeIndex the index of the split that set the range, or 0
+ */
+public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, ShardState state) {
+  public static ShardRow createInitial(ShardRoute route, long rangeIndex) {
+    return new ShardRow(route, rangeIndex, 0, new ShardState());
+  }
+
+  /** Reads the row of the shard that starts where {@code route} does, or creates it. Blocks. */
+  public static ShardRow recover(KeyValueStore store, ShardRoute route) {
+    ShardRow row = read(store, route);
+    if (row == null) {
+      row = createInitial(route, 0);
+      store.write(List.of(row.toMutation()));
+    } else {
+      row.discardIfIncomplete(store);
+    }
+    return row;
+  }
+
+  /** Reads the rows of all shards in the store, in hash order. Blocks. */
+  public static List<ShardRow> recoverAll(KeyValueStore store) {
+    List<ShardRow> rows = new ArrayList<>();
+    store.scan(
+        Table.STATE,
+        RowKind.SHARD.createKey(0),
+        RowKind.SHARD.createKey(StreamHash.END),
+        (key, value) -> rows.add(decode(value)));
+    rows.forEach(row -> row.discardIfIncomplete(store));
+    return rows;
   }
 
   /**
-   * Reads the row of a starting replica. A stored row with index 0 marks an unfinished snapshot
-   * installation, whose rows are deleted. Blocks.
+   * Stores the rows of a split atomically, and schedules the split of the deadline index. Blocks.
    */
-  public static ShardRow recover(KeyValueStore store, ShardRoute route) {
-    ShardRow row = read(store, route);
-    if (row != null && row.appliedIndex == 0) {
-      discardShard(store, route);
-    }
-    return row == null ? createInitial() : row;
+  public static void writeSplit(KeyValueStore store, ShardRow parent, ShardRow child) {
+    store.write(
+        List.of(
+            parent.toMutation(),
+            child.toMutation(),
+            Garbage.ofShard(parent.route, Garbage.Type.FOREIGN_DEADLINES, 0).toMutation(),
+            Garbage.ofShard(child.route, Garbage.Type.MISSING_DEADLINES, child.route.startHash())
+                .toMutation()));
   }
 
-  /** Durably replaces all rows of the shard with the initial shard row. Blocks. */
-  public static void discardShard(KeyValueStore store, ShardRoute route) {
+  /** Durably empties the shard, and keeps its range. Blocks. */
+  public void discardShard(KeyValueStore store) {
+    replaceRows(store, List.of(createInitial(route, rangeIndex).toMutation()));
+  }
+
+  /** Durably deletes all rows of the shard. Blocks. */
+  public void deleteShard(KeyValueStore store) {
+    replaceRows(store, List.of());
+  }
+
+  /** Returns the approximate disk usage of the shard's rows. Blocks. */
+  public long estimateShardBytes(KeyValueStore store) {
+    long bytes = 0;
+    for (RowKind kind : RowKind.values()) {
+      KeyRange range = kind.getShardRange(route);
+      bytes += store.estimateBytes(range.table(), range.fromKey(), range.toKey());
+    }
+    return bytes;
+  }
+
+  private void discardIfIncomplete(KeyValueStore store) {
+    if (appliedIndex == 0) {
+      discardShard(store);
+    }
+  }
+
+  private void replaceRows(KeyValueStore store, List<Mutation> replacements) {
     List<Mutation> mutations = new ArrayList<>();
     for (RowKind kind : RowKind.values()) {
       mutations.add(kind.getShardRange(route).toDeletion());
     }
-    mutations.add(createInitial().toMutation(route));
+    mutations.addAll(replacements);
     store.write(mutations);
     store.flush();
   }
@@ -49,14 +106,26 @@ public record ShardRow(long appliedIndex, ShardState state) {
 
   static ShardRow decode(byte[] value) {
     ByteBuf input = ValueFormat.openValue(value);
-    return new ShardRow(Fields.readVarLong(input), RowCodec.decodeShard(Fields.readBytes(input)));
+    return new ShardRow(
+        new ShardRoute(
+            Fields.readVarInt(input),
+            Fields.readVarLong(input),
+            Fields.readVarLong(input),
+            List.of()),
+        Fields.readVarLong(input),
+        Fields.readVarLong(input),
+        RowCodec.decodeShard(Fields.readBytes(input)));
   }
 
-  Mutation toMutation(ShardRoute route) {
+  Mutation toMutation() {
     byte[] value =
         ValueFormat.encodeValue(
             128,
             output -> {
+              Fields.writeVarLong(output, route.id());
+              Fields.writeVarLong(output, route.startHash());
+              Fields.writeVarLong(output, route.endHash());
+              Fields.writeVarLong(output, rangeIndex);
               Fields.writeVarLong(output, appliedIndex);
               Fields.writeBytes(output, RowCodec.encodeShard(state));
             });

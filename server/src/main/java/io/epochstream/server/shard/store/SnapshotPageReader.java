@@ -19,9 +19,9 @@ public final class SnapshotPageReader implements AutoCloseable {
     ShardRow row = ShardRow.read(snapshot, route);
     appliedIndex = row == null ? 0 : row.appliedIndex();
     // At index 0, any rows belong to an unfinished installation.
-    if (appliedIndex > 0) {
+    if (row != null && appliedIndex > 0) {
       for (RowKind kind : RowKind.values()) {
-        remainingRanges.add(kind.getShardRange(route));
+        remainingRanges.add(kind.getShardRange(row.route()));
       }
     }
   }

@@ -16,11 +16,12 @@ import java.util.List;
 public final class SnapshotPageWriter {
   private final KeyValueStore store;
   private final ShardRoute route;
-  private ShardRow shardRow = ShardRow.createInitial();
+  private ShardRow shardRow;
 
-  public SnapshotPageWriter(KeyValueStore store, ShardRoute route) {
+  public SnapshotPageWriter(KeyValueStore store, ShardRow emptyRow) {
     this.store = store;
-    this.route = route;
+    route = emptyRow.route();
+    shardRow = emptyRow;
   }
 
   /** Returns the number of rows written. */
@@ -37,6 +38,9 @@ public final class SnapshotPageWriter {
       }
       if (kind == RowKind.SHARD) {
         shardRow = ShardRow.decode(value);
+        if (shardRow.route().endHash() > route.endHash()) {
+          throw new MalformedDataException("snapshot of " + shardRow.route() + " exceeds " + route);
+        }
       } else {
         mutations.add(new Mutation.Put(kind.table, key, value));
       }
@@ -47,8 +51,9 @@ public final class SnapshotPageWriter {
 
   /** Makes the installed state durable at {@code appliedIndex}, and returns its shard row. */
   public ShardRow finish(long appliedIndex) {
-    ShardRow row = new ShardRow(appliedIndex, shardRow.state());
-    store.write(List.of(row.toMutation(route)));
+    ShardRow row =
+        new ShardRow(shardRow.route(), shardRow.rangeIndex(), appliedIndex, shardRow.state());
+    store.write(List.of(row.toMutation()));
     store.flush();
     return row;
   }

@@ -37,7 +37,7 @@ public final class WriteBatch {
   }
 
   public void putShard(ShardRow row) {
-    mutations.add(row.toMutation(route));
+    mutations.add(row.toMutation());
   }
 
   /** Stores the stream's row, and moves its deadline row from {@code indexedDeadlineMs}. */
@@ -80,7 +80,7 @@ public final class WriteBatch {
   }
 
   public void putGarbage(Garbage garbage) {
-    setRow(garbage.getKey(), EMPTY_VALUE);
+    mutations.add(garbage.toMutation());
   }
 
   /** Stores the batch and returns its mutation count. Blocks. */
