@@ -1,0 +1,69 @@
+package io.epochstream.cli;
+
+import io.epochstream.server.node.CommandLines;
+import io.epochstream.testkit.cluster.LocalCluster;
+import io.epochstream.testkit.cluster.LocalClusterSettings;
+import io.epochstream.testkit.cluster.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a loopback cluster in the foreground. */
+@Command(
+    name = "dev",
+    description = "Run a cluster on this machine, one process per node, until interrupted.")
+final class DevCommand implements Callable<Integer> {
+  @Option(names = "--nodes", description = "Number of nodes.")
+  int nodeCount = 3;
+
+  @Option(
+      names = "--machines",
+      description =
+          "Number of machines that the nodes are spread over. Default: 3, or the number of nodes if lower.")
+  @Nullable Integer machineCount;
+
+  @Option(
+      names = "--replication-factor",
+      description = "Replicas per shard. Default: 3, or 1 with fewer than 3 machines.")
+  @Nullable Integer replicationFactor;
+
+  @Option(
+      names = "--port",
+      description = "Port of the first node; the others follow it. 0 selects free ports.")
+  int port = CommandLines.DEFAULT_PORT;
+
+  @Option(
+      names = "--data-dir",
+      description = "Directory for the nodes' data, their logs and cluster.json.")
+  Path dataDirectory = Path.of("epochstream-data");
+
+  @Parameters(paramLabel = "SERVER_OPTIONS", description = "Options for every node, after '--'.")
+  List<String> serverOptions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int machines = machineCount != null ? machineCount : Math.min(3, nodeCount);
+    int replicas = replicationFactor != null ? replicationFactor : (machines < 3 ? 1 : 3);
+    LocalClusterSettings settings =
+        LocalClusterSettings.of(dataDirectory)
+            .withTopology(nodeCount, machines, replicas)
+            .withFirstPort(port)
+            .withOptions(List.of(), serverOptions);
+    try (LocalCluster cluster = LocalCluster.start(settings)) {
+      for (NodeProcess node : cluster.getNodes()) {
+        System.out.printf(
+            "node %d  %s  pid %d  log %s%n",
+            node.getInfo().id(), node.getUrl(), node.getProcess().pid(), node.getLogFile());
+      }
+      System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,30 @@
+package io.epochstream.cli;
+
+import io.epochstream.server.node.CommandLines;
+import io.epochstream.server.node.ServerCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code epochstream} command. */
+@Command(
+    name = "epochstream",
+    description = "A replicated stream service for workflow output.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    versionProvider = Main.class,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      DevCommand.class,
+      ServerCommand.class,
+    })
+public final class Main implements IVersionProvider {
+  public static void main(String[] arguments) {
+    System.exit(CommandLines.createCommandLine(new Main()).execute(arguments));
+  }
+
+  @Override
+  public String[] getVersion() {
+    return new String[] {"epochstream " + Main.class.getPackage().getImplementationVersion()};
+  }
+}

@@ -1,0 +1,89 @@
+package io.epochstream.cli;
+
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.StreamAdmin;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamInfo;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Administers streams. */
+@Command(name = "stream", description = "List, describe, close, trim and delete streams.")
+final class StreamCommand {
+  @Command(name = "list", description = "List streams, in hash order.")
+  void listStreams(
+      @Mixin ClientOptions options,
+      @Option(
+              names = "--prefix",
+              paramLabel = "PREFIX",
+              defaultValue = "",
+              description = "Only names that start with this.")
+          String prefix) {
+    try (EpochStreamClient client = options.createClient()) {
+      ScanCursor cursor = ScanCursor.START;
+      while (cursor != null) {
+        Response.StreamPage page = client.getAdmin().listStreams(prefix, cursor).join();
+        page.streams().forEach(stream -> printStream(options, stream));
+        cursor = page.next();
+      }
+    }
+  }
+
+  @Command(name = "describe", description = "Print a stream's metadata.")
+  void describeStream(@Mixin ClientOptions options, @Parameters(paramLabel = "NAME") String name) {
+    printStream(options, options.callAdmin(admin -> admin.describeStream(name)));
+  }
+
+  @Command(
+      name = "close",
+      description =
+          "Refuse further writes. The end marker follows once no prepared attempt remains.")
+  void closeStream(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--reason",
+              paramLabel = "TEXT",
+              defaultValue = "closed",
+              description = "The end marker's reason.")
+          String reason) {
+    printStream(
+        options,
+        options.callAdmin(admin -> admin.closeStream(name, StreamAdmin.ANY_INCARNATION, reason)));
+  }
+
+  @Command(name = "trim", description = "Drop the records below OFFSET.")
+  void trimStream(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "OFFSET") long offset) {
+    printStream(
+        options,
+        options.callAdmin(admin -> admin.trimStream(name, StreamAdmin.ANY_INCARNATION, offset)));
+  }
+
+  @Command(name = "delete", description = "Delete a stream, including its prepared attempts.")
+  void deleteStream(@Mixin ClientOptions options, @Parameters(paramLabel = "NAME") String name) {
+    options.callAdmin(admin -> admin.deleteStream(name, StreamAdmin.ANY_INCARNATION));
+    options.printResult(Map.of("deleted", name), "deleted " + name);
+  }
+
+  private static void printStream(ClientOptions options, StreamInfo stream) {
+    String state = stream.hasEnded() ? "ended" : stream.closed() ? "closing" : "open";
+    options.printResult(
+        stream,
+        "%s  %s  incarnation=%d offsets=%d..%d undecided=%d type=%s"
+            .formatted(
+                stream.name(),
+                state,
+                stream.incarnation(),
+                stream.firstOffset(),
+                stream.nextOffset(),
+                stream.undecidedAttemptCount(),
+                stream.contentType()));
+  }
+}

@@ -1,0 +1,72 @@
+package io.epochstream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.server.node.CommandLines;
+import io.epochstream.server.node.EmbeddedCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminCommandsTest {
+  private static EmbeddedCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = EmbeddedCluster.start(directory, 3);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static String runCommand(int expectedExitCode, String arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    int exitCode =
+        CommandLines.createCommandLine(new Main())
+            .setOut(writer)
+            .setErr(writer)
+            .execute((arguments + " --url=" + cluster.getUrls().get(0)).split(" "));
+    assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+
+  @Test
+  void commitsReadsTrimsClosesAndDeletesStream() throws IOException {
+    try (EpochStreamClient client =
+        EpochStreamClient.builder().url(cluster.getUrls().get(1)).build()) {
+      var writer = client.openAttempt("chat/1", new Epoch(0, 1, 1), Instant.now());
+      writer.append("\"first\"");
+      writer.append("{\"n\":\n2}");
+      writer.prepare();
+    }
+    String writerId =
+        ClientOptions.MAPPER
+            .readTree(runCommand(0, "attempt list --json"))
+            .at("/id/writer")
+            .asText();
+    assertThat(runCommand(0, "tail chat/1 --no-follow")).isEmpty();
+    assertThat(runCommand(0, "attempt commit chat/1 --epoch=0,1,1 --writer=" + writerId))
+        .contains("2 records at offset 0");
+    assertThat(runCommand(1, "attempt abort chat/1 --epoch=0,1,1 --writer=" + writerId))
+        .startsWith("error: OUTCOME_CONFLICT");
+    assertThat(runCommand(0, "stream close chat/1")).contains("ended");
+    assertThat(runCommand(0, "tail chat/1").lines()).containsExactly("\"first\"", "{\"n\": 2}");
+    assertThat(runCommand(0, "stream trim chat/1 1")).contains("offsets=1..2");
+    assertThat(runCommand(0, "tail chat/1 --json"))
+        .contains("\"epoch\":[0,1,1],\"records\":[{\"n\": 2}]", "\"event\":\"end\"");
+    assertThat(runCommand(0, "stream list --prefix=chat/")).startsWith("chat/1 ");
+    runCommand(0, "stream delete chat/1");
+    assertThat(runCommand(1, "stream describe chat/1")).startsWith("error: STREAM_NOT_FOUND");
+  }
+}

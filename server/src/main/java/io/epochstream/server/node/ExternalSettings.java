@@ -1,0 +1,75 @@
+package io.epochstream.server.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+
+/** Reads the server's options from a TOML file and from {@code EPOCHSTREAM_*} variables. */
+final class ExternalSettings {
+  static final String CONFIG_VARIABLE = "EPOCHSTREAM_CONFIG";
+
+  private static final String VARIABLE_PREFIX = "EPOCHSTREAM_";
+  private static final Set<String> OTHER_VARIABLES =
+      Set.of(CONFIG_VARIABLE, "EPOCHSTREAM_URL", "EPOCHSTREAM_TOKEN");
+
+  private ExternalSettings() {}
+
+  /**
+   * Returns values by option name. A variable overrides the file, and an unknown name is an error.
+   */
+  static Map<String, String> readSettings(@Nullable Path file, Map<String, String> environment)
+      throws IOException {
+    Set<String> optionNames =
+        CommandSpec.forAnnotatedObject(new ServerOptions()).optionsMap().keySet();
+    Map<String, String> settings = new TreeMap<>();
+    if (file != null) {
+      checkArgument(Files.isRegularFile(file), "the configuration file %s does not exist", file);
+      for (Map.Entry<String, JsonNode> entry : parseFile(file).properties()) {
+        checkArgument(
+            optionNames.contains("--" + entry.getKey()),
+            "%s has the unknown setting '%s'",
+            file,
+            entry.getKey());
+        JsonNode value = entry.getValue();
+        settings.put(
+            "--" + entry.getKey(),
+            value.isArray()
+                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+                : value.asText());
+      }
+    }
+    environment.forEach(
+        (name, value) -> {
+          if (name.startsWith(VARIABLE_PREFIX) && !OTHER_VARIABLES.contains(name)) {
+            String option =
+                "--"
+                    + name.substring(VARIABLE_PREFIX.length())
+                        .toLowerCase(Locale.ROOT)
+                        .replace('_', '-');
+            checkArgument(
+                optionNames.contains(option), "the environment variable %s names no setting", name);
+            settings.put(option, value);
+          }
+        });
+    return settings;
+  }
+
+  private static JsonNode parseFile(Path file) throws IOException {
+    try {
+      return new TomlMapper().readTree(Files.readString(file).replaceFirst("^\\uFEFF", ""));
+    } catch (IOException e) {
+      throw new IOException(file + " is not TOML in UTF-8: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.epochstream.server.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterators;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Service;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.runtime.netty.NettyNetwork;
+import io.epochstream.runtime.netty.PortListener;
+import io.epochstream.runtime.netty.PortListener.Endpoint;
+import io.epochstream.runtime.netty.ThreadBlockingExecutor;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.RocksDbStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} on real threads, sockets and files. */
+public final class NodeServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final int READ_THREAD_COUNT = 4;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
+
+  /** Closes its resources in the reverse order of their registration. */
+  private final Closer resources = Closer.create();
+
+  private final ServerOptions options;
+  private final RuntimeDecorator decorator;
+  private final Consumer<Throwable> failureHandler;
+  private @Nullable Node node;
+  private @Nullable NettyEventLoop runningShardLoop;
+
+  private NodeServer(
+      ServerOptions options, RuntimeDecorator decorator, Consumer<Throwable> failureHandler) {
+    this.options = options;
+    this.decorator = decorator;
+    this.failureHandler = failureHandler;
+  }
+
+  /**
+   * Starts a node, and returns once it listens.
+   *
+   * @param failureHandler must stop the node; called on any thread after an unrecoverable failure
+   */
+  public static NodeServer start(
+      ServerOptions options, RuntimeDecorator decorator, Consumer<Throwable> failureHandler)
+      throws IOException {
+    NodeServer server = new NodeServer(options, decorator, failureHandler);
+    try {
+      server.startComponents();
+      return server;
+    } catch (CompletionException e) {
+      server.close();
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  private void startComponents() throws IOException {
+    checkArgument(
+        options.ioThreadCount >= 1,
+        "--io-threads is %s, but must be at least 1",
+        options.ioThreadCount);
+    NodeSettings settings = options.createNodeSettings();
+    DataDirectory dataDirectory = new DataDirectory(options.dataDirectory);
+    resources.register(dataDirectory::close);
+    NodeIdentity identity = dataDirectory.loadIdentity(options);
+    KeyValueStore store =
+        dataDirectory.openStore(
+            new RocksDbStore.Settings(options.storeMemoryBytes, options.compression), identity);
+    resources.register(store::close);
+    resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));
+
+    NettyEventLoop shardLoop = new NettyEventLoop("shard", failureHandler);
+    NodeEnvironment environment =
+        decorator.decorateEnvironment(
+            new NodeEnvironment(
+                shardLoop,
+                new NettyNetwork(shardLoop),
+                dataDirectory.getDisk(),
+                store,
+                createExecutor("log", 1, shardLoop),
+                createExecutor("store-write", 1, shardLoop),
+                createExecutor("store-flush", 1, shardLoop),
+                createExecutor("read", READ_THREAD_COUNT, shardLoop)));
+    resources.register(shardLoop::close);
+    node =
+        CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
+            .join();
+    listen(node, shardLoop);
+    runningShardLoop = shardLoop;
+    LOG.info(
+        "Node {} of cluster {} listens on {}",
+        identity.nodeId(),
+        identity.routingTable().clusterId(),
+        options.getAdvertisedAddress());
+  }
+
+  private BlockingExecutor createExecutor(String threadName, int threadCount, EventLoop loop) {
+    ThreadBlockingExecutor executor =
+        new ThreadBlockingExecutor(threadName, threadCount, loop, failureHandler);
+    resources.register(executor::close);
+    return executor;
+  }
+
+  private void listen(Node startedNode, NettyEventLoop shardLoop) throws IOException {
+    List<IoWorker> workers = new ArrayList<>();
+    for (int i = 0; i < options.ioThreadCount; i++) {
+      IoWorker worker =
+          new IoWorker(
+              new NettyEventLoop("io", failureHandler), startedNode, shardLoop, options, decorator);
+      resources.register(worker::close);
+      workers.add(worker);
+    }
+    Endpoint peerEndpoint = Endpoint.ofFramed(shardLoop, startedNode.getReplication()::acceptPeer);
+    Iterator<IoWorker> httpWorkers = Iterators.cycle(workers);
+    Iterator<IoWorker> clientWorkers = Iterators.cycle(workers);
+    PortListener listener =
+        PortListener.bind(
+            workers.get(0).getLoop(),
+            HostAndPort.fromParts(options.host, options.port),
+            service -> {
+              if (service == null) {
+                return httpWorkers.next().getHttpEndpoint();
+              }
+              return service == Service.PEER
+                  ? peerEndpoint
+                  : clientWorkers.next().getClientEndpoint();
+            });
+    resources.register(listener::close);
+  }
+
+  /** Returns whether the node runs, and every local replica has recovered and knows its leader. */
+  public synchronized boolean isReady() {
+    return runningShardLoop != null
+        && CompletableFuture.supplyAsync(requireNonNull(node)::isReady, runningShardLoop).join();
+  }
+
+  /** Hands over leadership, ends the tails, writes a checkpoint and releases all resources. */
+  @Override
+  public synchronized void close() {
+    if (runningShardLoop != null) {
+      CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+      runningShardLoop.execute(() -> requireNonNull(node).shutDown(() -> stopped.complete(true)));
+      runningShardLoop = null;
+      if (!stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+        LOG.warn(
+            "The final checkpoint took over {} s; the next start replays the log",
+            SHUTDOWN_TIMEOUT_SECONDS);
+      }
+    }
+    try {
+      resources.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.epochstream.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs one node in the foreground. SIGTERM shuts it down gracefully. */
+@Command(
+    name = "server",
+    sortOptions = false,
+    description =
+        "Run one node. An option such as --data-dir may also be set as EPOCHSTREAM_DATA_DIR, or as data-dir in the configuration file.")
+public final class ServerCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+  private static final int FAILURE_EXIT_CODE = 70;
+
+  private final RuntimeDecorator decorator;
+
+  @Spec @Nullable CommandSpec spec;
+
+  @Option(
+      names = "--config",
+      description = "TOML file with settings.",
+      defaultValue = "${env:" + ExternalSettings.CONFIG_VARIABLE + "}")
+  @Nullable Path configFile;
+
+  @Mixin ServerOptions commandLineOptions = new ServerOptions();
+
+  public ServerCommand() {
+    this(RuntimeDecorator.NONE);
+  }
+
+  public ServerCommand(RuntimeDecorator decorator) {
+    this.decorator = decorator;
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(CommandLines.createCommandLine(new ServerCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeServer server =
+        NodeServer.start(resolveOptions(System.getenv()), decorator, ServerCommand::haltProcess);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  /**
+   * Combines the command line, {@code environment} and the configuration file, in that precedence.
+   */
+  ServerOptions resolveOptions(Map<String, String> environment) throws IOException {
+    Map<String, String> settings = ExternalSettings.readSettings(configFile, environment);
+    for (OptionSpec option : requireNonNull(spec).commandLine().getParseResult().matchedOptions()) {
+      settings.put(option.longestName(), String.join(",", option.originalStringValues()));
+    }
+    settings.remove("--config");
+    return ServerOptions.parse(
+        settings.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue())
+            .toList());
+  }
+
+  /** A node with a broken invariant or a failed disk must not write or answer anything more. */
+  private static void haltProcess(Throwable failure) {
+    LOG.error("Stopping the node after an unrecoverable failure", failure);
+    Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+  }
+}

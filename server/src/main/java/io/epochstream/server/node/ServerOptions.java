@@ -1,0 +1,97 @@
+package io.epochstream.server.node;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.shard.ReplicaSettings;
+import io.epochstream.storage.RocksDbStore;
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The settings of one node, as they are named on the command line. */
+public final class ServerOptions {
+  @Option(names = "--data-dir", description = "Directory for the node's data.")
+  Path dataDirectory = Path.of("epochstream-data");
+
+  @Option(names = "--host", description = "Address to listen on.")
+  String host = "127.0.0.1";
+
+  @Option(names = "--port", description = "Port for HTTP, clients and peers.")
+  int port = CommandLines.DEFAULT_PORT;
+
+  @Option(
+      names = "--advertise",
+      description = "HOST:PORT at which others reach this node. Default: --host and --port.")
+  @Nullable HostAndPort advertisedAddress;
+
+  @Option(
+      names = "--join",
+      split = ",",
+      paramLabel = "ADDRESS",
+      description =
+          "Nodes of the cluster, asked for its membership if the data directory is empty.")
+  List<HostAndPort> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--machine",
+      description =
+          "Name of the machine. Replicas of a shard never share one. Default: the advertised host.")
+  @Nullable String machine;
+
+  @Option(names = "--zone", description = "Name of the failure zone.")
+  String zone = "";
+
+  @Option(names = "--io-threads", description = "Event loops for client and HTTP connections.")
+  int ioThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+
+  @Option(names = "--stream-memory-bytes", description = "Heap budget for active streams.")
+  long streamMemoryBytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
+
+  @Option(
+      names = "--store-memory-bytes",
+      description = "Native memory for the store's write buffers and block cache.")
+  long storeMemoryBytes = RocksDbStore.Settings.DEFAULT.memoryBytes();
+
+  @Option(
+      names = "--compression",
+      arity = "1",
+      description = "Whether stored records are compressed.")
+  boolean compression = true;
+
+  @Option(
+      names = "--checkpoint-bytes",
+      description = "Log growth between checkpoints. Four times this much log is retained.")
+  long checkpointBytes = ReplicationSettings.DEFAULTS.checkpointBytes();
+
+  @Mixin StreamOptions streams = new StreamOptions();
+
+  /**
+   * Parses the arguments of the {@code server} command, without its file and environment defaults.
+   */
+  public static ServerOptions parse(List<String> arguments) {
+    ServerOptions options = new ServerOptions();
+    CommandLines.createCommandLine(options).parseArgs(arguments.toArray(String[]::new));
+    return options;
+  }
+
+  public HostAndPort getAdvertisedAddress() {
+    return advertisedAddress != null ? advertisedAddress : HostAndPort.fromParts(host, port);
+  }
+
+  NodeSettings createNodeSettings() {
+    ReplicationSettings defaults = ReplicationSettings.DEFAULTS;
+    return new NodeSettings(
+        ReplicaSettings.DEFAULT
+            .withMemoryBudgetBytes(streamMemoryBytes)
+            .withShardSettings(streams.createShardSettings()),
+        defaults.withLogLimits(
+            checkpointBytes,
+            4 * checkpointBytes,
+            Math.min(checkpointBytes, defaults.logCacheBytes())),
+        Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES));
+  }
+}

@@ -1,0 +1,95 @@
+package io.epochstream.server.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.core.ShardSettings;
+import io.epochstream.protocol.Limits;
+import io.epochstream.runtime.netty.FramedConnection;
+import picocli.CommandLine.Option;
+
+/** The limits and timeouts of streams. A shard follows those of its current leader. */
+final class StreamOptions {
+  @Option(
+      names = "--max-name-bytes",
+      description = "Limit on a stream name, producer name or reference.")
+  int maxNameBytes = Limits.DEFAULT.maxNameBytes();
+
+  @Option(names = "--max-record-bytes", description = "Limit on a record.")
+  int maxRecordBytes = Limits.DEFAULT.maxRecordBytes();
+
+  @Option(names = "--max-request-bytes", description = "Limit on a request.")
+  int maxRequestBytes = Limits.DEFAULT.maxRequestBytes();
+
+  @Option(names = "--max-staged-bytes", description = "Limit on the records of one attempt.")
+  long maxStagedBytes = Limits.DEFAULT.maxStagedBytesPerAttempt();
+
+  @Option(
+      names = "--max-concurrent-tasks",
+      description = "Limit on the concurrent tasks of a producer.")
+  int maxConcurrentTasks = Limits.DEFAULT.maxConcurrentTasks();
+
+  @Option(
+      names = "--max-prepared-attempts",
+      description = "Limit on the prepared attempts of a task.")
+  int maxPreparedAttempts = Limits.DEFAULT.maxPreparedAttemptsPerTask();
+
+  @Option(
+      names = "--max-active-producers",
+      description = "Limit on a stream's producers with an undecided attempt.")
+  int maxActiveProducers = Limits.DEFAULT.maxActiveProducers();
+
+  @Option(
+      names = "--max-streams-per-connection",
+      description = "Limit on the streams of one /v1/events request.")
+  int maxStreamsPerConnection = Limits.DEFAULT.maxStreamsPerEventsConnection();
+
+  @Option(
+      names = "--attempt-timeout-ms",
+      description = "How long an attempt may stay unprepared if its open gives no timeout.")
+  long attemptTimeoutMs = ShardSettings.DEFAULT.defaultAttemptTimeoutMs();
+
+  @Option(
+      names = "--retention-ms",
+      description =
+          "How long a stream is kept after its end marker. -1 keeps it until it is deleted.")
+  long retentionMs = ShardSettings.DEFAULT.retentionAfterCloseMs();
+
+  @Option(
+      names = "--clock-skew-ms",
+      description = "How far a workflow engine's clock may be ahead of the cluster's.")
+  long clockSkewMs = ShardSettings.DEFAULT.clockSkewMarginMs();
+
+  @Option(
+      names = "--tombstone-grace-ms",
+      description = "Age at which a deleted stream's tombstone folds into the purge horizon.")
+  long tombstoneGraceMs = ShardSettings.DEFAULT.tombstoneGraceMs();
+
+  Limits createLimits() {
+    checkArgument(
+        maxRecordBytes <= maxRequestBytes
+            && maxRequestBytes <= FramedConnection.MAX_FRAME_BYTES / 2,
+        "--max-request-bytes is %s, but must be between --max-record-bytes, %s, and %s",
+        maxRequestBytes,
+        maxRecordBytes,
+        FramedConnection.MAX_FRAME_BYTES / 2);
+    return new Limits(
+        maxNameBytes,
+        maxRecordBytes,
+        maxRequestBytes,
+        maxStagedBytes,
+        maxConcurrentTasks,
+        maxPreparedAttempts,
+        maxActiveProducers,
+        maxStreamsPerConnection);
+  }
+
+  ShardSettings createShardSettings() {
+    return new ShardSettings(
+        createLimits(),
+        attemptTimeoutMs,
+        retentionMs,
+        clockSkewMs,
+        tombstoneGraceMs,
+        ShardSettings.DEFAULT.maxFutureStartMs());
+  }
+}

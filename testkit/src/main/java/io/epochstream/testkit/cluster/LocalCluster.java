@@ -1,0 +1,125 @@
+package io.epochstream.testkit.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A cluster on the loopback interface, with one process per node. It reuses the data in its
+ * directory, never restarts a node by itself, and stops its nodes when this JVM exits.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final int PROBE_TIMEOUT_MS = 2000;
+
+  private final Path descriptionFile;
+  private final List<NodeProcess> nodes;
+
+  private LocalCluster(Path descriptionFile, List<NodeProcess> nodes) {
+    this.descriptionFile = descriptionFile;
+    this.nodes = nodes;
+  }
+
+  /** Starts the nodes, waits until they serve, and writes {@code cluster.json}. */
+  public static LocalCluster start(LocalClusterSettings settings) throws IOException {
+    LocalCluster cluster =
+        new LocalCluster(
+            settings.dataDirectory().resolve("cluster.json"),
+            NodeProvisioner.provisionNodes(settings));
+    Files.deleteIfExists(cluster.descriptionFile);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-local-cluster"));
+    try {
+      cluster.nodes.forEach(NodeProcess::start);
+      cluster.nodes.forEach(LocalCluster::waitUntilReady);
+      cluster.writeDescription();
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  public List<NodeProcess> getNodes() {
+    return nodes;
+  }
+
+  public List<URI> getUrls() {
+    return nodes.stream().map(NodeProcess::getUrl).toList();
+  }
+
+  public List<HostAndPort> getAddresses() {
+    return nodes.stream().map(node -> node.getInfo().address()).toList();
+  }
+
+  /** Waits until {@code node} has recovered its replicas and knows the leader of each. */
+  public static void waitUntilReady(NodeProcess node) {
+    long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
+    while (!isReady(node)) {
+      checkState(
+          node.isAlive(), "node %s has exited; see %s", node.getInfo().id(), node.getLogFile());
+      checkState(
+          System.nanoTime() - deadline < 0,
+          "node %s is not ready after %s s; see %s",
+          node.getInfo().id(),
+          READY_TIMEOUT.toSeconds(),
+          node.getLogFile());
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+  }
+
+  private static boolean isReady(NodeProcess node) {
+    try {
+      HttpURLConnection connection =
+          (HttpURLConnection)
+              node.getUrl().resolve("/readyz").toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(PROBE_TIMEOUT_MS);
+      connection.setReadTimeout(PROBE_TIMEOUT_MS);
+      try {
+        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void writeDescription() throws IOException {
+    ObjectNode description = JsonNodeFactory.instance.objectNode();
+    ArrayNode entries = description.putArray("nodes");
+    for (NodeProcess node : nodes) {
+      ObjectNode entry =
+          entries
+              .addObject()
+              .put("id", node.getInfo().id())
+              .put("machine", node.getInfo().machine())
+              .put("pid", node.getProcess().pid())
+              .put("httpUrl", node.getUrl().toString())
+              .put("dataDir", node.getDataDirectory().toString());
+      node.getCommand().forEach(entry.putArray("command")::add);
+    }
+    Path temporaryFile = descriptionFile.resolveSibling("cluster.json.tmp");
+    Files.writeString(temporaryFile, description.toPrettyString() + "\n");
+    Files.move(temporaryFile, descriptionFile, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Stops the nodes and keeps their data. */
+  @Override
+  public void close() {
+    nodes.forEach(NodeProcess::requestStop);
+    nodes.forEach(NodeProcess::stop);
+  }
+}

@@ -1,0 +1,14 @@
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <!-- Messages may quote stream names, so control characters are replaced. -->
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'\p{Cc}', '?'}%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="io.microraft" level="ERROR"/>
+  <logger name="io.netty" level="WARN"/>
+  <root level="${epochstream.log.level:-INFO}">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
