@@ -13,6 +13,8 @@ import io.epochstream.server.http.HttpSettings;
 import io.epochstream.server.session.SessionGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One I/O loop, with the client sessions and the HTTP gateway that it serves. */
 final class IoWorker implements AutoCloseable {
@@ -26,6 +28,8 @@ final class IoWorker implements AutoCloseable {
           .withRequestTimeout(Duration.ofSeconds(5))
           .withOverloadTimeout(Duration.ofMillis(200))
           .withSubscriptionTimeout(Duration.ofSeconds(3));
+
+  private static final long CLOSE_TIMEOUT_SECONDS = 2;
 
   private final NettyEventLoop loop;
   private final SessionGroup sessions;
@@ -65,11 +69,16 @@ final class IoWorker implements AutoCloseable {
 
   @Override
   public void close() {
-    loop.execute(
-        () -> {
-          gateway.close();
-          channel.close();
-        });
+    // A stopping loop may close its sockets before it runs queued tasks, so wait for the tails to
+    // end.
+    CompletableFuture.runAsync(
+            () -> {
+              gateway.close();
+              channel.close();
+            },
+            loop)
+        .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
     loop.close();
   }
 }
