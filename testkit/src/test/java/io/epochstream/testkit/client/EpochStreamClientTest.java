@@ -1,0 +1,296 @@
+package io.epochstream.testkit.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.epochstream.client.AttemptWriter;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.EpochStreamException;
+import io.epochstream.client.FencedException;
+import io.epochstream.client.Outcome;
+import io.epochstream.client.OutcomeSource;
+import io.epochstream.client.ResolverOptions;
+import io.epochstream.client.StreamAdmin;
+import io.epochstream.client.StreamClosedException;
+import io.epochstream.client.StreamNotFoundException;
+import io.epochstream.client.StreamReader;
+import io.epochstream.client.UnavailableException;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.server.node.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Flow;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The blocking client against a three-node cluster on real sockets. */
+class EpochStreamClientTest {
+  private static EmbeddedCluster cluster;
+
+  private final Map<AttemptId, Outcome> outcomes = new ConcurrentHashMap<>();
+  private final Map<String, String> endReasons = new ConcurrentHashMap<>();
+  private final EpochStreamClient client =
+      createBuilder()
+          .maxBufferBytes(256 << 10)
+          .outcomeSource(
+              new OutcomeSource() {
+                @Override
+                public Outcome getOutcome(AttemptInfo attempt) {
+                  return outcomes.getOrDefault(attempt.id(), Outcome.UNKNOWN);
+                }
+
+                @Override
+                public Optional<String> getEndReason(String stream, String reference) {
+                  return Optional.ofNullable(endReasons.get(stream));
+                }
+              })
+          .build();
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = EmbeddedCluster.start(directory, 3);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void closeClient() {
+    client.close();
+  }
+
+  @Test
+  void retryWithdrawsAndFencesItsPredecessor() {
+    try (StreamReader reader =
+        client.openReader("retry", TailView.PROVISIONAL, TailPosition.START)) {
+      assertThat(reader.next()).isInstanceOf(TailEvent.CaughtUp.class);
+      AttemptWriter zombie = writeRecords("retry", 1, 1, "1");
+      assertThat(reader.next()).isInstanceOf(TailEvent.Provisional.class);
+      AttemptWriter retry = writeRecords("retry", 1, 2, "2");
+      assertThat(reader.next())
+          .isEqualTo(new TailEvent.Withdraw("retry", "workflow", zombie.getId().epoch()));
+      assertThat(reader.next()).isInstanceOf(TailEvent.Provisional.class);
+
+      zombie.append("3");
+      assertThatThrownBy(zombie::flush).isInstanceOf(FencedException.class);
+      assertThatThrownBy(zombie::prepare).isInstanceOf(FencedException.class);
+      retry.prepareAndClose();
+      assertThat(retry.commit()).isEqualTo(new Response.Committed(0, 1));
+      assertThat(reader)
+          .toIterable()
+          .hasExactlyElementsOfTypes(TailEvent.Commit.class, TailEvent.End.class);
+    }
+    assertThat(readToEnd(client.openReader("retry"))).containsExactly("2");
+    assertThatThrownBy(writeRecords("retry", 2, 1)::prepare)
+        .isInstanceOf(StreamClosedException.class);
+  }
+
+  @Test
+  void successorAndResolverDeliverLostOutcomes() {
+    for (int task = 1; task <= 2; task++) {
+      AttemptWriter writer = writeRecords("lost", task, 1, Integer.toString(task));
+      writer.prepare();
+      outcomes.put(writer.getId(), Outcome.COMPLETED);
+    }
+    assertThat(client.getAdmin().describeStream("lost").join().nextOffset()).isEqualTo(1);
+    endReasons.put("lost", "completed");
+    client.startResolver(ResolverOptions.DEFAULT.withIdleThreshold(Duration.ofMillis(100)));
+    assertThat(readToEnd(client.openReader("lost"))).containsExactly("1", "2");
+  }
+
+  @Test
+  void sweepClosesTheIdleStreamOfAnEndedWorkflow() {
+    commitAttempt(writeRecords("idle", 1, 1, "1"));
+    endReasons.put("idle", "terminated");
+    client.startResolver(ResolverOptions.DEFAULT.withSweep(Duration.ofMillis(100), 100_000));
+    assertThat(readToEnd(client.openReader("idle"))).containsExactly("1");
+    assertThat(client.getAdmin().describeStream("idle").join().endReason()).isEqualTo("terminated");
+  }
+
+  @Test
+  void attemptLargerThanTheBufferReachesAReaderThatWasNotReading() {
+    StreamReader stalledReader = client.openReader("large");
+    List<String> expected =
+        new ArrayList<>(IntStream.range(0, 100_000).mapToObj(Integer::toString).toList());
+    expected.add(50_000, '"' + "x".repeat(Limits.DEFAULT.maxRecordBytes() - 2) + '"');
+    commitAttempt(writeRecords("large", 1, 1, expected.toArray(String[]::new)));
+    for (int task = 2; task < 100; task++) {
+      expected.add("-" + task);
+      commitAttempt(writeRecords("large", task, 1, "-" + task));
+    }
+    client.getAdmin().closeStream("large", StreamAdmin.ANY_INCARNATION, "done").join();
+    assertThat(readToEnd(stalledReader).equals(expected)).isTrue();
+  }
+
+  @Test
+  void writersAndReadersSurviveRollingAndFullRestarts() throws IOException {
+    StreamReader reader = client.openReader("failover");
+    List<String> expected = new ArrayList<>();
+    int task = 0;
+    for (List<Integer> restartedNodes :
+        List.of(List.of(0), List.of(1), List.of(2), List.of(0, 1, 2))) {
+      AttemptWriter writer = writeRecords("failover", ++task, 1, task + "0");
+      restartedNodes.forEach(cluster::stopNode);
+      writer.append(task + "1");
+      if (restartedNodes.size() == 1) {
+        writer.flush();
+      }
+      for (int index : restartedNodes) {
+        cluster.startNode(index);
+      }
+      commitAttempt(writer);
+      expected.addAll(List.of(task + "0", task + "1"));
+      cluster.waitUntilReady();
+    }
+    client.getAdmin().closeStream("failover", StreamAdmin.ANY_INCARNATION, "done").join();
+    assertThat(readToEnd(reader)).isEqualTo(expected);
+  }
+
+  @Test
+  void invalidRecordFailsItsAttempt() {
+    AttemptWriter writer = writeRecords("invalid", 1, 1, "1", "{not json");
+    assertThatThrownBy(writer::prepare)
+        .isInstanceOf(EpochStreamException.class)
+        .hasMessageContaining("INVALID_REQUEST");
+    writer.abort();
+    assertThat(client.getAdmin().describeStream("invalid").join().undecidedAttemptCount()).isZero();
+    assertThatThrownBy(writeRecords("\ud800", 1, 1)::flush)
+        .hasMessageContaining("unpaired surrogate");
+  }
+
+  @Test
+  void trimAndDeleteEndReadersWithExceptions() {
+    StreamAdmin admin = client.getAdmin();
+    commitAttempt(writeRecords("admin/1", 1, 1, "0", "1", "2"));
+    List<StreamInfo> streams = new ArrayList<>();
+    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+      Response.StreamPage page = admin.listStreams("admin/", cursor).join();
+      streams.addAll(page.streams());
+      cursor = page.next();
+    }
+    assertThat(streams).map(StreamInfo::name).containsExactly("admin/1");
+    long incarnation = streams.get(0).incarnation();
+    assertThat(admin.trimStream("admin/1", incarnation, 2).join().firstOffset()).isEqualTo(2);
+    assertThatThrownBy(
+            client.openReader("admin/1", TailView.COMMITTED, new TailPosition(incarnation, 1))
+                ::next)
+        .hasMessageContaining("OFFSET_TRIMMED");
+
+    StreamReader reader = client.openReader("admin/1", TailView.COMMITTED, TailPosition.NOW);
+    assertThat(reader.next()).isEqualTo(new TailEvent.CaughtUp("admin/1", 3));
+    admin.deleteStream("admin/1", incarnation).join();
+    assertThatThrownBy(reader::next).isInstanceOf(StreamNotFoundException.class);
+  }
+
+  @Test
+  void publisherHonorsDemandAndRejectsAnInvalidRequest() {
+    commitAttempt(writeRecords("flow", 1, 1, "1"));
+    commitAttempt(writeRecords("flow", 2, 1, "2"));
+    List<Object> signals = new CopyOnWriteArrayList<>();
+    CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
+    client
+        .createPublisher("flow", TailView.COMMITTED, TailPosition.START)
+        .subscribe(
+            new Flow.Subscriber<>() {
+              @Override
+              public void onSubscribe(Flow.Subscription started) {
+                subscription.complete(started);
+              }
+
+              @Override
+              public void onNext(TailEvent event) {
+                signals.add(event);
+              }
+
+              @Override
+              public void onError(Throwable error) {
+                signals.add(error);
+              }
+
+              @Override
+              public void onComplete() {
+                signals.add("complete");
+              }
+            });
+    subscription.join().request(1);
+    await().atMost(Duration.ofMinutes(1)).until(() -> !signals.isEmpty());
+    subscription.join().request(0);
+    await().atMost(Duration.ofMinutes(1)).until(() -> signals.size() > 1);
+    assertThat(signals)
+        .hasExactlyElementsOfTypes(TailEvent.Records.class, IllegalArgumentException.class);
+  }
+
+  @Test
+  void closeFailsWaitingAndLaterCalls() {
+    StreamReader reader = client.openReader("absent");
+    assertThat(reader.next()).isInstanceOf(TailEvent.CaughtUp.class);
+    AttemptWriter writer = writeRecords("closed-client", 1, 1, "1");
+    client.close();
+    assertThatThrownBy(reader::next).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(writer::prepare).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> client.getAdmin().describeStream("absent").join())
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void builderNamesInvalidSettings() {
+    assertThatThrownBy(() -> EpochStreamClient.builder().build()).hasMessage("url is required");
+    assertThatThrownBy(() -> createBuilder().url("https://127.0.0.1:1"))
+        .hasMessageContaining("https://127.0.0.1:1");
+    assertThatThrownBy(() -> createBuilder().linger(Duration.ofMillis(-1)))
+        .hasMessageContaining("linger");
+  }
+
+  private static EpochStreamClient.Builder createBuilder() {
+    return EpochStreamClient.builder().url(cluster.getUrls().get(0));
+  }
+
+  private AttemptWriter writeRecords(String stream, long task, long attempt, String... records) {
+    AttemptWriter writer = client.openAttempt(stream, new Epoch(1, task, attempt), Instant.now());
+    List.of(records).forEach(writer::append);
+    return writer;
+  }
+
+  private static void commitAttempt(AttemptWriter writer) {
+    writer.prepare();
+    writer.commit();
+  }
+
+  private static List<String> readToEnd(StreamReader reader) {
+    List<String> records = new ArrayList<>();
+    reader.forEachRemaining(
+        event -> {
+          if (event instanceof TailEvent.Records committed) {
+            assertThat(committed.offset()).isEqualTo(records.size());
+            committed.records().toList().forEach(record -> records.add(new String(record, UTF_8)));
+          }
+        });
+    return records;
+  }
+}
