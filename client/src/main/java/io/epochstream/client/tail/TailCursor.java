@@ -1,6 +1,5 @@
 package io.epochstream.client.tail;
 
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
@@ -33,7 +32,7 @@ public final class TailCursor implements Cancellable {
   private final Map<AttemptKey, Long> deliveredCounts = new LinkedHashMap<>(2);
 
   private TailPosition position;
-  private String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
+
   private long initialTailOffset;
   private long describedSnapshotCount;
   private int pendingRequestCount;
@@ -63,11 +62,6 @@ public final class TailCursor implements Cancellable {
   /** Returns the position after all delivered events, including the one being delivered. */
   public TailPosition getPosition() {
     return position;
-  }
-
-  /** Returns the stream's content type, which is known before the first record is delivered. */
-  public String getContentType() {
-    return contentType;
   }
 
   /** Returns whether every committed record that the hub knows of has been delivered. */
@@ -149,7 +143,7 @@ public final class TailCursor implements Cancellable {
   private void bindIncarnation(StreamInfo info, long offset) {
     boolean created = started && position.incarnation() == 0;
     position = new TailPosition(info.incarnation(), offset);
-    contentType = info.contentType();
+
     if (created && !closed) {
       listener.onCreated(info);
     }
