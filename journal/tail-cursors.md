@@ -26,6 +26,12 @@ were compared on paper; only the chosen one was built.
 - The feed keeps no records. On a stream that commits more often than a read's round trip, a reader may keep paging
   instead of going live. It then gets committed records one round trip late, and may skip their provisional copies.
 
+## Stalled readers, measured
+
+On a three-node local cluster, 1,000 readers of one node stopped reading while 100 kB records were appended (one run).
+After 150, 300 and 450 MB, that node's heap after a full collection was 167, 193 and 195 MiB, its replicas included, and
+its direct buffers stayed at 15 MiB. Its committed heap reached 3.2 GiB, which was garbage: the heap had no small limit.
+
 ## Event ids
 
 An id holds only committed positions. Including each attempt's count would let a resume skip the `reset`, but ids would
