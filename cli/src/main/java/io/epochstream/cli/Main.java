@@ -17,6 +17,10 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DevCommand.class,
       ServerCommand.class,
+      TailCommand.class,
+      StreamCommand.class,
+      AttemptCommand.class,
+      ClusterCommand.class,
     })
 public final class Main implements IVersionProvider {
   public static void main(String[] arguments) {
