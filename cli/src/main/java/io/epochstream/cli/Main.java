@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.class,
     scope = ScopeType.INHERIT,
     subcommands = {
+      BenchCommand.class,
       DevCommand.class,
       ServerCommand.class,
       TailCommand.class,

@@ -52,7 +52,7 @@ final class IoWorker implements AutoCloseable {
             List.of(options.getAdvertisedAddress()),
             GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
-    new NodeEndpoints(node, shardLoop).addRoutes(gateway);
+    new NodeEndpoints(node, shardLoop, options.dataDirectory).addRoutes(gateway);
   }
 
   NettyEventLoop getLoop() {

@@ -7,9 +7,13 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.http.Access;
 import io.epochstream.server.http.HttpExchange;
 import io.epochstream.server.http.HttpGateway;
+import io.epochstream.server.shard.ShardCounters;
+import io.epochstream.server.usage.ProcessUsage;
 import io.netty.handler.codec.http.HttpMethod;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -17,15 +21,25 @@ import java.util.function.Supplier;
 final class NodeEndpoints {
   private final Node node;
   private final EventLoop shardLoop;
+  private final Path dataDirectory;
 
-  NodeEndpoints(Node node, EventLoop shardLoop) {
+  NodeEndpoints(Node node, EventLoop shardLoop, Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
     this.node = node;
     this.shardLoop = shardLoop;
   }
 
-  record NodeStatus(int nodeId, boolean ready, List<GroupStatus> replicas) {}
+  record NodeStatus(
+      int nodeId, boolean ready, long receivedAppendCount, List<GroupStatus> replicas) {}
+
+  /** Reads {@code /proc} and the data directory, which blocks, off the event loops. */
+  private void sendUsage(HttpExchange exchange) {
+    CompletableFuture.supplyAsync(() -> ProcessUsage.readCurrentJvm(dataDirectory))
+        .thenAcceptAsync(usage -> exchange.sendJson(200, usage), exchange.getLoop());
+  }
 
   void addRoutes(HttpGateway gateway) {
+    gateway.addRoute(HttpMethod.GET, "/v1/node/usage", Access.Action.ADMIN, this::sendUsage);
     addRoute(
         gateway,
         "/healthz",
@@ -43,6 +57,9 @@ final class NodeEndpoints {
             new NodeStatus(
                 node.getDirectory().getLocalNodeId(),
                 node.isReady(),
+                node.getShardContext()
+                    .getCounters()
+                    .getCount(ShardCounters.Counter.RECEIVED_APPENDS),
                 node.getReplication().getGroupStatuses()),
         (exchange, status) -> exchange.sendJson(200, status));
     addRoute(

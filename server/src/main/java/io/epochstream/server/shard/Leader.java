@@ -183,6 +183,9 @@ final class Leader {
   private void submitCommand(Command command, Consumer<Response> callback) {
     if (command instanceof Command.Open open) {
       catchUpClock(open.startedAtMs());
+    } else if (command instanceof Command.Append append) {
+      context.counters.addCount(
+          ShardCounters.Counter.RECEIVED_APPENDS, append.records().getRecordCount());
     }
     CachedStream stream = state.cache.getStream(command.stream(), command);
     if (stream.blockedRequests == null && prepareStream(stream, command)) {

@@ -4,6 +4,8 @@ package io.epochstream.server.shard;
 public final class ShardCounters {
   /** A kind of event. */
   public enum Counter {
+    /** Records that attempts sent to this node as their leader, including resent ones. */
+    RECEIVED_APPENDS,
     /** Commands that this node refused with {@code FENCED}. */
     FENCED_WRITES,
     /** Outcomes that this node refused because they contradict a known one. */

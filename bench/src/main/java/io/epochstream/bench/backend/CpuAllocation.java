@@ -1,0 +1,122 @@
+package io.epochstream.bench.backend;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Enforces {@code server_cores} with CPU affinity. Each machine gets its own CPUs, rounded down, so
+ * a failed machine's part is unavailable to the others. The generator gets the remaining CPUs.
+ */
+public final class CpuAllocation {
+  public static final CpuAllocation UNLIMITED = new CpuAllocation(List.of(), 0, 0);
+
+  private static final Logger LOG = LoggerFactory.getLogger(CpuAllocation.class);
+  private static final String ALLOWED_CPUS_KEY = "Cpus_allowed_list:";
+  private static final int IDLE_TICKS_COLUMN = 4;
+  private static final long LOAD_SAMPLE_MS = 300;
+
+  /** The usable CPUs, those of the servers first. */
+  private final List<Integer> cpus;
+
+  private final int cpusPerMachine;
+  private final int machineCount;
+
+  CpuAllocation(List<Integer> cpus, int cpusPerMachine, int machineCount) {
+    this.cpus = cpus;
+    this.cpusPerMachine = cpusPerMachine;
+    this.machineCount = machineCount;
+  }
+
+  /**
+   * Gives the idlest CPUs to the servers. Returns {@link #UNLIMITED} where affinity is unavailable.
+   */
+  public static CpuAllocation allocateCores(double serverCores, int machineCount)
+      throws InterruptedException {
+    int cpusPerMachine = (int) (serverCores / machineCount);
+    if (cpusPerMachine == 0) {
+      return UNLIMITED;
+    }
+    try {
+      List<Integer> cpus = readAllowedCpus();
+      if (new ProcessBuilder("taskset", "-c", cpus.get(0).toString(), "true").start().waitFor()
+          != 0) {
+        return UNLIMITED;
+      }
+      Map<Integer, Long> before = readIdleTicks();
+      Thread.sleep(LOAD_SAMPLE_MS);
+      Map<Integer, Long> after = readIdleTicks();
+      // Coarse steps keep the natural order, and so the cache locality, on an idle machine.
+      cpus.sort(
+          Comparator.comparingLong(
+              cpu ->
+                  Math.round((before.getOrDefault(cpu, 0L) - after.getOrDefault(cpu, 0L)) / 10.0)));
+      return new CpuAllocation(cpus, cpusPerMachine, machineCount);
+    } catch (IOException e) {
+      LOG.debug("CPU affinity is unavailable", e);
+      return UNLIMITED;
+    }
+  }
+
+  /** Returns the number of CPUs that the servers can use, or 0 without a limit. */
+  public int getServerCpuCount() {
+    return Math.min(cpus.size(), cpusPerMachine * machineCount);
+  }
+
+  /** Returns the command prefix for a machine's processes. Machines share CPUs on a small host. */
+  public List<String> getMachinePrefix(int machineIndex) {
+    return createPrefix(
+        IntStream.range(0, cpusPerMachine)
+            .mapToObj(i -> cpus.get((machineIndex * cpusPerMachine + i) % cpus.size()))
+            .distinct()
+            .toList());
+  }
+
+  /**
+   * Returns the generator's command prefix, which is empty if too few CPUs remain for its threads.
+   */
+  public List<String> getGeneratorPrefix(int threadCount) {
+    List<Integer> remaining = cpus.subList(getServerCpuCount(), cpus.size());
+    return remaining.size() > threadCount ? createPrefix(remaining) : List.of();
+  }
+
+  private static List<String> createPrefix(List<Integer> cpus) {
+    return cpus.isEmpty() ? List.of() : List.of("taskset", "-c", Joiner.on(',').join(cpus));
+  }
+
+  private static List<Integer> readAllowedCpus() throws IOException {
+    String line =
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(text -> text.startsWith(ALLOWED_CPUS_KEY))
+            .findFirst()
+            .orElseThrow(() -> new IOException("/proc/self/status has no " + ALLOWED_CPUS_KEY));
+    List<Integer> cpus = new ArrayList<>();
+    for (String range :
+        Splitter.on(',').trimResults().split(line.substring(ALLOWED_CPUS_KEY.length()))) {
+      int[] bounds = Splitter.on('-').splitToStream(range).mapToInt(Integer::parseInt).toArray();
+      IntStream.rangeClosed(bounds[0], bounds[bounds.length - 1]).forEach(cpus::add);
+    }
+    return cpus;
+  }
+
+  private static Map<Integer, Long> readIdleTicks() throws IOException {
+    Map<Integer, Long> ticks = new HashMap<>();
+    for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
+      if (line.matches("cpu\\d+ .*")) {
+        List<String> columns = Splitter.on(' ').splitToList(line.substring("cpu".length()));
+        ticks.put(Integer.valueOf(columns.get(0)), Long.valueOf(columns.get(IDLE_TICKS_COLUMN)));
+      }
+    }
+    return ticks;
+  }
+}

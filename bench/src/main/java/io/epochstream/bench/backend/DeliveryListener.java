@@ -1,0 +1,32 @@
+package io.epochstream.bench.backend;
+
+import io.epochstream.protocol.Epoch;
+
+/** Receives what a server sends on one reader connection. */
+public interface DeliveryListener {
+  void onRecords(long offset, String producer, Epoch epoch, DeliveredRecords records);
+
+  void onProvisional(String producer, Epoch epoch, long sequence, DeliveredRecords records);
+
+  void onCommit(String producer, Epoch epoch, long offset, long recordCount);
+
+  void onWithdraw(String producer, Epoch epoch);
+
+  void onReset();
+
+  /** The server has delivered everything up to {@code tailOffset}, its tail at the connect. */
+  void onCaughtUp(long tailOffset);
+
+  void onKeepAlive();
+
+  void onEnd(long offset);
+
+  /** The connection failed, went silent or was closed by the server. A resume may succeed. */
+  void onDisconnect(long retryDelayNanos);
+
+  /** The server no longer has the requested position. The connection is closed. */
+  void onPositionGone(String detail);
+
+  /** The server sent something that its interface does not allow. The connection is closed. */
+  void onProtocolError(String detail);
+}

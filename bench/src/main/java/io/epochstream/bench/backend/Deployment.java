@@ -1,0 +1,53 @@
+package io.epochstream.bench.backend;
+
+import io.epochstream.bench.workload.TimedEvent;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The running servers of a {@link Target}. Thread-safe. */
+public interface Deployment extends AutoCloseable {
+  List<URI> getUrls();
+
+  /** Returns the totals of all servers, or null if they are unknown. */
+  @Nullable ServerUsage readUsage();
+
+  default boolean supportsEvent(TimedEvent.Kind kind) {
+    return false;
+  }
+
+  /**
+   * Injects a supported server event, and blocks until it is undone. Overlapping events run on
+   * separate threads.
+   *
+   * @return the affected machines
+   */
+  default List<String> runEvent(TimedEvent event, OutageListener listener)
+      throws IOException, InterruptedException {
+    throw new UnsupportedOperationException("event " + event.kind().getTomlName());
+  }
+
+  /** Returns the unexpected failures of servers so far, such as a crash. */
+  default List<String> getFailures() {
+    return List.of();
+  }
+
+  /** Stops the servers that this deployment started. */
+  @Override
+  void close();
+
+  /** Learns when a power loss, pause or partition starts and ends. */
+  @FunctionalInterface
+  interface OutageListener {
+    void onOutageChanged(Set<URI> servers, boolean started);
+  }
+
+  /**
+   * The resources that servers use.
+   *
+   * @param cpuSeconds user and kernel time, cumulative across restarts
+   */
+  record ServerUsage(double cpuSeconds, long memoryBytes, long diskBytes) {}
+}

@@ -1,0 +1,34 @@
+package io.epochstream.bench.backend;
+
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the reader connections of one partition. All calls and callbacks are on its event loop. */
+public interface ReaderTransport {
+  /** Starts to connect to {@code server}. No method of {@code listener} is called inline. */
+  ReaderConnection connect(URI server, Subscription subscription, DeliveryListener listener);
+
+  /**
+   * What a reader asks for.
+   *
+   * @param resumeToken the position of an earlier connection, which overrides {@code fromStart}
+   * @param readBytesPerSecond the read throttle, or 0 for none
+   */
+  record Subscription(
+      String stream,
+      boolean provisional,
+      boolean fromStart,
+      @Nullable String resumeToken,
+      double readBytesPerSecond) {}
+
+  /** One connection. Its listener gets no call after {@link #close} or {@link #leaveHalfOpen}. */
+  interface ReaderConnection {
+    /** Returns the position after the last delivery, or null if the server has named none. */
+    @Nullable String getResumeToken();
+
+    void close();
+
+    /** Stops reading and leaves the socket open, so that the server sees no disconnect. */
+    void leaveHalfOpen();
+  }
+}

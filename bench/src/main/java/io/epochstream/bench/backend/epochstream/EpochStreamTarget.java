@@ -1,0 +1,59 @@
+package io.epochstream.bench.backend.epochstream;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
+import io.epochstream.bench.backend.CpuAllocation;
+import io.epochstream.bench.backend.Deployment;
+import io.epochstream.bench.backend.ReaderTransport;
+import io.epochstream.bench.backend.Target;
+import io.epochstream.bench.workload.Workload;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.runtime.netty.NettyNetwork;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Epochstream, with workers on the Java client's defaults and readers on server-sent events. */
+public final class EpochStreamTarget implements Target {
+  private static final long MIN_KEEP_ALIVE_MS = 500;
+  private static final long MAX_KEEP_ALIVE_MS = 15_000;
+
+  @Override
+  public String getName() {
+    return "epochstream";
+  }
+
+  @Override
+  public Deployment startServers(
+      Workload workload, Topology topology, CpuAllocation cpus, Path dataDirectory)
+      throws IOException {
+    return new LocalDeployment(workload, topology, cpus, dataDirectory);
+  }
+
+  @Override
+  public Deployment attachToServers(List<URI> urls) {
+    return new RemoteDeployment(urls);
+  }
+
+  @Override
+  public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls) {
+    List<HostAndPort> seeds =
+        urls.stream().map(url -> HostAndPort.fromString(url.getAuthority())).toList();
+    return new RoutingChannel(loop, new NettyNetwork(loop), seeds, ChannelOptions.DEFAULT);
+  }
+
+  /** Readers ask for keep-alives often enough to detect silence within the failover limit. */
+  @Override
+  public ReaderTransport createReaderTransport(NettyEventLoop loop, Workload workload) {
+    long failoverMs = Math.round(workload.limits().readerFailoverP99Ms());
+    return new SseTransport(
+        loop,
+        failoverMs == 0
+            ? MAX_KEEP_ALIVE_MS
+            : Longs.constrainToRange(failoverMs / 2, MIN_KEEP_ALIVE_MS, MAX_KEEP_ALIVE_MS));
+  }
+}

@@ -1,0 +1,116 @@
+package io.epochstream.bench.backend.epochstream;
+
+import io.epochstream.bench.backend.CpuAllocation;
+import io.epochstream.bench.backend.Deployment;
+import io.epochstream.bench.backend.DescriptorLimit;
+import io.epochstream.bench.backend.Target;
+import io.epochstream.bench.backend.UsageAccumulator;
+import io.epochstream.bench.reader.Readers;
+import io.epochstream.bench.workload.TimedEvent;
+import io.epochstream.bench.workload.Workload;
+import io.epochstream.server.usage.ProcessUsage;
+import io.epochstream.testkit.cluster.LocalCluster;
+import io.epochstream.testkit.cluster.LocalClusterSettings;
+import io.epochstream.testkit.cluster.NodeProcess;
+import io.epochstream.testkit.fault.FaultInjectingNode;
+import io.epochstream.testkit.fault.FaultInjector;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster of processes on this host, sized and limited for one workload. */
+final class LocalDeployment implements Deployment {
+  private static final int REPLICATION_FACTOR = 3;
+
+  private final LocalCluster cluster;
+  private final FaultInjector injector;
+  private final ServerEvents events;
+  private final NodeApi api = new NodeApi();
+  private final UsageAccumulator usage = new UsageAccumulator();
+  private final boolean measuresLiveHeap;
+
+  LocalDeployment(
+      Workload workload, Target.Topology topology, CpuAllocation cpus, Path dataDirectory)
+      throws IOException {
+    measuresLiveHeap = workload.limits().maxMemoryGrowth() > 0;
+    int nodeCount =
+        topology.nodeCount() > 0
+            ? topology.nodeCount()
+            : computeNodeCount(workload, topology.machineCount());
+    LocalClusterSettings settings = LocalClusterSettings.of(dataDirectory);
+    cluster =
+        LocalCluster.start(
+            settings
+                .withTopology(nodeCount, topology.machineCount(), REPLICATION_FACTOR)
+                .withLauncher(
+                    hasServerEvents(workload)
+                        ? FaultInjectingNode.class.getName()
+                        : settings.mainClass(),
+                    cpus::getMachinePrefix)
+                .withOptions(
+                    measuresLiveHeap ? List.of("-XX:+AlwaysPreTouch") : List.of(),
+                    List.of("--retention-ms=" + Math.round(workload.retentionSeconds() * 1000))));
+    injector = new FaultInjector(cluster);
+    events = new ServerEvents(workload, cluster, injector, api);
+  }
+
+  /** Returns enough nodes for all connections, also while one machine is down. */
+  private static int computeNodeCount(Workload workload, int machineCount) {
+    int maxSockets = DescriptorLimit.getMaxSocketCount();
+    int readersPerNode = Math.max(maxSockets / 10, maxSockets - workload.engine().workers());
+    double readerSockets =
+        (double) workload.getReaderCount() + Readers.estimateHalfOpenCount(workload);
+    int availableMachines = machineCount - (hasServerEvents(workload) ? 1 : 0);
+    return machineCount
+        * (int) Math.max(1, Math.ceil(readerSockets / readersPerNode / availableMachines));
+  }
+
+  private static boolean hasServerEvents(Workload workload) {
+    return workload.getMeasuredEvents().stream().anyMatch(event -> event.kind().isServerEvent());
+  }
+
+  @Override
+  public List<URI> getUrls() {
+    return cluster.getUrls();
+  }
+
+  @Override
+  public synchronized @Nullable ServerUsage readUsage() {
+    if (measuresLiveHeap) {
+      api.fetchUsage(getUrls(), usage);
+    } else {
+      for (NodeProcess node : cluster.getNodes()) {
+        ProcessUsage nodeUsage =
+            ProcessUsage.readProcess(node.getProcess().toHandle(), node.getDataDirectory());
+        if (nodeUsage != null) {
+          usage.updateUsage(node.getUrl(), nodeUsage);
+        }
+      }
+    }
+    return usage.getTotal(cluster.getNodes().size());
+  }
+
+  @Override
+  public List<String> getFailures() {
+    return injector.getCrashes();
+  }
+
+  @Override
+  public boolean supportsEvent(TimedEvent.Kind kind) {
+    return events.supportsEvent(kind);
+  }
+
+  @Override
+  public List<String> runEvent(TimedEvent event, OutageListener listener)
+      throws IOException, InterruptedException {
+    return events.runEvent(event, listener);
+  }
+
+  @Override
+  public void close() {
+    events.close();
+    cluster.close();
+  }
+}

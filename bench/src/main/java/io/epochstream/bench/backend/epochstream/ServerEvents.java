@@ -1,0 +1,110 @@
+package io.epochstream.bench.backend.epochstream;
+
+import io.epochstream.bench.backend.Deployment;
+import io.epochstream.bench.measure.Timeline;
+import io.epochstream.bench.workload.TimedEvent;
+import io.epochstream.bench.workload.Workload;
+import io.epochstream.testkit.cluster.LocalCluster;
+import io.epochstream.testkit.cluster.NodeProcess;
+import io.epochstream.testkit.fault.FaultInjector;
+import io.epochstream.testkit.fault.FaultInjector.Fault;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Translates a workload's server events into faults of a local cluster. Thread-safe. */
+final class ServerEvents implements AutoCloseable {
+  private final FaultInjector injector;
+  private final MachineChooser chooser;
+  private final ScheduledExecutorService loadSampler = Executors.newSingleThreadScheduledExecutor();
+
+  ServerEvents(Workload workload, LocalCluster cluster, FaultInjector injector, NodeApi api) {
+    this.injector = injector;
+    chooser = new MachineChooser(workload, cluster.getNodes(), injector.getMachines(), api);
+    if (workload.getMeasuredEvents().stream()
+        .anyMatch(event -> event.target() == TimedEvent.MachineSelector.BUSIEST)) {
+      loadSampler.scheduleAtFixedRate(chooser::sampleLoad, 0, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  boolean supportsEvent(TimedEvent.Kind kind) {
+    return kind == TimedEvent.Kind.SERVER_COLD_CACHE
+        ? injector.canEvictPageCache()
+        : kind != TimedEvent.Kind.SERVER_ADD;
+  }
+
+  List<String> runEvent(TimedEvent event, Deployment.OutageListener listener)
+      throws IOException, InterruptedException {
+    long durationNanos = Timeline.secondsToNanos(event.forSeconds());
+    switch (event.kind()) {
+      case SERVER_COLD_CACHE -> injector.evictPageCache();
+      case SERVER_ROLLING_RESTART -> restartMachines(durationNanos);
+      default -> {
+        List<String> machines = chooser.chooseMachines(event);
+        try (Fault unused = injectFault(event, machines, listener)) {
+          TimeUnit.NANOSECONDS.sleep(durationNanos);
+        }
+        return machines;
+      }
+    }
+    return injector.getMachines();
+  }
+
+  @Override
+  public void close() {
+    loadSampler.shutdownNow();
+  }
+
+  private Fault injectFault(
+      TimedEvent event, List<String> machines, Deployment.OutageListener listener)
+      throws IOException {
+    return switch (event.kind()) {
+      case SERVER_SLOW_DISK ->
+          injector.slowDisks(
+              machines, Duration.ofNanos(Timeline.millisToNanos(event.fsyncDelayMs())));
+      case SERVER_CLOCK_STEP -> injector.stepClocks(machines, event.offsetMs());
+      default -> injectOutage(event, machines, listener);
+    };
+  }
+
+  private Fault injectOutage(
+      TimedEvent event, List<String> machines, Deployment.OutageListener listener)
+      throws IOException {
+    Set<URI> servers =
+        injector.getNodesOf(machines).stream().map(NodeProcess::getUrl).collect(Collectors.toSet());
+    listener.onOutageChanged(servers, true);
+    Fault fault =
+        switch (event.kind()) {
+          case SERVER_POWER_LOSS -> injector.cutPower(machines, false);
+          case SERVER_REPLACE -> injector.cutPower(machines, true);
+          case SERVER_PAUSE -> injector.pauseMachines(machines);
+          case SERVER_PARTITION ->
+              injector.partitionMachines(machines, event.direction() == TimedEvent.Direction.BOTH);
+          default -> throw new IllegalArgumentException(event.kind() + " is not an outage");
+        };
+    return () -> {
+      fault.close();
+      listener.onOutageChanged(servers, false);
+    };
+  }
+
+  /**
+   * Spreads the restarts over {@code durationNanos}. Each also waits until the previous one is
+   * ready.
+   */
+  private void restartMachines(long durationNanos) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    List<String> machines = injector.getMachines();
+    for (int i = 0; i < machines.size(); i++) {
+      TimeUnit.NANOSECONDS.sleep(
+          startNanos + durationNanos / machines.size() * i - System.nanoTime());
+      injector.restartMachine(machines.get(i));
+    }
+  }
+}

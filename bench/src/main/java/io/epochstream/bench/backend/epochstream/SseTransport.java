@@ -1,0 +1,65 @@
+package io.epochstream.bench.backend.epochstream;
+
+import com.google.common.net.UrlEscapers;
+import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.ReaderTransport;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.runtime.netty.NettyTransport;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Connects readers to {@code /v1/events}, with one TCP connection each. */
+final class SseTransport implements ReaderTransport {
+  private final Bootstrap bootstrap;
+  private final long keepAliveMs;
+  private final Map<URI, InetSocketAddress> addresses = new HashMap<>();
+
+  /** Creates a transport that asks servers for a comment after {@code keepAliveMs} without data. */
+  SseTransport(NettyEventLoop loop, long keepAliveMs) {
+    this.keepAliveMs = keepAliveMs;
+    bootstrap =
+        new Bootstrap().group(loop.getDelegate()).channel(NettyTransport.getSocketChannelClass());
+  }
+
+  @Override
+  public ReaderConnection connect(
+      URI server, Subscription subscription, DeliveryListener listener) {
+    InetSocketAddress address =
+        addresses.computeIfAbsent(
+            server, url -> new InetSocketAddress(url.getHost(), url.getPort()));
+    SseConnection connection = new SseConnection(bootstrap, subscription, keepAliveMs, listener);
+    connection.sendRequest(address, createRequest(server, subscription));
+    return connection;
+  }
+
+  private HttpRequest createRequest(URI server, Subscription subscription) {
+    String path =
+        "/v1/events?caughtUp=true&keepAliveMs="
+            + keepAliveMs
+            + "&stream="
+            + UrlEscapers.urlFormParameterEscaper().escape(subscription.stream())
+            + (subscription.provisional() ? "&view=provisional" : "")
+            + (subscription.fromStart() ? "" : "&offset=now");
+    HttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER);
+    request
+        .headers()
+        .set(HttpHeaderNames.HOST, server.getAuthority())
+        .set(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM);
+    if (subscription.resumeToken() != null) {
+      request.headers().set("Last-Event-ID", subscription.resumeToken());
+    }
+    return request;
+  }
+}

@@ -1,0 +1,269 @@
+package io.epochstream.bench.generator;
+
+import com.google.common.hash.Hashing;
+import io.epochstream.bench.backend.Target;
+import io.epochstream.bench.measure.Counter;
+import io.epochstream.bench.measure.Latency;
+import io.epochstream.bench.measure.Measurements;
+import io.epochstream.bench.measure.Recorder;
+import io.epochstream.bench.measure.Timeline;
+import io.epochstream.bench.reader.ReaderContext;
+import io.epochstream.bench.reader.Readers;
+import io.epochstream.bench.schedule.PartitionId;
+import io.epochstream.bench.schedule.Producers;
+import io.epochstream.bench.workload.EngineParameters;
+import io.epochstream.bench.workload.TimedEvent;
+import io.epochstream.bench.workload.Workload;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.testkit.engine.AttemptSchedule;
+import io.epochstream.testkit.engine.EngineCounter;
+import io.epochstream.testkit.engine.EngineListener;
+import io.epochstream.testkit.engine.EngineOptions;
+import io.epochstream.testkit.engine.FaultRates;
+import io.epochstream.testkit.engine.StepProfile;
+import io.epochstream.testkit.engine.Workflow;
+import io.epochstream.testkit.engine.WorkflowEngine;
+import io.epochstream.testkit.history.CheckResult;
+import io.epochstream.testkit.history.History;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One part of the load: an engine with its workers, streams, readers and checker. Partitions share
+ * nothing. Every call, also of the constructor, is on the partition's event loop.
+ */
+final class Partition implements EngineListener {
+  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
+
+  private final Workload workload;
+  private final NettyEventLoop loop;
+  private final Recorder recorder = new Recorder();
+  private final History history;
+  private final WorkflowEngine engine;
+  private final Producers producers;
+  private final Readers readers;
+  private final Set<AttemptSchedule> uncommittedAttempts = new HashSet<>();
+  private final List<String> readerViolations = new ArrayList<>();
+  private long readerViolationCount;
+  private long acknowledgedAppendCount;
+  private @Nullable GeneratorResult result;
+
+  /** Creates the partition and starts its preload. */
+  Partition(GeneratorPlan plan, int index, NettyEventLoop loop) throws IOException {
+    this.loop = loop;
+    workload = plan.workload();
+    PartitionId id = new PartitionId(index, plan.partitionCount());
+    SplittableRandom random =
+        new SplittableRandom(
+            Hashing.murmur3_128()
+                .newHasher()
+                .putLong(workload.seed())
+                .putInt(index)
+                .hash()
+                .asLong());
+    Target target = Target.getByName(plan.target());
+    history =
+        plan.historyDirectory() == null
+            ? History.create(loop::nanoTime)
+            : History.record(loop::nanoTime, plan.historyDirectory(), index, id.count());
+    engine =
+        new WorkflowEngine(
+            loop,
+            () -> target.openChannel(loop, plan.urls()),
+            createEngineOptions(workload, id, random.nextLong()),
+            history,
+            this);
+    producers = new Producers(workload, id, plan.streamPrefix(), engine, recorder, random.split());
+    ReaderContext context =
+        new ReaderContext(
+            loop,
+            target.createReaderTransport(loop, workload),
+            history,
+            recorder,
+            this::addReaderViolation);
+    readers = new Readers(workload, id, plan.urls(), producers, context, random.split());
+    producers.preloadStreams();
+  }
+
+  private static EngineOptions createEngineOptions(Workload workload, PartitionId id, long seed) {
+    EngineParameters engine = workload.engine();
+    return new EngineOptions(
+        seed,
+        id.getItemCount(engine.workers()),
+        Math.round(engine.taskTimeoutMs()),
+        Math.round(engine.retryBackoffMs()),
+        Math.round(workload.retentionSeconds() * 1000),
+        new FaultRates(
+            engine.attemptFailureRate(),
+            engine.lostOutcomeRate(),
+            engine.zombieRate(),
+            engine.zombiePauseMs()::sample,
+            engine.terminateRate(),
+            engine.duplicateAppendRate(),
+            engine.replayRate()));
+  }
+
+  void startLoad(long warmupStartNanos) {
+    Timeline timeline = new Timeline(workload, warmupStartNanos);
+    recorder.setTimeline(timeline);
+    readers.startSessions(Math.min(loop.nanoTime(), warmupStartNanos), warmupStartNanos);
+    producers.startArrivals(warmupStartNanos);
+    for (TimedEvent event : workload.getMeasuredEvents()) {
+      if (!event.kind().isServerEvent()) {
+        engine.schedule(
+            timeline.getEventNanos(event), () -> applyEvent(event, timeline.getEventNanos(event)));
+      }
+    }
+    engine.schedule(timeline.getEndNanos() + DRAIN_POLL_NANOS, this::drainLoad);
+  }
+
+  Readers getReaders() {
+    return readers;
+  }
+
+  GeneratorStatus takeStatus() {
+    return new GeneratorStatus(
+        producers.getPendingPreloadRecordCount(),
+        acknowledgedAppendCount,
+        readers.getSessionCount(),
+        history.getViolationCount() + readerViolationCount,
+        recorder.takeRecentVisibility(),
+        result);
+  }
+
+  private void applyEvent(TimedEvent event, long nanos) {
+    long forNanos = Timeline.secondsToNanos(event.forSeconds());
+    switch (event.kind()) {
+      case WORKER_LOSS ->
+          engine.loseWorkers(
+              event.share(), Timeline.secondsToNanos(event.spreadSeconds()), forNanos);
+      case WORKER_PAUSE -> engine.pauseWorkers(event.share(), forNanos);
+      case ATTEMPT_FAILURES -> engine.failAttempts(event.share(), forNanos);
+      case LOAD_BURST -> {
+        producers.startBurst(nanos, event.factor());
+        engine.schedule(
+            nanos + forNanos, () -> producers.endBurst(nanos + forNanos, event.factor()));
+      }
+      case RERANK -> {
+        producers.shuffleRanks();
+        readers.onRanksShuffled();
+      }
+      case READER_DISCONNECT -> readers.applyDisconnectEvent(event, nanos);
+      default -> throw new IllegalArgumentException(event.kind() + " is a server event");
+    }
+  }
+
+  /** Waits for the samples of the measured period, then reads every stream back. */
+  private void drainLoad() {
+    Timeline timeline = recorder.getTimeline();
+    long nowNanos = loop.nanoTime();
+    if ((!uncommittedAttempts.isEmpty() && nowNanos < timeline.getDrainEndNanos())
+        || (readers.hasOpenSamples()
+            && nowNanos < timeline.getEndNanos() + readers.getDeliveryTimeoutNanos())) {
+      engine.schedule(nowNanos + DRAIN_POLL_NANOS, this::drainLoad);
+      return;
+    }
+    readers.close();
+    // Steps retry for as long as the store is down. Their streams then stay unverified.
+    Cancellable timeout = loop.schedule(READ_BACK_TIMEOUT_NANOS, this::finishRun);
+    engine.stopSteps(
+        () -> {
+          timeout.cancel();
+          engine.readBack(READ_BACK_TIMEOUT_NANOS, this::finishRun);
+        });
+  }
+
+  private void finishRun() {
+    if (result != null) {
+      return;
+    }
+    engine.close();
+    CheckResult check = history.finish();
+    Map<String, Long> counts = new LinkedHashMap<>();
+    counts.put("STREAMS_CHECKED", check.streamCount());
+    counts.put("RECORDS_CHECKED", check.receivedRecordCount());
+    for (EngineCounter counter : EngineCounter.values()) {
+      counts.put(counter.name(), engine.getCounters().get(counter));
+    }
+    List<String> violations = new ArrayList<>(readerViolations);
+    check.violations().forEach(violation -> violations.add(violation.toString()));
+    Measurements measurements = Measurements.createEmpty();
+    measurements.addAll(recorder.getMeasurements());
+    result =
+        new GeneratorResult(
+            measurements,
+            check.violationCount() + readerViolationCount,
+            violations,
+            check.unverifiedStreamCount(),
+            counts);
+  }
+
+  private void addReaderViolation(String description) {
+    if (readerViolationCount++ < CheckResult.MAX_LISTED_VIOLATIONS) {
+      readerViolations.add(description);
+    }
+  }
+
+  @Override
+  public void onStepFinished(Workflow workflow, StepProfile profile, long scheduledNanos) {
+    producers.finishStep(workflow, scheduledNanos);
+  }
+
+  @Override
+  public void onWorkflowEnding(Workflow workflow, long scheduledNanos, boolean terminated) {
+    producers.replaceWorkflow(workflow);
+    readers.onWorkflowEnding(workflow, scheduledNanos, terminated);
+  }
+
+  @Override
+  public void onCompletionDue(AttemptSchedule attempt) {
+    if (recorder.getTimeline().isLimited(attempt.getCompletionNanos())) {
+      uncommittedAttempts.add(attempt);
+      recorder.addCount(
+          Counter.RECORDS_SCHEDULED_TO_COMMIT,
+          attempt.getCompletionNanos(),
+          attempt.getRecordCount());
+    }
+    readers.onCompletionDue(attempt);
+  }
+
+  @Override
+  public void onWithdrawalDue(AttemptSchedule attempt) {
+    readers.onWithdrawalDue(attempt);
+  }
+
+  @Override
+  public void onAppendsAcknowledged(AttemptSchedule attempt, int fromSequence, int toSequence) {
+    long nowNanos = loop.nanoTime();
+    acknowledgedAppendCount += toSequence - fromSequence;
+    recorder.addCount(Counter.ACKNOWLEDGED_APPENDS, nowNanos, toSequence - fromSequence);
+    for (int sequence = fromSequence; sequence < toSequence; sequence++) {
+      long scheduledNanos = attempt.getRecordNanos(sequence);
+      recorder.recordLatency(Latency.APPEND_ACK, scheduledNanos, nowNanos - scheduledNanos);
+    }
+  }
+
+  @Override
+  public void onCommitAcknowledged(AttemptSchedule attempt, long offset) {
+    if (uncommittedAttempts.remove(attempt)
+        && loop.nanoTime() <= recorder.getTimeline().getDrainEndNanos()) {
+      recorder.addCount(
+          Counter.RECORDS_COMMITTED, attempt.getCompletionNanos(), attempt.getRecordCount());
+    }
+  }
+
+  @Override
+  public void onTimerLag(long lagNanos) {
+    recorder.recordLatency(Latency.GENERATOR_LAG, loop.nanoTime() - lagNanos, lagNanos);
+  }
+}

@@ -1,0 +1,184 @@
+package io.epochstream.bench.reader;
+
+import io.epochstream.bench.measure.Latency;
+import io.epochstream.bench.measure.Recorder;
+import io.epochstream.testkit.engine.AttemptSchedule;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Times the deliveries to one reader.
+ *
+ * <p>A delivery becomes <em>expected</em> at its scheduled time, if the reader is sampling then. It
+ * yields exactly one sample: on arrival, or an infinite one in {@link #expireExpectations}. A slow
+ * server therefore cannot improve its percentiles by delivering less.
+ */
+final class ReaderLatencies {
+  private static final long NEVER = AttemptSchedule.NEVER;
+
+  private final String groupName;
+  private final boolean provisional;
+  private final Recorder recorder;
+  private final List<TrackedAttempt> attempts = new ArrayList<>(1);
+  private long samplingStartNanos = NEVER;
+  private long terminationNanos = NEVER;
+
+  private static final class TrackedAttempt {
+    final AttemptSchedule schedule;
+    boolean commitExpected;
+    boolean withdrawalExpected;
+    boolean displayed;
+    long nextSequence;
+    long committedBytes;
+
+    TrackedAttempt(AttemptSchedule schedule) {
+      this.schedule = schedule;
+    }
+  }
+
+  ReaderLatencies(String groupName, boolean provisional, Recorder recorder) {
+    this.groupName = groupName;
+    this.provisional = provisional;
+    this.recorder = recorder;
+  }
+
+  /** Expects what is scheduled from {@code nowNanos} on. No effect while already sampling. */
+  void startSampling(long nowNanos) {
+    samplingStartNanos = Math.min(samplingStartNanos, nowNanos);
+  }
+
+  /** Adds no further expectations, and keeps the present ones. */
+  void stopSampling() {
+    samplingStartNanos = NEVER;
+  }
+
+  void expectCommit(AttemptSchedule schedule) {
+    if (isSampled(schedule.getCompletionNanos()) && schedule.getRecordCount() > 0) {
+      trackAttempt(schedule).commitExpected = true;
+    }
+  }
+
+  void expectWithdrawal(AttemptSchedule schedule) {
+    if (provisional && isSampled(schedule.getWithdrawalNanos())) {
+      trackAttempt(schedule).withdrawalExpected = true;
+    }
+  }
+
+  void expectEndMarker(long scheduledNanos) {
+    if (isSampled(scheduledNanos)) {
+      terminationNanos = scheduledNanos;
+    }
+  }
+
+  boolean hasExpectations() {
+    return terminationNanos != NEVER
+        || attempts.stream()
+            .anyMatch(
+                attempt ->
+                    attempt.commitExpected || (attempt.withdrawalExpected && attempt.displayed));
+  }
+
+  void onProvisional(AttemptSchedule schedule, long endSequence, long nowNanos) {
+    TrackedAttempt attempt = trackAttempt(schedule);
+    attempt.displayed = true;
+    sampleRecords(attempt, endSequence, nowNanos);
+  }
+
+  /** Handles the committed records of {@code schedule} below {@code endSequence}. */
+  void onCommitted(AttemptSchedule schedule, long endSequence, long payloadBytes, long nowNanos) {
+    TrackedAttempt attempt = trackAttempt(schedule);
+    attempt.committedBytes += payloadBytes;
+    if (provisional) {
+      sampleRecords(attempt, endSequence, nowNanos);
+    }
+    if (endSequence >= schedule.getRecordCount()) {
+      attempts.remove(attempt);
+      sampleCommit(attempt, nowNanos - attempt.committedBytes * Recorder.TRANSFER_NANOS_PER_BYTE);
+    }
+  }
+
+  void onWithdraw(AttemptSchedule schedule, long nowNanos) {
+    TrackedAttempt attempt = trackAttempt(schedule);
+    hideAttempt(attempt, nowNanos);
+    // After a refused write, the engine runs the same schedule again under a new epoch.
+    if (schedule.getWithdrawalNanos() != NEVER) {
+      attempts.remove(attempt);
+    }
+  }
+
+  void onReset(long nowNanos) {
+    attempts.forEach(attempt -> hideAttempt(attempt, nowNanos));
+  }
+
+  void onEndMarker(long nowNanos) {
+    if (terminationNanos != NEVER) {
+      recordSample(Latency.UNREPORTED_OUTCOME, terminationNanos, nowNanos);
+      terminationNanos = NEVER;
+    }
+  }
+
+  /** Records an infinite sample for each expected delivery. */
+  void expireExpectations() {
+    attempts.forEach(attempt -> sampleCommit(attempt, NEVER));
+    onReset(NEVER);
+    onEndMarker(NEVER);
+    discardExpectations();
+  }
+
+  /** Stops sampling and forgets the expectations, because another latency covers this interval. */
+  void discardExpectations() {
+    stopSampling();
+    attempts.clear();
+    terminationNanos = NEVER;
+  }
+
+  private boolean isSampled(long scheduledNanos) {
+    return scheduledNanos >= samplingStartNanos
+        && recorder.getTimeline().isMeasured(scheduledNanos);
+  }
+
+  private TrackedAttempt trackAttempt(AttemptSchedule schedule) {
+    for (int i = attempts.size() - 1; i >= 0; i--) {
+      if (attempts.get(i).schedule.equals(schedule)) {
+        return attempts.get(i);
+      }
+    }
+    TrackedAttempt attempt = new TrackedAttempt(schedule);
+    attempts.add(attempt);
+    return attempt;
+  }
+
+  private void sampleRecords(TrackedAttempt attempt, long endSequence, long nowNanos) {
+    while (attempt.nextSequence < Math.min(endSequence, attempt.schedule.getRecordCount())) {
+      long scheduledNanos = attempt.schedule.getRecordNanos((int) attempt.nextSequence++);
+      if (scheduledNanos >= samplingStartNanos) {
+        recordSample(Latency.PROVISIONAL, scheduledNanos, nowNanos);
+      }
+    }
+  }
+
+  private void sampleCommit(TrackedAttempt attempt, long deliveryNanos) {
+    long scheduledNanos = attempt.schedule.getCompletionNanos();
+    if (attempt.commitExpected && attempt.schedule.isOutcomeLost()) {
+      recordSample(Latency.UNREPORTED_OUTCOME, scheduledNanos, deliveryNanos);
+    } else if (attempt.commitExpected) {
+      recorder.recordCommitVisibility(
+          groupName, scheduledNanos, getLatencyNanos(scheduledNanos, deliveryNanos));
+    }
+  }
+
+  private void hideAttempt(TrackedAttempt attempt, long deliveryNanos) {
+    if (attempt.withdrawalExpected && attempt.displayed) {
+      recordSample(Latency.WITHDRAW, attempt.schedule.getWithdrawalNanos(), deliveryNanos);
+    }
+    attempt.displayed = false;
+  }
+
+  private void recordSample(Latency latency, long scheduledNanos, long deliveryNanos) {
+    recorder.recordLatency(latency, scheduledNanos, getLatencyNanos(scheduledNanos, deliveryNanos));
+  }
+
+  private static long getLatencyNanos(long scheduledNanos, long deliveryNanos) {
+    return deliveryNanos == NEVER ? Recorder.INFINITE_NANOS : deliveryNanos - scheduledNanos;
+  }
+}

@@ -1,0 +1,317 @@
+package io.epochstream.bench.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.bench.backend.DeliveredRecords;
+import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
+import io.epochstream.bench.backend.ReaderTransport.Subscription;
+import io.epochstream.bench.measure.Counter;
+import io.epochstream.bench.measure.Latency;
+import io.epochstream.bench.measure.Recorder;
+import io.epochstream.bench.measure.Timeline;
+import io.epochstream.bench.workload.ReaderGroup;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.testkit.engine.AttemptSchedule;
+import io.epochstream.testkit.engine.Workflow;
+import io.epochstream.testkit.history.ReaderHistory;
+import java.net.URI;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reader of one stream, across its connections. It passes every delivery to the checker, times
+ * catch-up and failover, and resumes by itself when a connection fails. {@link ReaderSchedule}
+ * decides when it connects and leaves.
+ */
+final class ReaderSession implements DeliveryListener {
+  private static final long NEVER = AttemptSchedule.NEVER;
+
+  private final Readers readers;
+  private final ReaderContext context;
+  private final ReaderGroup group;
+  private final Workflow workflow;
+  private final boolean fromStart;
+  private final Runnable onEnded;
+  private final ReaderHistory history;
+  private final ReaderLatencies latencies;
+  private @Nullable ReaderConnection connection;
+  private @Nullable URI server;
+  private @Nullable String resumeToken;
+  private Cancellable retryTimer = () -> {};
+  private boolean connectionCaughtUp;
+  private long tailOffsetAtConnect;
+
+  /** The next committed offset, or -1 until the server has named one. */
+  private long nextOffset;
+
+  private @Nullable AttemptSchedule lastCommittedAttempt;
+  private long lastAttemptOffset;
+  private long catchUpStartNanos = NEVER;
+  private long catchUpBytes;
+  private long failoverStartNanos = NEVER;
+
+  /** The offset that ends a failover on a connection that has outlasted its server's outage. */
+  private long recoveryOffset = Long.MAX_VALUE;
+
+  /** Creates a session that runs {@code onEnded} when the server has nothing more for it. */
+  ReaderSession(
+      Readers readers, ReaderGroup group, Workflow workflow, boolean fromStart, Runnable onEnded) {
+    this.readers = readers;
+    this.group = group;
+    this.workflow = workflow;
+    this.fromStart = fromStart;
+    this.onEnded = onEnded;
+    context = readers.getContext();
+    nextOffset = fromStart ? 0 : ReaderHistory.FROM_TAIL;
+    history =
+        context.history().startReader(workflow.getStream(), group.isProvisional(), nextOffset);
+    latencies = new ReaderLatencies(group.name(), group.isProvisional(), context.recorder());
+  }
+
+  Workflow getWorkflow() {
+    return workflow;
+  }
+
+  ReaderLatencies getLatencies() {
+    return latencies;
+  }
+
+  boolean isCaughtUp() {
+    return connection != null && connectionCaughtUp;
+  }
+
+  /** Returns whether a sample of the measured period has started and not ended. */
+  boolean hasOpenSamples() {
+    Timeline timeline = context.recorder().getTimeline();
+    return timeline.isMeasured(catchUpStartNanos)
+        || timeline.isMeasured(failoverStartNanos)
+        || latencies.hasExpectations();
+  }
+
+  void connect(long scheduledNanos) {
+    catchUpStartNanos = scheduledNanos;
+    catchUpBytes = 0;
+    if (isThrottled()) {
+      catchUpStartNanos = NEVER;
+    }
+    history.onResume();
+    openConnection(null);
+  }
+
+  /** Goes offline. Open samples count as infinite. */
+  void disconnect(boolean halfOpen) {
+    retryTimer.cancel();
+    latencies.expireExpectations();
+    finishCatchUp(NEVER);
+    if (connection != null) {
+      resumeToken = connection.getResumeToken();
+      if (halfOpen) {
+        readers.leaveHalfOpen(connection);
+      } else {
+        connection.close();
+      }
+      connection = null;
+    }
+  }
+
+  void close() {
+    disconnect(false);
+    history.stop();
+  }
+
+  void onOutageStarted(Set<URI> servers, long nanos) {
+    if (isCaughtUp() && servers.contains(server) && !isThrottled()) {
+      latencies.discardExpectations();
+      failoverStartNanos = Math.min(failoverStartNanos, nanos);
+      recoveryOffset = Long.MAX_VALUE;
+    }
+  }
+
+  void onOutageEnded(Set<URI> servers) {
+    if (isCaughtUp() && servers.contains(server) && failoverStartNanos != NEVER) {
+      recoveryOffset = context.history().getKnownTailOffset(workflow.getStream());
+    }
+  }
+
+  @Override
+  public void onRecords(long offset, String producer, Epoch epoch, DeliveredRecords records) {
+    history.onRecords(offset, producer, epoch, records.getRanges());
+    handleCommitted(
+        workflow.findAttempt(producer, epoch),
+        offset,
+        records.getRecordCount(),
+        records.getPayloadBytes());
+  }
+
+  @Override
+  public void onCommit(String producer, Epoch epoch, long offset, long recordCount) {
+    history.onCommit(producer, epoch, offset, recordCount);
+    handleCommitted(workflow.findAttempt(producer, epoch), offset, recordCount, 0);
+  }
+
+  @Override
+  public void onProvisional(String producer, Epoch epoch, long sequence, DeliveredRecords records) {
+    history.onProvisional(producer, epoch, sequence, records.getRanges());
+    long nowNanos = countDelivery(records.getRecordCount(), records.getPayloadBytes());
+    AttemptSchedule attempt = workflow.findAttempt(producer, epoch);
+    if (attempt != null && !isThrottled()) {
+      latencies.onProvisional(attempt, sequence + records.getRecordCount(), nowNanos);
+    }
+    checkRecovery();
+  }
+
+  @Override
+  public void onWithdraw(String producer, Epoch epoch) {
+    history.onWithdraw(producer, epoch);
+    AttemptSchedule attempt = workflow.findAttempt(producer, epoch);
+    if (attempt != null && !isThrottled()) {
+      latencies.onWithdraw(attempt, context.loop().nanoTime());
+    }
+  }
+
+  @Override
+  public void onReset() {
+    history.onReset();
+    latencies.onReset(context.loop().nanoTime());
+  }
+
+  @Override
+  public void onCaughtUp(long tailOffset) {
+    if (tailOffset < tailOffsetAtConnect || (nextOffset >= 0 && tailOffset > nextOffset)) {
+      onPositionGone(
+          "told that it is caught up at offset %d, with next offset %d, after offset %d was known at its connect"
+              .formatted(tailOffset, nextOffset, tailOffsetAtConnect));
+      return;
+    }
+    nextOffset = Math.max(nextOffset, tailOffset);
+    connectionCaughtUp = true;
+    readers.getBalancer().reportSuccess(requireNonNull(server));
+    finishCatchUp(context.loop().nanoTime());
+  }
+
+  @Override
+  public void onKeepAlive() {
+    checkRecovery();
+  }
+
+  @Override
+  public void onEnd(long offset) {
+    history.onEnd(offset);
+    finishCatchUp(context.loop().nanoTime());
+    latencies.onEndMarker(context.loop().nanoTime());
+    endSession();
+  }
+
+  @Override
+  public void onDisconnect(long retryDelayNanos) {
+    long nowNanos = context.loop().nanoTime();
+    resumeToken = requireNonNull(connection).getResumeToken();
+    connection = null;
+    readers.getBalancer().reportFailure(requireNonNull(server), nowNanos);
+    context.recorder().addCount(Counter.READER_CONNECTION_FAILURES, nowNanos, 1);
+    retryTimer = context.scheduleAt(nowNanos + retryDelayNanos, () -> openConnection(server));
+  }
+
+  @Override
+  public void onPositionGone(String detail) {
+    if (readers.mayBeDeleted(workflow)) {
+      finishCatchUp(context.loop().nanoTime());
+      endSession();
+    } else {
+      onProtocolError(detail);
+    }
+  }
+
+  @Override
+  public void onProtocolError(String detail) {
+    context
+        .violationHandler()
+        .accept("reader of %s on %s: %s".formatted(workflow.getStream(), server, detail));
+    endSession();
+  }
+
+  private void endSession() {
+    disconnect(false);
+    onEnded.run();
+  }
+
+  private boolean isThrottled() {
+    return group.readBytesPerSecond() > 0;
+  }
+
+  private void openConnection(@Nullable URI failedServer) {
+    long nowNanos = context.loop().nanoTime();
+    context.recorder().addCount(Counter.READER_CONNECTS, nowNanos, 1);
+    server = readers.getBalancer().selectServer(nowNanos, failedServer);
+    connectionCaughtUp = false;
+    recoveryOffset = Long.MAX_VALUE;
+    tailOffsetAtConnect = context.history().getKnownTailOffset(workflow.getStream());
+    connection =
+        context
+            .transport()
+            .connect(
+                server,
+                new Subscription(
+                    workflow.getStream(),
+                    group.isProvisional(),
+                    fromStart,
+                    resumeToken,
+                    group.readBytesPerSecond()),
+                this);
+  }
+
+  private void handleCommitted(
+      @Nullable AttemptSchedule attempt, long offset, long recordCount, long payloadBytes) {
+    long nowNanos = countDelivery(payloadBytes == 0 ? 0 : recordCount, payloadBytes);
+    nextOffset = offset + recordCount;
+    if (attempt != null && !isThrottled()) {
+      // The records of a large attempt arrive in consecutive events.
+      if (!attempt.equals(lastCommittedAttempt)) {
+        lastCommittedAttempt = attempt;
+        lastAttemptOffset = offset;
+      }
+      latencies.onCommitted(attempt, nextOffset - lastAttemptOffset, payloadBytes, nowNanos);
+    }
+    checkRecovery();
+  }
+
+  /** Counts a delivery and returns its time. */
+  private long countDelivery(long recordCount, long payloadBytes) {
+    long nowNanos = context.loop().nanoTime();
+    context.recorder().addCount(Counter.RECORDS_DELIVERED, nowNanos, recordCount);
+    catchUpBytes += payloadBytes;
+    return nowNanos;
+  }
+
+  private void checkRecovery() {
+    if (nextOffset >= recoveryOffset) {
+      finishCatchUp(context.loop().nanoTime());
+    }
+  }
+
+  /** Ends the catch-up and failover samples at {@code nanos}, which is NEVER if they failed. */
+  private void finishCatchUp(long nanos) {
+    boolean failed = nanos == NEVER;
+    long transferNanos = catchUpBytes * Recorder.TRANSFER_NANOS_PER_BYTE;
+    context
+        .recorder()
+        .recordLatency(
+            Latency.CATCH_UP,
+            catchUpStartNanos,
+            failed ? Recorder.INFINITE_NANOS : nanos - catchUpStartNanos - transferNanos);
+    context
+        .recorder()
+        .recordLatency(
+            Latency.READER_FAILOVER,
+            failoverStartNanos,
+            failed ? Recorder.INFINITE_NANOS : nanos - failoverStartNanos);
+    catchUpStartNanos = NEVER;
+    failoverStartNanos = NEVER;
+    recoveryOffset = Long.MAX_VALUE;
+    if (!isThrottled()) {
+      latencies.startSampling(nanos);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.epochstream.bench.reader;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Doubles;
+import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
+import io.epochstream.bench.measure.Timeline;
+import io.epochstream.bench.schedule.PartitionId;
+import io.epochstream.bench.schedule.Producers;
+import io.epochstream.bench.schedule.StreamPool;
+import io.epochstream.bench.schedule.WeightedSampler;
+import io.epochstream.bench.workload.PassLimits;
+import io.epochstream.bench.workload.ReaderGroup;
+import io.epochstream.bench.workload.TimedEvent;
+import io.epochstream.bench.workload.Workload;
+import io.epochstream.testkit.engine.AttemptSchedule;
+import io.epochstream.testkit.engine.Workflow;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** The readers of one partition's streams. Owned by the partition's event loop. */
+public final class Readers {
+  private static final long MIN_DELIVERY_TIMEOUT_MS = 30_000;
+
+  private final ReaderContext context;
+  private final ServerBalancer balancer;
+  private final long retentionNanos;
+  private final long deliveryTimeoutNanos;
+  private final int maxHalfOpenCount;
+  private final ClosedStreams closedStreams;
+  private final List<StreamPicker> pickers = new ArrayList<>();
+  private final List<ReaderSchedule> schedules = new ArrayList<>();
+  private final SetMultimap<Workflow, ReaderSession> sessions = LinkedHashMultimap.create();
+  private final Map<Workflow, Long> endingNanos = new HashMap<>();
+  private final ArrayDeque<ReaderConnection> halfOpenConnections = new ArrayDeque<>();
+
+  public Readers(
+      Workload workload,
+      PartitionId partition,
+      List<URI> servers,
+      Producers producers,
+      ReaderContext context,
+      SplittableRandom random) {
+    this.context = context;
+    balancer = new ServerBalancer(servers, partition.index());
+    retentionNanos = Timeline.secondsToNanos(workload.retentionSeconds());
+    PassLimits limits = workload.limits();
+    deliveryTimeoutNanos =
+        Timeline.millisToNanos(
+            Doubles.max(
+                MIN_DELIVERY_TIMEOUT_MS,
+                limits.unreportedOutcomeMaxMs(),
+                limits.catchUpP99Ms(),
+                limits.readerFailoverP99Ms(),
+                limits.windowP99Ms()));
+    maxHalfOpenCount = partition.getItemCount(estimateHalfOpenCount(workload));
+    closedStreams = new ClosedStreams(retentionNanos, context.loop()::nanoTime);
+    for (ReaderGroup group : workload.readers()) {
+      int count;
+      StreamPicker picker;
+      if (group.target().equals(ReaderGroup.CLOSED_TARGET)) {
+        count = partition.getItemCount(group.count());
+        picker = closedStreams.createPicker(group.zipfExponent());
+      } else {
+        StreamPool pool = producers.getPool(group.target());
+        count = countLocalReaders(group, pool);
+        picker =
+            group.zipfExponent() == 0
+                ? new FewestReadersPicker(pool, count)
+                : StreamPicker.createZipfPicker(pool, group.zipfExponent());
+      }
+      pickers.add(picker);
+      for (int i = 0; i < count; i++) {
+        schedules.add(new ReaderSchedule(this, group, picker, random.split()));
+      }
+    }
+  }
+
+  /**
+   * Returns how many half-open sockets a run keeps: all that it is expected to leave, up to one per
+   * reader.
+   */
+  public static int estimateHalfOpenCount(Workload workload) {
+    double eventDisconnects =
+        workload.events().stream()
+            .filter(event -> event.kind() == TimedEvent.Kind.READER_DISCONNECT)
+            .mapToDouble(TimedEvent::share)
+            .sum();
+    double count = 0;
+    for (ReaderGroup group : workload.readers()) {
+      double disconnects =
+          group.reconnectMeanSeconds() == 0
+              ? 0
+              : (workload.warmupSeconds() + workload.durationSeconds())
+                  / group.reconnectMeanSeconds();
+      count += group.count() * group.halfOpenShare() * (disconnects + eventDisconnects);
+    }
+    return (int) Math.min(workload.getReaderCount(), Math.ceil(count));
+  }
+
+  private static int countLocalReaders(ReaderGroup group, StreamPool pool) {
+    int streamCount = pool.getGlobalSize();
+    return pool.getPartition()
+        .divideByWeight(
+            group.count(),
+            streamCount,
+            rank ->
+                group.zipfExponent() == 0
+                    ? new PartitionId(rank, streamCount).getItemCount(group.count())
+                    : WeightedSampler.getZipfWeight(rank, group.zipfExponent()));
+  }
+
+  /** Spreads the first connects evenly over {@code [startNanos, endNanos)}. */
+  public void startSessions(long startNanos, long endNanos) {
+    for (int i = 0; i < schedules.size(); i++) {
+      schedules.get(i).startAt(startNanos + (endNanos - startNanos) / schedules.size() * i);
+    }
+  }
+
+  public void onCompletionDue(AttemptSchedule attempt) {
+    sessions
+        .get(attempt.getWorkflow())
+        .forEach(session -> session.getLatencies().expectCommit(attempt));
+  }
+
+  public void onWithdrawalDue(AttemptSchedule attempt) {
+    sessions
+        .get(attempt.getWorkflow())
+        .forEach(session -> session.getLatencies().expectWithdrawal(attempt));
+  }
+
+  public void onWorkflowEnding(Workflow workflow, long nanos, boolean terminated) {
+    endingNanos.put(workflow, nanos);
+    closedStreams.addStream(workflow);
+    if (terminated) {
+      sessions.get(workflow).forEach(session -> session.getLatencies().expectEndMarker(nanos));
+    }
+  }
+
+  public void onRanksShuffled() {
+    pickers.forEach(StreamPicker::onRanksShuffled);
+  }
+
+  public void applyDisconnectEvent(TimedEvent event, long nanos) {
+    schedules.forEach(schedule -> schedule.applyDisconnectEvent(event, nanos));
+  }
+
+  /**
+   * Starts the failover samples. It changes only the measurement: readers detect outages
+   * themselves.
+   */
+  public void onOutageStarted(Set<URI> servers, long nanos) {
+    sessions.values().forEach(session -> session.onOutageStarted(servers, nanos));
+  }
+
+  public void onOutageEnded(Set<URI> servers) {
+    sessions.values().forEach(session -> session.onOutageEnded(servers));
+  }
+
+  public int getSessionCount() {
+    return sessions.size();
+  }
+
+  public boolean hasOpenSamples() {
+    return sessions.values().stream().anyMatch(ReaderSession::hasOpenSamples);
+  }
+
+  /** Returns how long a reader waits for a delivery before it counts as missing. */
+  public long getDeliveryTimeoutNanos() {
+    return deliveryTimeoutNanos;
+  }
+
+  /** Closes all connections. Open samples count as infinite. */
+  public void close() {
+    schedules.forEach(ReaderSchedule::close);
+    halfOpenConnections.forEach(ReaderConnection::close);
+  }
+
+  ReaderContext getContext() {
+    return context;
+  }
+
+  ServerBalancer getBalancer() {
+    return balancer;
+  }
+
+  void addSession(ReaderSession session) {
+    sessions.put(session.getWorkflow(), session);
+  }
+
+  void removeSession(ReaderSession session) {
+    sessions.remove(session.getWorkflow(), session);
+  }
+
+  boolean mayBeDeleted(Workflow workflow) {
+    Long nanos = endingNanos.get(workflow);
+    return nanos != null && context.loop().nanoTime() - nanos >= retentionNanos;
+  }
+
+  void leaveHalfOpen(ReaderConnection connection) {
+    connection.leaveHalfOpen();
+    halfOpenConnections.add(connection);
+    if (halfOpenConnections.size() > Math.max(1, maxHalfOpenCount)) {
+      halfOpenConnections.remove().close();
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.epochstream.bench.run;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.epochstream.bench.backend.CpuAllocation;
+import io.epochstream.bench.backend.Deployment;
+import io.epochstream.bench.backend.Target;
+import io.epochstream.bench.generator.GeneratorPlan;
+import io.epochstream.bench.generator.GeneratorProcesses;
+import io.epochstream.bench.generator.GeneratorResult;
+import io.epochstream.bench.generator.GeneratorStatus;
+import io.epochstream.bench.measure.Timeline;
+import io.epochstream.bench.report.RunSamples;
+import io.epochstream.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One run of a workload: start the servers, preload, warm up, measure, drain and read back. */
+public final class WorkloadRun {
+  private static final long POLL_INTERVAL_MS = 250;
+  private static final long PRELOAD_LINE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final Duration PRELOAD_STALL_TIMEOUT = Duration.ofMinutes(2);
+  private static final double READER_CONNECTS_PER_SECOND = 5000;
+  private static final double MAX_CONNECT_SECONDS = 30;
+
+  private final Workload workload;
+  private final RunOptions options;
+  private final Consumer<String> progress;
+
+  /** Creates a run that passes lines of text to {@code progress}, from several threads. */
+  public WorkloadRun(Workload workload, RunOptions options, Consumer<String> progress) {
+    this.workload = workload;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  /** Runs the workload. Temporary server files are kept after a violation or a failure. */
+  public RunSamples collectSamples() throws IOException, InterruptedException {
+    Target target = Target.getByName(options.target());
+    if (!options.urls().isEmpty()) {
+      Instant startTime = options.startTime() == null ? Instant.now() : options.startTime();
+      try (Deployment deployment = target.attachToServers(options.urls())) {
+        return driveLoad(
+            deployment,
+            CpuAllocation.UNLIMITED,
+            "bench-" + Long.toString(startTime.toEpochMilli(), Character.MAX_RADIX));
+      }
+    }
+    CpuAllocation cpus =
+        CpuAllocation.allocateCores(
+            workload.limits().serverCores(), options.topology().machineCount());
+    Path directory =
+        options.dataDirectory() == null
+            ? Files.createTempDirectory("epochstream-bench-")
+            : options.dataDirectory();
+    progress.accept("starting servers in " + directory);
+    RunSamples samples;
+    try (Deployment deployment =
+        target.startServers(workload, options.topology(), cpus, directory)) {
+      samples = driveLoad(deployment, cpus, "bench");
+    }
+    if (options.dataDirectory() == null
+        && samples.result().violationCount() == 0
+        && samples.failures().isEmpty()) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    } else {
+      progress.accept("server data and logs are kept in " + directory);
+    }
+    return samples;
+  }
+
+  private RunSamples driveLoad(Deployment deployment, CpuAllocation cpus, String runId)
+      throws IOException, InterruptedException {
+    List<GeneratorPlan> plans =
+        GeneratorLayout.createPlans(workload, options, deployment.getUrls(), runId);
+    int threadCount = plans.get(0).partitionCount() / options.part().count();
+    try (GeneratorProcesses generators = new GeneratorProcesses();
+        ServerTasks tasks = new ServerTasks(deployment, generators, progress)) {
+      progress.accept(
+          "preloading %d streams on %d servers, with %d generator threads in %d processes"
+              .formatted(
+                  workload.openStreams(), deployment.getUrls().size(), threadCount, plans.size()));
+      generators.startProcesses(plans, cpus.getGeneratorPrefix(threadCount));
+      awaitPreload(generators);
+      Timeline timeline = new Timeline(workload, awaitStartTime() + getConnectNanos());
+      generators.startLoad(timeline.getWarmupStartNanos());
+      tasks.startTasks(workload, timeline);
+      GeneratorResult result = awaitResult(generators, timeline);
+      tasks.awaitTasks();
+      tasks.failures.addAll(deployment.getFailures());
+      if (options.urls().isEmpty()
+          && workload.limits().serverCores() > 0
+          && cpus.getServerCpuCount() == 0) {
+        tasks.unsupported.add("server_cores");
+      }
+      RunSamples.Environment environment =
+          new RunSamples.Environment(
+              options.target(),
+              deployment.getUrls().size(),
+              cpus.getServerCpuCount(),
+              plans.size(),
+              threadCount,
+              Runtime.getRuntime().availableProcessors(),
+              Runtime.version().toString());
+      return new RunSamples(
+          RunSamples.FORMAT_VERSION,
+          runId,
+          options.part(),
+          workload,
+          environment,
+          result,
+          tasks.resources,
+          tasks.events,
+          List.copyOf(tasks.unsupported),
+          tasks.failures);
+    }
+  }
+
+  private long getConnectNanos() {
+    return Timeline.secondsToNanos(
+        1 + Math.min(MAX_CONNECT_SECONDS, workload.getReaderCount() / READER_CONNECTS_PER_SECOND));
+  }
+
+  private void awaitPreload(GeneratorProcesses generators)
+      throws IOException, InterruptedException {
+    long remainingCount = generators.pollStatus().pendingPreloadRecordCount();
+    long lastChangeNanos = System.nanoTime();
+    long lastLineNanos = lastChangeNanos;
+    while (remainingCount > 0) {
+      Thread.sleep(POLL_INTERVAL_MS);
+      long previousCount = remainingCount;
+      remainingCount = generators.pollStatus().pendingPreloadRecordCount();
+      long nowNanos = System.nanoTime();
+      if (remainingCount != previousCount) {
+        lastChangeNanos = nowNanos;
+      }
+      checkState(
+          nowNanos - lastChangeNanos < PRELOAD_STALL_TIMEOUT.toNanos(),
+          "the preload has committed nothing for %s s, with %s records left",
+          PRELOAD_STALL_TIMEOUT.toSeconds(),
+          remainingCount);
+      if (nowNanos - lastLineNanos >= PRELOAD_LINE_INTERVAL_NANOS) {
+        lastLineNanos = nowNanos;
+        progress.accept("preload: " + remainingCount + " records left");
+      }
+    }
+  }
+
+  private long awaitStartTime() throws InterruptedException {
+    if (options.startTime() == null) {
+      return System.nanoTime();
+    }
+    Duration remaining = Duration.between(Instant.now(), options.startTime());
+    long startNanos = System.nanoTime() + remaining.toNanos();
+    checkState(
+        !remaining.isNegative(),
+        "the preload ended %s ms after --start-at %s; choose a later time",
+        -remaining.toMillis(),
+        options.startTime());
+    progress.accept("waiting until " + options.startTime());
+    ServerTasks.sleepUntil(startNanos);
+    return startNanos;
+  }
+
+  private GeneratorResult awaitResult(GeneratorProcesses generators, Timeline timeline)
+      throws IOException, InterruptedException {
+    ProgressPrinter printer = new ProgressPrinter(timeline, progress);
+    while (true) {
+      Thread.sleep(POLL_INTERVAL_MS);
+      GeneratorStatus status = generators.pollStatus();
+      printer.addStatus(status, System.nanoTime());
+      if (status.result() != null) {
+        return status.result();
+      }
+    }
+  }
+}

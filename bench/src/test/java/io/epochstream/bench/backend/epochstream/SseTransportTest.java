@@ -1,0 +1,147 @@
+package io.epochstream.bench.backend.epochstream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.reflect.Reflection;
+import io.epochstream.bench.backend.DeliveredRecords;
+import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
+import io.epochstream.bench.backend.ReaderTransport.Subscription;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class SseTransportTest {
+  private static final String HEADERS = "HTTP/1.1 200 OK\r\n\r\n";
+  private static final String RECORDS_EVENT =
+      """
+      event: records
+      data: {"stream":"a/b c","offset":3,"producer":"p","epoch":[1,2,3],"records":[{"t":"é"},{}]}
+      id: second
+
+      """;
+
+  @AutoClose private final NettyEventLoop loop = new NettyEventLoop("test");
+  @AutoClose private Socket socket;
+  private final BlockingQueue<String> calls = new LinkedBlockingQueue<>();
+  private ReaderConnection connection;
+  private List<String> requestLines;
+
+  @Test
+  void resumeTokenIsThatOfTheLastCompleteEvent() throws Exception {
+    connect(60_000, 0);
+    assertThat(requestLines)
+        .contains("Last-Event-ID: first")
+        .anyMatch(line -> line.contains("stream=a%2Fb+c&view=provisional&offset=now"));
+    for (byte value :
+        (HEADERS + "retry: 7\n\n" + RECORDS_EVENT + "event: reset\nid: third\n").getBytes(UTF_8)) {
+      socket.getOutputStream().write(value);
+    }
+    socket.close();
+    assertThat(List.of(calls.take(), calls.take(), calls.take()))
+        .containsExactly(
+            "onKeepAlive[]",
+            "onRecords[3, p, [1, 2, 3], 2 records of 12 bytes]",
+            "onDisconnect[7000000]");
+    assertThat(connection.getResumeToken()).isEqualTo("second");
+  }
+
+  @Test
+  void silentConnectionIsReportedAsADisconnect() throws Exception {
+    connect(50, 0);
+    sendText(HEADERS);
+    assertThat(calls.take()).startsWith("onDisconnect");
+  }
+
+  @Test
+  void eventOfAnotherStreamIsAProtocolError() throws Exception {
+    connect(60_000, 0);
+    sendText(HEADERS + RECORDS_EVENT.replace("a/b c", "other"));
+    assertThat(calls.take()).startsWith("onProtocolError").contains("other");
+  }
+
+  @Test
+  void throttleDelaysAnEventByItsTransferTime() throws Exception {
+    connect(60_000, 300);
+    long startNanos = System.nanoTime();
+    sendText(HEADERS + RECORDS_EVENT);
+    assertThat(calls.take()).startsWith("onRecords");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(300));
+  }
+
+  @Test
+  void halfOpenConnectionNeitherReadsNorCloses() throws Exception {
+    connect(60_000, 0);
+    CompletableFuture.runAsync(connection::leaveHalfOpen, loop).join();
+    sendText(HEADERS + RECORDS_EVENT);
+    socket.setSoTimeout(200);
+    assertThatThrownBy(() -> socket.getInputStream().read())
+        .isInstanceOf(SocketTimeoutException.class);
+    assertThat(calls).isEmpty();
+  }
+
+  private void connect(long keepAliveMs, double readBytesPerSecond) throws IOException {
+    DeliveryListener listener =
+        Reflection.newProxy(
+            DeliveryListener.class,
+            (proxy, method, arguments) -> calls.add(method.getName() + formatArguments(arguments)));
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      URI url =
+          URI.create(
+              "http://"
+                  + HostAndPort.fromParts(
+                      server.getInetAddress().getHostAddress(), server.getLocalPort()));
+      Subscription subscription =
+          new Subscription("a/b c", true, false, "first", readBytesPerSecond);
+      connection =
+          CompletableFuture.supplyAsync(
+                  () -> new SseTransport(loop, keepAliveMs).connect(url, subscription, listener),
+                  loop)
+              .join();
+      socket = server.accept();
+    }
+    socket.setTcpNoDelay(true);
+    requestLines =
+        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+            .lines()
+            .takeWhile(line -> !line.isEmpty())
+            .toList();
+  }
+
+  private void sendText(String text) throws IOException {
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+  }
+
+  private static List<Object> formatArguments(Object[] arguments) {
+    return arguments == null
+        ? List.of()
+        : Arrays.stream(arguments)
+            .map(
+                argument ->
+                    argument instanceof DeliveredRecords records
+                        ? records.getRecordCount()
+                            + " records of "
+                            + records.getPayloadBytes()
+                            + " bytes"
+                        : argument)
+            .toList();
+  }
+}

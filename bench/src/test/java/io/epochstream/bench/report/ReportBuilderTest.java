@@ -1,0 +1,159 @@
+package io.epochstream.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.epochstream.bench.backend.Deployment;
+import io.epochstream.bench.generator.GeneratorResult;
+import io.epochstream.bench.measure.Counter;
+import io.epochstream.bench.measure.Latency;
+import io.epochstream.bench.measure.Recorder;
+import io.epochstream.bench.measure.Timeline;
+import io.epochstream.bench.run.MaxRateSearch;
+import io.epochstream.bench.schedule.PartitionId;
+import io.epochstream.bench.workload.Workload;
+import io.epochstream.bench.workload.WorkloadOverrides;
+import io.epochstream.bench.workload.WorkloadParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportBuilderTest {
+  private static final long MS = 1_000_000;
+  private static final long SECOND = 1000 * MS;
+
+  private final Recorder recorder = new Recorder();
+  private Workload workload;
+  private long diskBytesPerSecond;
+
+  @BeforeEach
+  void parseWorkload(@TempDir Path directory) throws IOException {
+    Files.copy(Path.of("workloads/saltgrove.toml"), directory.resolve("base.toml"));
+    Path file =
+        Files.writeString(
+            directory.resolve("workload.toml"),
+            """
+        extends = "base.toml"
+        warmup_s = 10
+        duration_s = 100
+        events = [{ at_s = 20, kind = "load_burst", factor = 2, for_s = 2, grace_s = 5 }]
+        pass = { max_disk_growth = 1.5 }
+        """);
+    workload = WorkloadParser.parseFile(file, WorkloadOverrides.NONE);
+    recorder.setTimeline(new Timeline(workload, -10 * SECOND));
+  }
+
+  @Test
+  void warmupAndGraceAreExemptAndRecoveryCountsOnlyForWindows() {
+    recorder.recordCommitVisibility("tools", -SECOND, 9000 * MS);
+    recorder.recordCommitVisibility("tools", 24 * SECOND, 8000 * MS);
+    recorder.recordCommitVisibility("tools", 54 * SECOND, 400 * MS);
+    recorder.recordCommitVisibility("tools", 55 * SECOND, 20 * MS);
+    recorder.recordCommitVisibility("tools", 100 * SECOND, 9000 * MS);
+    recorder.recordLatency(Latency.APPEND_ACK, 54 * SECOND, 400 * MS);
+    Report report = buildReport(0, List.of());
+    assertThat(report.passed()).isTrue();
+    assertThat(report.commitVisibilityP99Ms()).isCloseTo(20, withinPercentage(1));
+    assertThat(report.worstWindowP99Ms()).isCloseTo(400, withinPercentage(1));
+    assertThat(report.windows().get(4).commitVisibilityP99Ms())
+        .isCloseTo(8000, withinPercentage(1));
+    assertThat(report.serverCoresUsed()).isEqualTo(2);
+  }
+
+  @Test
+  void oneWindowWithAMissingDeliveryFailsTheRun() {
+    IntStream.range(0, 1000).forEach(i -> recorder.recordCommitVisibility("tools", 0, MS));
+    recorder.recordCommitVisibility("tools", 5 * SECOND, Recorder.INFINITE_NANOS);
+    Report report = buildReport(0, List.of());
+    assertThat(report.getMissedLimits()).containsExactly("window_p99_ms");
+    assertThat(Summary.formatReport(report))
+        .contains("infinite")
+        .endsWith("FAILED: saltgrove at scale 1 for 100 s, 0 violations, 1 limits missed");
+  }
+
+  @Test
+  void eachLimitCanBeMissed() {
+    for (Latency latency : Latency.values()) {
+      recorder.recordLatency(latency, 0, 13 * SECOND);
+    }
+    recorder.recordCommitVisibility("idle", 0, 26 * MS);
+    recorder.addCount(Counter.RECORDS_SCHEDULED_TO_COMMIT, 0, 100);
+    recorder.addCount(Counter.RECORDS_COMMITTED, 0, 99);
+    diskBytesPerSecond = 100;
+    Report report = buildReport(0, List.of());
+    assertThat(report.getMissedLimits())
+        .containsExactly(
+            "steady_p99_ms of idle",
+            "append_ack_p99_ms",
+            "provisional_p99_ms",
+            "withdraw_p99_ms",
+            "unreported_outcome_max_ms",
+            "catch_up_p99_ms",
+            "reader_failover_p99_ms",
+            "min_goodput_share",
+            "max_disk_growth");
+    assertThat(report.valid()).isFalse();
+  }
+
+  @Test
+  void violationOrUnsupportedPartPreventsAPass() {
+    assertThat(Summary.formatVerdict(buildReport(1, List.of()))).isEqualTo("FAILED");
+    assertThat(Summary.formatVerdict(buildReport(0, List.of("server_add"))))
+        .isEqualTo("INCOMPLETE");
+  }
+
+  @Test
+  void searchBisectsToTheHighestPassingRateAndStopsAtAViolation() throws Exception {
+    Report passing = buildReport(0, List.of());
+    Report violating = buildReport(1, List.of());
+    recorder.recordCommitVisibility("tools", 0, SECOND);
+    Report slow = buildReport(0, List.of());
+    for (double capacity : new double[] {0.3, 5.5}) {
+      List<Double> passingFactors = new ArrayList<>();
+      MaxRateSearch.Result result =
+          MaxRateSearch.findMaxRate(
+              (number, factor) ->
+                  factor <= capacity && passingFactors.add(factor) ? passing : slow);
+      assertThat(result.report()).isSameAs(passing);
+      assertThat(passingFactors.get(passingFactors.size() - 1))
+          .isBetween(capacity / 1.05, capacity);
+    }
+    assertThat(MaxRateSearch.findMaxRate((number, factor) -> slow).report()).isSameAs(slow);
+    assertThat(
+            MaxRateSearch.findMaxRate((number, factor) -> number < 3 ? passing : violating)
+                .report())
+        .isSameAs(violating);
+  }
+
+  private Report buildReport(long violationCount, List<String> unsupported) {
+    List<RunSamples.ResourceSample> resources =
+        IntStream.rangeClosed(0, 100)
+            .mapToObj(
+                second ->
+                    new RunSamples.ResourceSample(
+                        second,
+                        new Deployment.ServerUsage(
+                            2.0 * second, 1000, 1000 + second * diskBytesPerSecond),
+                        second))
+            .toList();
+    return ReportBuilder.buildReport(
+        new RunSamples(
+            RunSamples.FORMAT_VERSION,
+            "run",
+            PartitionId.WHOLE,
+            workload,
+            new RunSamples.Environment("epochstream", 3, 6, 1, 1, 8, "17"),
+            new GeneratorResult(recorder.getMeasurements(), violationCount, List.of(), 0, Map.of()),
+            resources,
+            List.of(),
+            unsupported,
+            List.of()));
+  }
+}

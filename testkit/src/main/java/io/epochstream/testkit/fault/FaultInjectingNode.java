@@ -1,0 +1,71 @@
+package io.epochstream.testkit.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import io.epochstream.server.node.CommandLines;
+import io.epochstream.server.node.NodeEnvironment;
+import io.epochstream.server.node.RuntimeDecorator;
+import io.epochstream.server.node.ServerCommand;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The main class of a production node whose disk, store, network and clock are wrapped. It reads
+ * {@link NodeFaults} from standard input, one JSON object per line.
+ */
+public final class FaultInjectingNode implements RuntimeDecorator {
+  static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private final List<FaultInjectingNetwork> networks = new CopyOnWriteArrayList<>();
+  private volatile NodeFaults faults = NodeFaults.NONE;
+
+  private FaultInjectingNode() {}
+
+  public static void main(String[] arguments) {
+    FaultInjectingNode node = new FaultInjectingNode();
+    Thread reader = new Thread(node::readFaults, "fault-commands");
+    reader.setDaemon(true);
+    reader.start();
+    System.exit(CommandLines.createCommandLine(new ServerCommand(node)).execute(arguments));
+  }
+
+  @Override
+  public NodeEnvironment decorateEnvironment(NodeEnvironment environment) {
+    return new NodeEnvironment(
+        new FaultInjectingLoop(environment.loop(), () -> faults),
+        decorateGatewayNetwork(environment.loop(), environment.network()),
+        new FaultInjectingDisk(environment.disk(), () -> faults),
+        new FaultInjectingStore(environment.store(), () -> faults),
+        environment.logExecutor(),
+        environment.storeWriteExecutor(),
+        environment.storeFlushExecutor(),
+        environment.readExecutor());
+  }
+
+  @Override
+  public Network decorateGatewayNetwork(EventLoop loop, Network network) {
+    FaultInjectingNetwork wrapper = new FaultInjectingNetwork(loop, network, () -> faults);
+    networks.add(wrapper);
+    return wrapper;
+  }
+
+  private void readFaults() {
+    try (BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
+      for (String line = input.readLine(); line != null; line = input.readLine()) {
+        faults = MAPPER.readValue(line, NodeFaults.class);
+        networks.forEach(FaultInjectingNetwork::onFaultsChanged);
+        LoggerFactory.getLogger(FaultInjectingNode.class).info("Injected {}", faults);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
