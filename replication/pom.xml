@@ -19,9 +19,5 @@
       <groupId>io.epochstream</groupId>
       <artifactId>epochstream-storage</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -31,8 +31,9 @@ final class Checkpointer {
   void maintainLog() {
     releaseEntries();
     if (!running
-        && wal.getPinningGroups(settings.checkpointBytes()).stream()
-            .anyMatch(this::needsCheckpoint)) {
+        && (wal.getPinningGroups(settings.checkpointBytes()).stream()
+                .anyMatch(this::needsCheckpoint)
+            || replicas.values().stream().anyMatch(Checkpointer::hasNewMembership))) {
       running = true;
       writeCheckpoint(() -> running = false);
     }
@@ -63,15 +64,23 @@ final class Checkpointer {
     }
   }
 
+  /**
+   * Only a marker tells a restarted replica that a removal committed, so that it need not wait for
+   * the removed node.
+   */
+  private static boolean hasNewMembership(Replica replica) {
+    long index = replica.getLog().getMembershipIndex();
+    return index > replica.getLog().getMarkerIndex()
+        && index <= replica.getDriver().getCheckpointableIndex();
+  }
+
   private boolean needsCheckpoint(int groupId) {
     Replica replica = replicas.get(groupId);
-    if (replica == null) {
-      return false;
-    }
-    ReplicaLog log = replica.getLog();
-    long reachableIndex = Math.min(replica.getDriver().getAppliedIndex(), log.getCommitIndex());
-    return Math.min(reachableIndex, wal.getLastPinningIndex(groupId, settings.checkpointBytes()))
-        > log.getMarkerIndex();
+    return replica != null
+        && Math.min(
+                replica.getDriver().getCheckpointableIndex(),
+                wal.getLastPinningIndex(groupId, settings.checkpointBytes()))
+            > replica.getLog().getMarkerIndex();
   }
 
   private void releaseEntries() {

@@ -44,7 +44,7 @@ final class FollowerProgress {
   private boolean probing;
   private boolean reading;
   private boolean eligible;
-  private long sinceSendNanos;
+  private long lastSendNanos;
   private long sinceReplyNanos;
   private long caughtUpNanos;
 
@@ -113,14 +113,15 @@ final class FollowerProgress {
   }
 
   void tick() {
-    sinceSendNanos += FailureDetector.TICK_NANOS;
+
     sinceReplyNanos += FailureDetector.TICK_NANOS;
     caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
     // The commit index normally travels with the next entries, which saves a frame per commit.
     boolean hasNewCommit =
         !probing && sentCommitIndex < Math.min(log.getCommitIndex(), nextIndex - 1);
-    if (hasNewCommit
-        || sinceSendNanos >= (probing || !eligible ? PROBE_INTERVAL_NANOS : KEEPALIVE_NANOS)) {
+    // Keepalives are aligned to the clock, so that those of all groups share a frame.
+    long intervalNanos = probing || !eligible ? PROBE_INTERVAL_NANOS : KEEPALIVE_NANOS;
+    if (hasNewCommit || node.loop().nanoTime() / intervalNanos != lastSendNanos / intervalNanos) {
       sendKeepalive();
     }
     sendEntries();
@@ -202,7 +203,7 @@ final class FollowerProgress {
       restart(log.getLastIndex());
       return;
     }
-    sinceSendNanos = 0;
+    lastSendNanos = node.loop().nanoTime();
     sentSequence = sequences.getAsLong();
     node.transport()
         .send(

@@ -9,7 +9,7 @@ import java.util.Map;
  * @param leaderId 0 if unknown
  * @param membership the latest committed membership that this replica knows
  * @param followerLag on a leader, the number of entries that each other member has not acknowledged
- * @param awaitedNodeIds while recovering, the voters that have not answered
+ * @param awaitedNodeIds while recovering, the members that have not answered
  */
 public record GroupStatus(
     int shardId,

@@ -6,6 +6,7 @@ import io.epochstream.replication.PeerMessage.AppendRejection;
 import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.RaftMessage;
 import io.epochstream.replication.PeerMessage.Resignation;
+import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.ArrayDeque;
@@ -73,14 +74,17 @@ final class Leadership {
 
   /**
    * Tells the followers, who would otherwise trust this leader for as long as its node is alive.
+   *
+   * @return the number of proposals that were never appended
    */
-  void end(int successorId) {
+  int end(int successorId) {
     ended = true;
     followers.forEach(
         (peerId, follower) -> {
           follower.stop();
           node.transport().send(peerId, log.getGroupId(), new Resignation(term, successorId));
         });
+    return heldProposals.size();
   }
 
   void propose(byte[] payload) {
@@ -111,6 +115,10 @@ final class Leadership {
   void handleMessage(int peerId, RaftMessage message) {
     FollowerProgress follower = followers.get(peerId);
     if (follower == null) {
+      if (message instanceof VoteRequest) {
+        // The sender was removed while unreachable, and learns that from the log.
+        node.transport().send(peerId, log.getGroupId(), new TransferRequired(term));
+      }
       return;
     }
     if (message instanceof AppendReply reply) {

@@ -14,7 +14,6 @@ import io.epochstream.replication.PeerMessage.AppendRejection;
 import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
-import io.epochstream.replication.PeerMessage.LibraryMessage;
 import io.epochstream.replication.PeerMessage.LogBatch;
 import io.epochstream.replication.PeerMessage.LogMismatch;
 import io.epochstream.replication.PeerMessage.OpenSnapshot;
@@ -37,7 +36,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 1;
+  static final int WIRE_VERSION = 2;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -57,17 +56,12 @@ final class MessageCodec {
   private static final int VOTE_REPLY = 16;
   private static final int RESIGNATION = 17;
   private static final int TRANSFER_REQUIRED = 18;
-  private static final int LIBRARY_MESSAGE = 32;
 
   private MessageCodec() {}
 
   static void write(ByteBuf output, PeerMessage message) {
     if (message instanceof RaftMessage raftMessage) {
       writeRaftMessage(output, raftMessage);
-    } else if (message instanceof LibraryMessage library) {
-      writeNumbers(output, LIBRARY_MESSAGE, library.kind(), library.fields().length);
-      writeNumbers(output, library.fields());
-      writeEntries(output, library.entries());
     } else if (message instanceof Probe probe) {
       writeNumbers(output, PROBE, probe.nonce());
     } else if (message instanceof ProbeReply reply) {
@@ -77,8 +71,10 @@ final class MessageCodec {
           reply.nonce(),
           reply.term(),
           reply.last().term(),
-          reply.last().index());
+          reply.last().index(),
+          reply.commitIndex());
       reply.membership().write(output);
+      reply.committedMembership().write(output);
       output.writeBoolean(reply.hasState());
     } else if (message instanceof FetchLog fetch) {
       writeNumbers(
@@ -133,19 +129,15 @@ final class MessageCodec {
       case VOTE_REPLY -> new VoteReply(readVarLong(input), readBoolean(input), readBoolean(input));
       case RESIGNATION -> new Resignation(readVarLong(input), readVarInt(input));
       case TRANSFER_REQUIRED -> new TransferRequired(readVarLong(input));
-      case LIBRARY_MESSAGE ->
-          new LibraryMessage(
-              readVarInt(input),
-              java.util.stream.LongStream.range(0, readLength(input))
-                  .map(unused -> readVarLong(input))
-                  .toArray(),
-              readEntries(input));
+
       case PROBE -> new Probe(readVarLong(input));
       case PROBE_REPLY ->
           new ProbeReply(
               readVarLong(input),
               readVarLong(input),
               readPosition(input),
+              readVarLong(input),
+              Membership.read(input),
               Membership.read(input),
               readBoolean(input));
       case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input));

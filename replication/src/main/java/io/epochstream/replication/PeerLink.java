@@ -32,7 +32,7 @@ final class PeerLink {
   private final Handshake handshake;
   private final FailureDetector detector;
   private @Nullable ByteBuf frame;
-  private long idleNanos;
+  private long lastFrameNanos;
 
   /** The peer's clock in its latest frame minus the local clock on arrival, or 0 before that. */
   private long clockOffsetNanos;
@@ -44,6 +44,7 @@ final class PeerLink {
     this.connection = connection;
     this.handshake = handshake;
     this.detector = detector;
+    lastFrameNanos = loop.nanoTime();
   }
 
   /** Returns whether the peer sent {@code other} before the handshake of this session. */
@@ -83,8 +84,8 @@ final class PeerLink {
       detector.recordRoundTrip(roundTripSampleNanos);
       roundTripSampleNanos = -1;
     }
-    idleNanos += FailureDetector.TICK_NANOS;
-    if (idleNanos >= HEARTBEAT_NANOS && frame == null) {
+    if (loop.nanoTime() - lastFrameNanos >= HEARTBEAT_NANOS - FailureDetector.TICK_NANOS / 2
+        && frame == null) {
       connection.send(startFrame());
     }
   }
@@ -96,7 +97,7 @@ final class PeerLink {
 
   private ByteBuf startFrame() {
     long now = loop.nanoTime();
-    idleNanos = 0;
+    lastFrameNanos = now;
     return connection
         .allocateFrame()
         .writeLong(now)

@@ -46,7 +46,13 @@ sealed interface PeerMessage {
   record Probe(long nonce) implements TransferRequest {}
 
   record ProbeReply(
-      long nonce, long term, LogPosition last, Membership membership, boolean hasState)
+      long nonce,
+      long term,
+      LogPosition last,
+      long commitIndex,
+      Membership membership,
+      Membership committedMembership,
+      boolean hasState)
       implements TransferReply {}
 
   /** Asks for the entries after {@code previous}. */
@@ -71,7 +77,4 @@ sealed interface PeerMessage {
 
   /** One page of a snapshot. An empty page follows the last. */
   record SnapshotPage(long nonce, byte[] page) implements TransferReply {}
-
-  /** A MicroRaft message, as its numeric fields and entries. */
-  record LibraryMessage(int kind, long[] fields, List<LogEntry> entries) implements PeerMessage {}
 }

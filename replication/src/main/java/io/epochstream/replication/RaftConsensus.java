@@ -1,7 +1,6 @@
 package io.epochstream.replication;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.epochstream.replication.GroupStatus.Role;
 import io.epochstream.replication.PeerMessage.Append;
@@ -29,9 +28,21 @@ import org.jspecify.annotations.Nullable;
  * <p>There is no fast heartbeat per group. A follower trusts its leader while the leader's node is
  * alive in the same session and has sent no {@link Resignation}.
  */
-final class RaftConsensus implements Consensus, Leadership.Listener {
+final class RaftConsensus implements Leadership.Listener {
   /** Covers a node that is alive but whose replica sends nothing. */
   private static final long LEADER_TIMEOUT_NANOS = 5 * FollowerProgress.KEEPALIVE_NANOS;
+
+  /** Receives the events of the consensus. Any call may stop it. */
+  interface Listener {
+    /** The commit index, the role or the known leader may have changed. */
+    void onStateChange();
+
+    /** The last {@code count} proposals of a leadership that is ending were never appended. */
+    void onProposalsDiscarded(int count);
+
+    /** The leader cannot continue this replica's log, so the replica must copy its state. */
+    void onTransferRequired(int leaderId);
+  }
 
   private final NodeContext node;
   private final ReplicaLog log;
@@ -57,27 +68,24 @@ final class RaftConsensus implements Consensus, Leadership.Listener {
     election = new Election(node, log, this::becomeLeader);
   }
 
-  @Override
-  public void start() {
+  void start() {
     startPreVoteIfEligible();
   }
 
-  @Override
-  public void stop() {
+  void stop() {
     election.reset();
     endLeadership(0);
   }
 
-  @Override
-  public void retire() {
+  /** Hands over leadership and stops campaigning, because the node is shutting down. */
+  void retire() {
     retired = true;
     if (leadership != null) {
       leadership.tick(false);
     }
   }
 
-  @Override
-  public void tick() {
+  void tick() {
     if (leadership != null) {
       leadership.tick(isEligible());
     } else if (leaderId != 0) {
@@ -90,8 +98,7 @@ final class RaftConsensus implements Consensus, Leadership.Listener {
     }
   }
 
-  @Override
-  public void onSessionChange(int peerId) {
+  void onSessionChange(int peerId) {
     if (leadership != null) {
       leadership.onSessionChange(peerId);
     } else if (peerId == leaderId) {
@@ -99,9 +106,7 @@ final class RaftConsensus implements Consensus, Leadership.Listener {
     }
   }
 
-  @Override
-  public void handleMessage(int peerId, PeerMessage received) {
-    RaftMessage message = (RaftMessage) received;
+  void handleMessage(int peerId, RaftMessage message) {
     // A pre-vote and its grant carry a term that has not started.
     if (message instanceof VoteRequest request && request.preVote()) {
       election.handlePreVoteRequest(peerId, request, leaderId != 0);
@@ -120,28 +125,11 @@ final class RaftConsensus implements Consensus, Leadership.Listener {
     }
   }
 
-  @Override
-  public void propose(byte[] payload) {
-    requireNonNull(leadership).propose(payload);
+  @Nullable Leadership getLeadership() {
+    return leadership;
   }
 
-  @Override
-  public void confirmLeadership(Runnable callback) {
-    requireNonNull(leadership).confirm(callback);
-  }
-
-  @Override
-  public long getMatchIndex(int peerId) {
-    return requireNonNull(leadership).getMatchIndex(peerId);
-  }
-
-  @Override
-  public long getEvictableIndex() {
-    return leadership == null ? Long.MAX_VALUE : leadership.getEvictableIndex();
-  }
-
-  @Override
-  public Role getRole() {
+  Role getRole() {
     if (leadership != null) {
       return Role.LEADER;
     } else if (election.isCandidate()) {
@@ -150,8 +138,8 @@ final class RaftConsensus implements Consensus, Leadership.Listener {
     return isVoter() ? Role.FOLLOWER : Role.LEARNER;
   }
 
-  @Override
-  public int getLeaderId() {
+  /** Returns the leader of the current term, or 0 if unknown. */
+  int getLeaderId() {
     return leaderId;
   }
 
@@ -201,7 +189,7 @@ final class RaftConsensus implements Consensus, Leadership.Listener {
       return;
     }
     long matchIndex = append.previous().index() + append.entries().size();
-    boolean eligible = isEligible() && driver.getAppliedIndex() >= log.getCommitIndex();
+    boolean eligible = isEligible() && driver.isKeepingUp();
     AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible);
     if (matchIndex <= durableMatchIndex) {
       send(peerId, reply);
@@ -273,8 +261,11 @@ final class RaftConsensus implements Consensus, Leadership.Listener {
 
   private void endLeadership(int successorId) {
     if (leadership != null) {
-      leadership.end(successorId);
+      int discardedCount = leadership.end(successorId);
       leadership = null;
+      if (discardedCount > 0) {
+        listener.onProposalsDiscarded(discardedCount);
+      }
     }
   }
 

@@ -24,20 +24,27 @@ import org.slf4j.LoggerFactory;
  * candidate that holds the forgotten vote. Recovering replicas answer probes and serve their logs,
  * so a cold start needs no leader.
  *
- * <p>The voters are those named by the most up-to-date log reported, so an old membership leads to
- * the current one. A running replica that has fallen behind the leader's retained log uses the same
- * steps, but has forgotten nothing and needs only one source.
+ * <p>The members are those named by the most up-to-date log reported, so an old membership leads to
+ * the current one. Learners, and voters whose removal has not committed, are probed as well: either
+ * may be a candidate under a membership that this replica has forgotten. A running replica that has
+ * fallen behind the leader's retained log uses the same steps, but has forgotten nothing and needs
+ * only one source.
  */
 final class Recovery {
   private static final Logger logger = LoggerFactory.getLogger(Recovery.class);
   private static final long PROBE_INTERVAL_NANOS = 100_000_000;
   private static final long WARNING_DELAY_NANOS = 10_000_000_000L;
 
+  /** How long a replica waits for replies that it can do without. */
+  private static final long OPTIONAL_REPLY_TIMEOUT_NANOS = 2_000_000_000L;
+
   /** Puts a forced recovery above any term that the unreachable voters are likely to hold. */
-  private static final long FORCED_TERM_INCREMENT = 1 << 16;
+  static final long FORCED_TERM_INCREMENT = 1 << 16;
 
   private static final Comparator<ProbeReply> BY_LOG =
-      Comparator.comparing(ProbeReply::last).thenComparing(ProbeReply::hasState);
+      Comparator.comparing(ProbeReply::last)
+          .thenComparing(ProbeReply::hasState)
+          .thenComparingLong(ProbeReply::commitIndex);
 
   private final NodeContext node;
   private final ReplicaLog log;
@@ -50,6 +57,7 @@ final class Recovery {
   private boolean forced;
   private long nonce;
   private long elapsedNanos;
+  private long roundStartNanos;
 
   /**
    * Prepares a recovery that runs {@code callback} once the replica may join its group.
@@ -131,14 +139,12 @@ final class Recovery {
   }
 
   List<Integer> getAwaitedNodeIds() {
-    return getVoters().stream()
-        .filter(nodeId -> nodeId != node.nodeId() && !replies.containsKey(nodeId))
-        .toList();
-  }
-
-  private List<Integer> getVoters() {
-    List<Integer> voters = getReply(findBestNodeId()).membership().voters();
-    return voters.isEmpty() ? seedNodeIds : voters;
+    ProbeReply best = getReply(findBestNodeId());
+    Set<Integer> nodeIds = new TreeSet<>(best.membership().getMembers());
+    nodeIds.addAll(nodeIds.isEmpty() ? seedNodeIds : best.committedMembership().voters());
+    nodeIds.remove(node.nodeId());
+    nodeIds.removeAll(replies.keySet());
+    return List.copyOf(nodeIds);
   }
 
   private ProbeReply getReply(int nodeId) {
@@ -164,21 +170,23 @@ final class Recovery {
     if (awaited.isEmpty()) {
       return true;
     }
-    if (forced || !mayHaveForgotten) {
-      // A live node that has not started this group never answers.
-      return elapsedNanos > WARNING_DELAY_NANOS
-          ? elapsedNanos % PROBE_INTERVAL_NANOS == 0 && (forced || !replies.isEmpty())
-          : awaited.stream().noneMatch(node.transport()::isAlive);
+    boolean timedOut = elapsedNanos - roundStartNanos > OPTIONAL_REPLY_TIMEOUT_NANOS;
+    if (!mayHaveForgotten) {
+      return timedOut || awaited.stream().noneMatch(node.transport()::isAlive);
+    } else if (forced) {
+      return timedOut;
     }
     // A learner must be able to replace a dead voter. If a majority of an odd number of voters
     // knows of no promotion, none has committed, and any two quorums of an uncommitted one share
     // another voter. So nothing depends on what this replica has forgotten.
-    List<Integer> voters = getVoters();
+    ProbeReply best = getReply(findBestNodeId());
+    List<Integer> voters = best.membership().voters();
     long informedCount =
         voters.stream()
             .filter(nodeId -> replies.containsKey(nodeId) && getReply(nodeId).hasState())
             .count();
     return !voters.contains(node.nodeId())
+        && !best.committedMembership().voters().contains(node.nodeId())
         && voters.size() % 2 == 1
         && informedCount > voters.size() / 2;
   }
@@ -234,6 +242,7 @@ final class Recovery {
 
   private void discardReplies() {
     replies.clear();
+    roundStartNanos = elapsedNanos;
     nonce = node.loop().getRandom().nextLong();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.GroupStatus.Role;
+import io.epochstream.replication.PeerMessage.RaftMessage;
 import io.epochstream.replication.PeerMessage.TransferReply;
 import io.epochstream.replication.PeerMessage.TransferRequest;
 import java.util.List;
@@ -16,32 +17,40 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's replica of one group. It alternates between {@link Recovery} and {@link Consensus},
- * and reports leadership to the state machine and the node.
+ * One node's replica of one group. It alternates between {@link Recovery} and {@link
+ * RaftConsensus}, and reports leadership to the state machine and the node.
  */
-final class Replica implements ReplicaGroup, Consensus.Listener {
+final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private static final Logger logger = LoggerFactory.getLogger(Replica.class);
 
   private final NodeContext node;
   private final ReplicaLog log;
   private final ReplicatedStateMachine stateMachine;
   private final Consumer<ShardLeader> leaderListener;
+  private final Consumer<Membership> membershipListener;
   private final StateMachineDriver driver;
   private final TransferSource source;
   private @Nullable Recovery recovery;
-  private @Nullable Consensus consensus;
+  private @Nullable RaftConsensus consensus;
   private ShardLeader publishedLeader;
 
   /** The term for which the state machine was told that it leads, or 0. */
   private long leadingTerm;
 
+  /** The log end when the first recovery finished. No earlier boot applied an entry above it. */
+  private long recoveredIndex = Long.MAX_VALUE;
+
+  private Membership publishedMembership = Membership.NONE;
+  private boolean retired;
   private boolean stopped;
 
   Replica(
       NodeContext node,
       ReplicaLog log,
       ReplicatedStateMachine stateMachine,
-      Consumer<ShardLeader> leaderListener) {
+      Consumer<ShardLeader> leaderListener,
+      Consumer<Membership> membershipListener) {
+    this.membershipListener = membershipListener;
     this.node = node;
     this.log = log;
     this.stateMachine = stateMachine;
@@ -60,6 +69,14 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
             startRecovery(seedNodeIds, true);
           }
         });
+  }
+
+  /** Joins a group that no earlier boot of this node can have taken part in. */
+  void startWithoutRecovery() {
+    if (!stopped) {
+      driver.start();
+      joinConsensus();
+    }
   }
 
   /** Leaves the group. The state stays valid for a last checkpoint. */
@@ -81,6 +98,15 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
     return driver;
   }
 
+  @Nullable Leadership getLeadership() {
+    return consensus == null ? null : consensus.getLeadership();
+  }
+
+  /** Returns whether an earlier boot of this node may have applied the entry at {@code index}. */
+  boolean mayHaveAppliedBefore(long index) {
+    return index <= recoveredIndex;
+  }
+
   TransferSource getSource() {
     return source;
   }
@@ -88,20 +114,13 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
   @Override
   public void propose(byte[] entry) {
     checkState(leadingTerm != 0, "propose on shard %s without leadership", log.getGroupId());
-    requireNonNull(consensus).propose(entry);
+    requireNonNull(getLeadership()).propose(entry);
   }
 
   @Override
   public void confirmLeadership(Runnable callback) {
-    long term = leadingTerm;
-    if (term != 0) {
-      requireNonNull(consensus)
-          .confirmLeadership(
-              () -> {
-                if (leadingTerm == term) {
-                  callback.run();
-                }
-              });
+    if (leadingTerm != 0) {
+      requireNonNull(getLeadership()).confirm(callback);
     }
   }
 
@@ -114,8 +133,8 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
       if (recovery != null) {
         recovery.handleReply(peerId, reply);
       }
-    } else if (consensus != null) {
-      consensus.handleMessage(peerId, message);
+    } else if (consensus != null && message instanceof RaftMessage raftMessage) {
+      consensus.handleMessage(peerId, raftMessage);
     }
   }
 
@@ -142,8 +161,8 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
     source.closeIdleSnapshots();
   }
 
-  /** Hands over leadership and stops campaigning, because the node is shutting down. */
   void retire() {
+    retired = true;
     if (consensus != null) {
       consensus.retire();
     }
@@ -156,17 +175,20 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
     return recovery != null;
   }
 
-  /** Returns whether this replica leads, and another voter could take over. */
-  boolean canHandOver() {
-    return getRole() == Role.LEADER
-        && log.getMembership().voters().stream().anyMatch(node.transport()::isAlive);
+  /** Returns whether the group has a live quorum, but no other node is known to lead it yet. */
+  boolean isHandoverPending() {
+    Membership membership = log.getMembership();
+    return consensus != null
+        && (consensus.getLeaderId() == 0 || consensus.getLeaderId() == node.nodeId())
+        && membership.hasQuorum(node.transport()::isAlive);
   }
 
   GroupStatus getStatus() {
     Map<Integer, Long> followerLag = new TreeMap<>();
-    if (consensus != null && getRole() == Role.LEADER) {
+    Leadership leadership = getLeadership();
+    if (leadership != null) {
       for (int peerId : log.getMembership().without(node.nodeId()).getMembers()) {
-        followerLag.put(peerId, log.getLastIndex() - consensus.getMatchIndex(peerId));
+        followerLag.put(peerId, log.getLastIndex() - leadership.getMatchIndex(peerId));
       }
     }
     return new GroupStatus(
@@ -177,7 +199,7 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
         log.getLastIndex(),
         log.getCommitIndex(),
         driver.getAppliedIndex(),
-        log.getMembershipAt(log.getCommitIndex()),
+        log.getCommittedMembership(),
         followerLag,
         recovery == null ? List.of() : recovery.getAwaitedNodeIds());
   }
@@ -191,6 +213,11 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
       stateMachine.onLeadershipLost();
     }
     driver.applyCommitted();
+  }
+
+  @Override
+  public void onProposalsDiscarded(int count) {
+    stateMachine.onProposalsDiscarded(count);
   }
 
   @Override
@@ -210,11 +237,11 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
 
   private void joinConsensus() {
     recovery = null;
-    // Off while both cores are being compared. See journal/consensus-core.md.
-    consensus =
-        Boolean.getBoolean("epochstream.builtInRaft")
-            ? new RaftConsensus(node, log, driver, this)
-            : new MicroRaftConsensus(node, log, this);
+    consensus = new RaftConsensus(node, log, driver, this);
+    recoveredIndex = Math.min(recoveredIndex, log.getLastIndex());
+    if (retired) {
+      consensus.retire();
+    }
     consensus.start();
   }
 
@@ -230,7 +257,7 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
     long term = log.getCurrentTerm();
     if (leadingTerm == 0
         && getRole() == Role.LEADER
-        && driver.getAppliedIndex() == log.getLastIndex()
+        && driver.getAppliedIndex() >= log.getCommitIndex()
         && log.getTerm(log.getCommitIndex()) == term) {
       logger.info(
           "Shard {} leads in term {} from index {}", log.getGroupId(), term, log.getLastIndex());
@@ -238,9 +265,33 @@ final class Replica implements ReplicaGroup, Consensus.Listener {
       stateMachine.onLeadershipGained();
     }
     publishLeader();
-    log.getCache().evict(driver.getAppliedIndex(), 0);
-    if (leadingTerm == 0) {
-      log.getCache().evict(Long.MAX_VALUE, node.settings().logCacheBytes());
+    publishMembership();
+    evictEntries();
+  }
+
+  /** A leader keeps its unapplied proposals, and within the limit what it has not yet sent. */
+  private void evictEntries() {
+    Leadership leadership = getLeadership();
+    long appliedIndex = driver.getAppliedIndex();
+    EntryCache cache = log.getCache();
+    cache.evict(
+        leadership == null ? appliedIndex : Math.min(appliedIndex, leadership.getEvictableIndex()),
+        0);
+    cache.evict(leadingTerm == 0 ? Long.MAX_VALUE : appliedIndex, node.settings().logCacheBytes());
+  }
+
+  private void publishMembership() {
+    Membership committed = log.getCommittedMembership();
+    if (!committed.equals(publishedMembership)) {
+      publishedMembership = committed;
+      // In a later task, because the listener may delete this replica.
+      node.loop()
+          .execute(
+              () -> {
+                if (!stopped) {
+                  membershipListener.accept(committed);
+                }
+              });
     }
   }
 

@@ -153,6 +153,10 @@ final class ReplicaLog {
     return memberships.lastEntry().getValue();
   }
 
+  Membership getCommittedMembership() {
+    return getMembershipAt(commitIndex);
+  }
+
   long getMembershipIndex() {
     return memberships.lastKey();
   }
@@ -185,13 +189,17 @@ final class ReplicaLog {
           return false;
         }
         truncateSuffix(entry.index());
+      } else if (entry.index() <= appliedIndex
+          && entry.term() - getTerm(entry.index() - 1) >= Recovery.FORCED_TERM_INCREMENT / 2) {
+        // The applied entry was lost from this log, and a forced recovery may have replaced it.
+        return false;
       }
       append(entry);
     }
     return true;
   }
 
-  void truncateSuffix(long fromIndex) {
+  private void truncateSuffix(long fromIndex) {
     writePosition = wal.truncateSuffix(groupId, fromIndex);
     memberships.tailMap(fromIndex).clear();
     cache.clear();

@@ -29,6 +29,12 @@ public interface ReplicatedStateMachine {
   /** This replica leads, and has applied the first entry of its term. */
   void onLeadershipGained();
 
+  /**
+   * Precedes {@link #onLeadershipLost} in a planned transfer. The last {@code count} proposals were
+   * never appended, so they can be retried on the next leader without duplicating them.
+   */
+  default void onProposalsDiscarded(int count) {}
+
   void onLeadershipLost();
 
   /**

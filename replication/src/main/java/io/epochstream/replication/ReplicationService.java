@@ -15,6 +15,7 @@ import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class ReplicationService {
   private final Consumer<ShardLeader> leaderListener;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
+  private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
   private Cancellable tickTimer;
   private long tickCount;
   private boolean shuttingDown;
@@ -103,6 +105,84 @@ public final class ReplicationService {
     return replica;
   }
 
+  /**
+   * Starts the group that a split entry creates, with the parent's members at that entry. Every
+   * replica of the parent calls this when it applies the entry, also in a replay.
+   *
+   * @param stateMachine the child's state, whose applied index is {@code splitIndex}
+   */
+  public ReplicaGroup startChildGroup(
+      int parentShardId, long splitIndex, int childShardId, ReplicatedStateMachine stateMachine) {
+    Replica parent = replicas.get(parentShardId);
+    checkArgument(parent != null, "parent shard %s is not started", parentShardId);
+    Membership membership = parent.getLog().getMembershipAt(splitIndex);
+    Replica child = addReplica(childShardId, stateMachine);
+    boolean stored = node.wal().getGroupIds().contains(childShardId);
+    if (!stored) {
+      child.getLog().reset(new LogPosition(1, splitIndex), membership, State.COMPLETE);
+      child.getLog().saveTerm(1, node.nodeId());
+    }
+    if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
+      node.loop().execute(() -> child.start(membership.voters()));
+    } else {
+      node.loop().execute(child::startWithoutRecovery);
+    }
+    return child;
+  }
+
+  /**
+   * Stops a replica that was removed from its group, and replaces its log with a tombstone. The
+   * caller deletes the replica's state after {@code callback}. The group may be started again
+   * later.
+   */
+  public void deleteReplica(int shardId, Runnable callback) {
+    Replica replica = replicas.remove(shardId);
+    ReplicaLog log = replica == null ? new ReplicaLog(node.wal(), shardId) : replica.getLog();
+    if (replica != null) {
+      replica.getDriver().invalidateState();
+      replica.stop();
+    }
+    log.reset(log.getPosition(log.getCommitIndex()), log.getCommittedMembership(), State.DELETED);
+    log.whenDurable(callback);
+  }
+
+  /** Returns the groups in the write-ahead log, started or not, without the deleted ones. */
+  public List<Integer> getStoredGroupIds() {
+    return node.wal().getGroupIds().stream()
+        .filter(groupId -> new ReplicaLog(node.wal(), groupId).getState() != State.DELETED)
+        .toList();
+  }
+
+  /**
+   * On the leader, starts a change to {@code target}. One change adds or removes at most one voter,
+   * and a new voter must be a learner that has caught up. A leader that {@code target} removes
+   * hands over instead, and answers {@link ChangeResult#BUSY}.
+   */
+  public ChangeResult changeMembership(int shardId, Membership target) {
+    Leadership leadership = getLeadership(shardId);
+    return leadership == null ? ChangeResult.NOT_LEADER : leadership.changeMembership(target);
+  }
+
+  /**
+   * On the leader, starts a transfer to {@code nodeId}. Leadership later returns to the first
+   * voter, so a lasting move is a change to {@link Membership#withPreferredLeader}.
+   */
+  public ChangeResult transferLeadership(int shardId, int nodeId) {
+    Leadership leadership = getLeadership(shardId);
+    return leadership == null ? ChangeResult.NOT_LEADER : leadership.transferTo(nodeId);
+  }
+
+  /** Sets the receiver of each local replica's shard id and latest committed membership. */
+  public void setMembershipListener(BiConsumer<Integer, Membership> listener) {
+    membershipListener = listener;
+  }
+
+  /** Returns null if this node has not started {@code shardId}. */
+  public @Nullable GroupStatus getGroupStatus(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica == null ? null : replica.getStatus();
+  }
+
   /** Returns the status of every local replica, by ascending shard id. */
   public List<GroupStatus> getGroupStatuses() {
     return replicas.values().stream().map(Replica::getStatus).toList();
@@ -139,7 +219,7 @@ public final class ReplicationService {
 
   private void awaitHandover(long deadlineNanos, Runnable callback) {
     if (node.loop().nanoTime() - deadlineNanos < 0
-        && replicas.values().stream().anyMatch(Replica::canHandOver)) {
+        && replicas.values().stream().anyMatch(Replica::isHandoverPending)) {
       node.loop()
           .schedule(FailureDetector.TICK_NANOS, () -> awaitHandover(deadlineNanos, callback));
       return;
@@ -154,11 +234,21 @@ public final class ReplicationService {
         });
   }
 
+  private @Nullable Leadership getLeadership(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica == null ? null : replica.getLeadership();
+  }
+
   private Replica addReplica(int shardId, ReplicatedStateMachine stateMachine) {
     checkArgument(shardId >= 0, "shardId %s is negative", shardId);
     checkState(!replicas.containsKey(shardId), "shard %s is already started", shardId);
     Replica replica =
-        new Replica(node, new ReplicaLog(node.wal(), shardId), stateMachine, leaderListener);
+        new Replica(
+            node,
+            new ReplicaLog(node.wal(), shardId),
+            stateMachine,
+            leaderListener,
+            membership -> membershipListener.accept(shardId, membership));
     replicas.put(shardId, replica);
     return replica;
   }
@@ -184,6 +274,11 @@ public final class ReplicationService {
       Replica replica = replicas.get(groupId);
       if (replica != null) {
         replica.handleMessage(peerId, message);
+      } else if (message instanceof PeerMessage.Probe probe) {
+        ReplicaLog log = new ReplicaLog(node.wal(), groupId);
+        if (log.getState() == State.DELETED || log.getMembership().equals(Membership.NONE)) {
+          node.transport().send(peerId, groupId, TransferSource.answerProbe(probe, log, false));
+        }
       }
     }
 

@@ -12,6 +12,7 @@ final class StateMachineDriver {
   static final byte[] EMPTY_PAYLOAD = {};
   private static final long MAX_BACKLOG_BYTES = 8L << 20;
   private static final long BACKLOG_RETRY_NANOS = 1_000_000;
+  private static final long MAX_APPLY_DELAY_NANOS = 250_000_000;
 
   private final EventLoop loop;
   private final ReplicaLog log;
@@ -21,6 +22,11 @@ final class StateMachineDriver {
   private boolean hasState;
   private boolean reading;
   private boolean retryScheduled;
+
+  /** A commit index that was unapplied at {@link #lagStartNanos}. */
+  private long lagIndex;
+
+  private long lagStartNanos;
 
   /** Rises when the state is discarded, which invalidates reads and checkpoints in progress. */
   private long generation;
@@ -50,6 +56,16 @@ final class StateMachineDriver {
     return appliedIndex;
   }
 
+  /** Returns the last applied index that the log also knows to be committed. */
+  long getCheckpointableIndex() {
+    return Math.min(appliedIndex, log.getCommitIndex());
+  }
+
+  /** Returns whether entries are applied soon after they commit, unlike during a long replay. */
+  boolean isKeepingUp() {
+    return appliedIndex >= lagIndex || loop.nanoTime() - lagStartNanos < MAX_APPLY_DELAY_NANOS;
+  }
+
   void applyCommitted() {
     while (hasState && !reading && !retryScheduled && appliedIndex < log.getCommitIndex()) {
       LogEntry entry = log.getCache().get(appliedIndex + 1);
@@ -60,6 +76,10 @@ final class StateMachineDriver {
       } else {
         applyEntry(entry);
       }
+    }
+    if (appliedIndex >= lagIndex && appliedIndex < log.getCommitIndex()) {
+      lagIndex = log.getCommitIndex();
+      lagStartNanos = loop.nanoTime();
     }
     progressListener.run();
   }

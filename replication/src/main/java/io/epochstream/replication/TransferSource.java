@@ -35,7 +35,13 @@ final class TransferSource {
 
   static ProbeReply answerProbe(Probe probe, ReplicaLog log, boolean hasState) {
     return new ProbeReply(
-        probe.nonce(), log.getCurrentTerm(), log.getLastPosition(), log.getMembership(), hasState);
+        probe.nonce(),
+        log.getCurrentTerm(),
+        log.getLastPosition(),
+        log.getCommitIndex(),
+        log.getMembership(),
+        log.getCommittedMembership(),
+        hasState);
   }
 
   void handleRequest(int peerId, TransferRequest request) {
@@ -123,7 +129,7 @@ final class TransferSource {
   private final class PinnedSnapshot {
     final int peerId;
     final long nonce;
-    final long markerIndex = Math.min(driver.getAppliedIndex(), log.getCommitIndex());
+    final long markerIndex = driver.getCheckpointableIndex();
     long lastUseNanos = node.loop().nanoTime();
 
     /** Null while an operation owns the reader, and after the last page. */

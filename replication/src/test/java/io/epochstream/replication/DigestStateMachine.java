@@ -16,6 +16,9 @@ final class DigestStateMachine implements ReplicatedStateMachine {
 
   private record Proposal(byte[] entry, long startNanos) {}
 
+  static final int CHILD_GROUP_ID = 100;
+  private static final byte[] SPLIT_ENTRY = Longs.toByteArray(CHILD_GROUP_ID);
+
   State state;
   ReplicaGroup group;
   boolean leading;
@@ -34,10 +37,17 @@ final class DigestStateMachine implements ReplicatedStateMachine {
 
   void proposeIfLeading(int sizeBytes) {
     if (leading && proposals.size() < ReplicaGroup.MAX_UNAPPLIED_PROPOSALS) {
-      byte[] entry = Arrays.copyOf(Longs.toByteArray(node.loop.getRandom().nextLong()), sizeBytes);
-      proposals.add(new Proposal(entry, node.loop.nanoTime()));
-      group.propose(entry);
+      propose(Arrays.copyOf(Longs.toByteArray(node.loop.getRandom().nextLong()), sizeBytes));
     }
+  }
+
+  void proposeSplit() {
+    propose(SPLIT_ENTRY);
+  }
+
+  private void propose(byte[] entry) {
+    proposals.add(new Proposal(entry, node.loop.nanoTime()));
+    group.propose(entry);
   }
 
   void confirmIfLeading() {
@@ -65,6 +75,14 @@ final class DigestStateMachine implements ReplicatedStateMachine {
     checkState(index > state.index(), "index %s follows %s", index, state.index());
     state = new State(index, state.digest() * 1_000_003 + Arrays.hashCode(entry));
     checker.recordApply(node.id, state);
+    checkState(
+        entry.length == 0 || !checker.discardedEntries.contains(Longs.fromByteArray(entry)),
+        "entry %s was reported as discarded",
+        index);
+    if (Arrays.equals(entry, SPLIT_ENTRY) && !node.stateMachines.containsKey(CHILD_GROUP_ID)) {
+      DigestStateMachine child = node.addStateMachine(CHILD_GROUP_ID, state);
+      child.group = node.service.startChildGroup(groupId, index, CHILD_GROUP_ID, child);
+    }
     if (leading && entry.length > 0) {
       Proposal proposal = proposals.remove();
       checkState(proposal.entry() == entry, "entry %s is not the proposed instance", index);
@@ -77,7 +95,14 @@ final class DigestStateMachine implements ReplicatedStateMachine {
     checkState(!leading);
     leading = true;
     term = node.getStatus(groupId).term();
-    checker.recordLeadershipGained(term, state.index());
+    checker.recordLeadershipGained(term);
+  }
+
+  @Override
+  public void onProposalsDiscarded(int count) {
+    for (int index = 0; index < count; index++) {
+      checker.discardedEntries.add(Longs.fromByteArray(proposals.removeLast().entry()));
+    }
   }
 
   @Override

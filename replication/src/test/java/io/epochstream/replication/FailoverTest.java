@@ -14,7 +14,7 @@ class FailoverTest {
   void electsAtOnceWhenTheLeadersConnectionCloses() {
     cluster.start().runMillis(500);
     cluster.getNode(1).crash();
-    assertThat(awaitSuccessor()).isLessThan(75);
+    assertThat(awaitSuccessor()).isLessThan(10);
 
     cluster.restartNode(1);
     cluster.awaitPreferredLeaders();
@@ -26,7 +26,7 @@ class FailoverTest {
   void replacesASilentLeaderWhichStepsDown() {
     cluster.start().runMillis(500);
     cluster.isolateNode(1);
-    assertThat(awaitSuccessor()).isBetween(150L, 250L);
+    assertThat(awaitSuccessor()).isBetween(150L, 200L);
     cluster.waitUntil("step-down", () -> !cluster.isLeading(1, 0));
   }
 
@@ -34,7 +34,7 @@ class FailoverTest {
   void replacesALeaderWhoseDiskStalls() {
     cluster.start().runMillis(500);
     cluster.getNode(1).diskResumeNanos = cluster.scheduler.getNowNanos() + 10_000 * MILLISECOND;
-    assertThat(awaitSuccessor()).isLessThan(3000);
+    assertThat(awaitSuccessor()).isLessThan(1100);
     cluster.awaitPreferredLeaders();
   }
 
@@ -43,7 +43,7 @@ class FailoverTest {
     cluster.start().runMillis(500);
     boolean[] stopped = {false};
     cluster.getNode(1).service.shutdown(() -> stopped[0] = true);
-    assertThat(awaitSuccessor()).isLessThan(100);
+    assertThat(awaitSuccessor()).isLessThan(10);
     cluster.waitUntil("shutdown", () -> stopped[0]);
   }
 
@@ -56,6 +56,79 @@ class FailoverTest {
     assertThat(checker.getElectionCount()).isEqualTo(electionCount);
     assertThat(checker.confirmationCount).isPositive();
     assertThat(cluster.network.countOpenSockets()).isEqualTo(6);
+  }
+
+  @Test
+  void electsQuicklyWhenTheRemainingFollowerLags() {
+    cluster.settings = ReplicationSettings.DEFAULTS;
+    cluster.proposalIntervalNanos = MILLISECOND;
+    cluster.network.latencyNanos = MILLISECOND / 2;
+    cluster.start().runMillis(500);
+    cluster.isolateNode(3);
+    cluster.network.closeConnections(3);
+    cluster.runMillis(1000);
+    cluster.getNode(1).crash();
+    cluster.network.heal();
+    assertThat(awaitSuccessor()).isLessThan(250);
+  }
+
+  @Test
+  void leadershipReturnsWithoutLeavingAProposalInDoubt() {
+    cluster.start().runMillis(500);
+    cluster.proposalIntervalNanos = MILLISECOND / 10;
+    cluster.settings = ReplicationSettings.DEFAULTS;
+    cluster.restartNode(1);
+    awaitSuccessor();
+    cluster.awaitPreferredLeaders();
+    cluster.awaitProgress();
+    assertThat(checker.discardedEntries).isNotEmpty();
+    assertThat(checker.abandonedProposalCount).isZero();
+  }
+
+  @Test
+  void commitsNothingUntilAMajorityHasSynced() {
+    cluster.start().runMillis(500);
+    long resumeNanos = cluster.scheduler.getNowNanos() + 800 * MILLISECOND;
+    cluster.getNode(1).diskResumeNanos = resumeNanos;
+    cluster.getNode(2).diskResumeNanos = resumeNanos;
+    cluster.runMillis(10);
+    int commitCount = checker.getCommitCount();
+    cluster.runMillis(700);
+    assertThat(checker.getCommitCount()).isEqualTo(commitCount);
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void keepsItsLeaderWhenTheRoundTripExceedsTheFailureTimeout() {
+    cluster.network.latencyNanos = 150 * MILLISECOND;
+    cluster.start();
+    int electionCount = checker.getElectionCount();
+    cluster.runMillis(30_000);
+    assertThat(checker.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void idleTrafficDoesNotGrowWithTheGroupCount() {
+    TestCluster idle = new TestCluster(1, 3, 60);
+    idle.proposing = false;
+    idle.start().runMillis(3000);
+    idle.network.frameCount = 0;
+    idle.runMillis(10_000);
+    long framesPerSecondAndDirection = idle.network.frameCount / 10 / 6;
+    assertThat(framesPerSecondAndDirection).isBetween(20L, 30L);
+  }
+
+  @Test
+  void concurrentConfirmationsShareOneRoundTrip() {
+    cluster.proposing = false;
+    cluster.start().runMillis(500);
+    cluster.network.frameCount = 0;
+    for (int index = 0; index < 1000; index++) {
+      cluster.getNode(1).stateMachines.get(0).confirmIfLeading();
+    }
+    cluster.runMillis(1);
+    assertThat(checker.confirmationCount).isEqualTo(1000);
+    assertThat(cluster.network.frameCount).isBetween(4L, 10L);
   }
 
   private long awaitSuccessor() {

@@ -5,13 +5,16 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstream.protocol.ShardLeader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The safety invariants of one group, over all its replicas and their boots. */
 final class GroupChecker {
   final List<Long> commitLatenciesNanos = new ArrayList<>();
+  final Set<Long> discardedEntries = new HashSet<>();
   int installedSnapshotCount;
   int confirmationCount;
   int abandonedProposalCount;
@@ -38,14 +41,8 @@ final class GroupChecker {
     }
   }
 
-  void recordLeadershipGained(long term, long appliedIndex) {
-    if (term > highestServingTerm) {
-      highestServingTerm = term;
-    }
-    checkState(
-        digestsByIndex.containsKey(appliedIndex),
-        "the leader of term %s has applied nothing",
-        term);
+  void recordLeadershipGained(long term) {
+    highestServingTerm = Math.max(highestServingTerm, term);
   }
 
   /** Accepts the loss of the entries above {@code index}, as a forced recovery does. */

@@ -4,6 +4,7 @@ import static io.epochstream.replication.Scheduler.MILLISECOND;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -19,6 +20,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultTest {
   private TestCluster cluster;
   private Random random;
+  private int minoritySize;
+  private List<Integer> targetVoters = List.of(1, 2, 3);
+  private boolean movingVoters = true;
   private final Map<Integer, TestNode.DiskImage> oldDisks = new HashMap<>();
 
   /** The nodes that lost data and have not recovered. The promise covers a minority of them. */
@@ -32,19 +36,65 @@ class RandomFaultTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
   void keepsOneHistoryAndResumes(long seed) {
+    reportSeed(
+        seed,
+        () -> {
+          startCluster(seed, seed % 10 == 0 ? 1 : seed % 3 == 0 ? 5 : 3, 2);
+          injectFaults();
+          cluster.awaitProgress();
+          cluster.awaitPreferredLeaders();
+        });
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void keepsOneHistoryWhileVotersMove(long seed) {
+    reportSeed(
+        seed,
+        () -> {
+          startCluster(seed, 3, 1);
+          cluster.addNode().boot();
+          cluster.addNode().boot();
+          moveVotersContinuously();
+          injectFaults();
+          movingVoters = false;
+          cluster.runMillis(3000);
+          cluster.waitUntil(
+              "voters " + targetVoters, () -> TestController.reconcile(cluster, 0, targetVoters));
+          cluster.nodes.stream()
+              .filter(node -> !targetVoters.contains(node.id))
+              .forEach(node -> node.deleteReplica(0));
+          cluster.awaitProgress();
+        });
+  }
+
+  private static void reportSeed(long seed, Runnable simulation) {
     try {
-      runSimulation(seed);
+      simulation.run();
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError("seed " + seed + ": " + failure, failure);
     }
   }
 
-  private void runSimulation(long seed) {
-    cluster = new TestCluster(seed, seed % 10 == 0 ? 1 : seed % 3 == 0 ? 5 : 3, 2);
+  private void moveVotersContinuously() {
+    if (movingVoters && random.nextInt(50) == 0) {
+      targetVoters = random.ints(1, 6).distinct().limit(3).boxed().toList();
+    }
+    TestController.reconcile(cluster, 0, targetVoters);
+    cluster.scheduler.scheduleAt(
+        cluster.scheduler.getNowNanos() + 10 * MILLISECOND, this::moveVotersContinuously);
+  }
+
+  private void startCluster(long seed, int voterCount, int groupCount) {
+    cluster = new TestCluster(seed, voterCount, groupCount);
+    minoritySize = voterCount / 2;
     random = cluster.scheduler.random;
     cluster.network.latencyNanos = 50_000L << random.nextInt(10);
     cluster.nodes.forEach(node -> node.syncNanos = 100_000L << random.nextInt(8));
     cluster.start();
+  }
+
+  private void injectFaults() {
     for (int step = 0; step < 60; step++) {
       rolledBackNodes.removeIf(TestNode::isRecovered);
       injectFault(chooseNode());
@@ -52,8 +102,6 @@ class RandomFaultTest {
     }
     cluster.network.heal();
     startStoppedNodes();
-    cluster.awaitProgress();
-    cluster.awaitPreferredLeaders();
   }
 
   private void injectFault(TestNode node) {
@@ -73,7 +121,7 @@ class RandomFaultTest {
   }
 
   private void rollBackDisk(TestNode node) {
-    if (rolledBackNodes.contains(node) || rolledBackNodes.size() < cluster.nodes.size() / 2) {
+    if (rolledBackNodes.contains(node) || rolledBackNodes.size() < minoritySize) {
       rolledBackNodes.add(node);
       node.crash();
       if (oldDisks.containsKey(node.id) && random.nextInt(3) > 0) {

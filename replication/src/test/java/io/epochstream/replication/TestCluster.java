@@ -5,6 +5,7 @@ import static io.epochstream.replication.Scheduler.MILLISECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -81,6 +82,10 @@ final class TestCluster {
     return node.running
         && node.stateMachines.containsKey(groupId)
         && node.stateMachines.get(groupId).leading;
+  }
+
+  Optional<TestNode> findLeader(int groupId) {
+    return nodes.stream().filter(node -> isLeading(node.id, groupId)).findFirst();
   }
 
   void runMillis(long millis) {

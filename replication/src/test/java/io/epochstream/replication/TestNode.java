@@ -71,6 +71,11 @@ final class TestNode {
     stateMachine.group = service.startGroup(groupId, voters, stateMachine, create);
   }
 
+  void deleteReplica(int groupId) {
+    service.deleteReplica(groupId, () -> {});
+    stateMachines.remove(groupId);
+  }
+
   DigestStateMachine addStateMachine(int groupId, State state) {
     DigestStateMachine stateMachine =
         new DigestStateMachine(this, groupId, state, cluster.getChecker(groupId));
@@ -105,10 +110,7 @@ final class TestNode {
   }
 
   GroupStatus getStatus(int groupId) {
-    return service.getGroupStatuses().stream()
-        .filter(status -> status.shardId() == groupId)
-        .findFirst()
-        .orElseThrow();
+    return service.getGroupStatus(groupId);
   }
 
   boolean isRecovered() {

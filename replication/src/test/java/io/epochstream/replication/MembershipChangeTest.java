@@ -1,0 +1,126 @@
+package io.epochstream.replication;
+
+import static io.epochstream.replication.DigestStateMachine.CHILD_GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.replication.GroupStatus.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipChangeTest {
+  private final TestCluster cluster = new TestCluster(1, 3, 1).start();
+
+  @Test
+  void replacesADeadVoterAndRestartsWithoutIt() {
+    cluster.runMillis(500);
+    cluster.getNode(3).crash();
+    cluster.addNode().boot();
+    moveGroup(List.of(1, 2, 4));
+    cluster.awaitProgress();
+
+    List.of(1, 2, 4).forEach(cluster::restartNode);
+    cluster.awaitProgress();
+    cluster.getNode(1).crash();
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void removedLeaderHandsOverAndLearnsOfItsRemoval() {
+    List<Membership> memberships = new ArrayList<>();
+    cluster
+        .getNode(1)
+        .service
+        .setMembershipListener((shardId, membership) -> memberships.add(membership));
+    cluster.addNode().boot();
+    moveGroup(List.of(4, 2, 3));
+    cluster.waitUntil("the preferred leader", () -> cluster.isLeading(4, 0));
+    assertThat(memberships).last().matches(membership -> !membership.contains(1));
+    assertThat(cluster.getChecker(0).abandonedProposalCount).isZero();
+  }
+
+  @Test
+  void voterRemovedDuringAPartitionLearnsOfItsRemoval() {
+    cluster.runMillis(500);
+    cluster.addNode().boot();
+    cluster.isolateNode(3);
+    cluster.network.closeConnections(3);
+    moveGroup(List.of(1, 2, 4));
+    cluster.runMillis(500);
+    cluster.network.heal();
+    cluster.waitUntil(
+        "the removal", () -> !cluster.getNode(3).getStatus(0).membership().contains(3));
+  }
+
+  @Test
+  void tombstonesDirectAnOldDiskToTheCurrentVoters() {
+    cluster.runMillis(500);
+    TestNode first = cluster.getNode(1);
+    TestNode.DiskImage oldDisk = first.copyDisk();
+    cluster.addNode().boot();
+    cluster.addNode().boot();
+    moveGroup(List.of(1, 4, 5));
+    cluster.runMillis(500);
+    cluster.getNode(2).deleteReplica(0);
+    cluster.getNode(3).deleteReplica(0);
+    assertThat(cluster.getNode(2).service.getStoredGroupIds()).isEmpty();
+
+    cluster.getNode(5).crash();
+    first.crash();
+    first.restoreDisk(oldDisk);
+    cluster.restartNode(1);
+    cluster.runMillis(3000);
+    assertThat(first.getStatus(0).awaitedNodeIds()).containsExactly(5);
+
+    cluster.restartNode(5);
+    moveGroup(List.of(2, 4, 5));
+    first.deleteReplica(0);
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void refusesUnsafeChanges() {
+    cluster.runMillis(500);
+    ReplicationService leader = cluster.getNode(1).service;
+    cluster.addNode();
+    Membership initial = cluster.getNode(1).getStatus(0).membership();
+    assertThat(cluster.getNode(2).service.changeMembership(0, initial.without(3)))
+        .isEqualTo(ChangeResult.NOT_LEADER);
+    assertThat(leader.changeMembership(0, initial)).isEqualTo(ChangeResult.UNCHANGED);
+    assertThat(leader.changeMembership(0, initial.without(2).without(3)))
+        .isEqualTo(ChangeResult.INVALID);
+    assertThat(leader.changeMembership(0, initial.withVoter(4))).isEqualTo(ChangeResult.INVALID);
+    assertThat(leader.changeMembership(0, initial.withLearner(4))).isEqualTo(ChangeResult.ACCEPTED);
+    assertThat(leader.changeMembership(0, initial.withVoter(4))).isEqualTo(ChangeResult.BUSY);
+    cluster.getNode(3).crash();
+    cluster.runMillis(100);
+    assertThat(leader.changeMembership(0, initial.withVoter(4)))
+        .isEqualTo(ChangeResult.NOT_CAUGHT_UP);
+    assertThat(leader.changeMembership(0, initial.without(2)))
+        .isEqualTo(ChangeResult.NOT_CAUGHT_UP);
+    assertThat(leader.transferLeadership(0, 4)).isEqualTo(ChangeResult.INVALID);
+    assertThat(leader.transferLeadership(0, 3)).isEqualTo(ChangeResult.NOT_CAUGHT_UP);
+  }
+
+  @Test
+  void splitProceedsWithOneVoterDownWhichLaterRecoversTheChild() {
+    cluster.runMillis(500);
+    cluster.getNode(3).crash();
+    cluster.getNode(1).stateMachines.get(0).proposeSplit();
+    assertThat(cluster.waitUntil("the child's leader", () -> cluster.isLeading(1, CHILD_GROUP_ID)))
+        .isLessThan(50);
+    cluster.awaitProgress();
+
+    cluster.network.latencyNanos = 2 * Scheduler.MILLISECOND;
+    cluster.restartNode(3);
+    cluster.waitUntil(
+        "the replayed split", () -> cluster.getNode(3).getStatus(CHILD_GROUP_ID) != null);
+    cluster.runMillis(1);
+    assertThat(cluster.getNode(3).getStatus(CHILD_GROUP_ID).role()).isEqualTo(Role.RECOVERING);
+    cluster.awaitProgress();
+  }
+
+  private void moveGroup(List<Integer> targetIds) {
+    cluster.waitUntil("voters " + targetIds, () -> TestController.reconcile(cluster, 0, targetIds));
+  }
+}

@@ -1,0 +1,81 @@
+package io.epochstream.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.replication.PeerMessage.Append;
+import io.epochstream.replication.PeerMessage.AppendRejection;
+import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.FetchLog;
+import io.epochstream.replication.PeerMessage.FetchPage;
+import io.epochstream.replication.PeerMessage.LogBatch;
+import io.epochstream.replication.PeerMessage.LogMismatch;
+import io.epochstream.replication.PeerMessage.OpenSnapshot;
+import io.epochstream.replication.PeerMessage.Probe;
+import io.epochstream.replication.PeerMessage.ProbeReply;
+import io.epochstream.replication.PeerMessage.Resignation;
+import io.epochstream.replication.PeerMessage.SnapshotHeader;
+import io.epochstream.replication.PeerMessage.SnapshotPage;
+import io.epochstream.replication.PeerMessage.StaleTerm;
+import io.epochstream.replication.PeerMessage.TransferRequired;
+import io.epochstream.replication.PeerMessage.Unavailable;
+import io.epochstream.replication.PeerMessage.VoteReply;
+import io.epochstream.replication.PeerMessage.VoteRequest;
+import io.epochstream.storage.wal.LogEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PeerInputTest {
+  private static final LogPosition POSITION = new LogPosition(7, 300);
+  private static final Membership MEMBERS = new Membership(List.of(3, 1, 2), List.of(900));
+  private static final List<LogEntry> ENTRIES =
+      List.of(new LogEntry(301, 8, ReplicaLog.MEMBERSHIP_ENTRY, new byte[] {1, 2, 3}));
+  private static final List<PeerMessage> MESSAGES =
+      List.of(
+          new Append(8, 9, POSITION, 299, ENTRIES),
+          new AppendReply(8, 9, 301, true),
+          new AppendRejection(8, 9, POSITION),
+          new StaleTerm(8),
+          new VoteRequest(8, true, POSITION),
+          new VoteReply(8, false, true),
+          new Resignation(8, 2),
+          new TransferRequired(8),
+          new Probe(-1),
+          new ProbeReply(-1, 8, POSITION, 299, MEMBERS, MEMBERS.without(900), true),
+          new FetchLog(-1, POSITION),
+          new LogBatch(-1, 299, ENTRIES),
+          new LogMismatch(-1, POSITION),
+          new Unavailable(-1),
+          new OpenSnapshot(-1),
+          new SnapshotHeader(-1, 305, POSITION, MEMBERS),
+          new FetchPage(-1),
+          new SnapshotPage(-1, new byte[] {4, 5}));
+
+  @Test
+  void decodesEveryMessageAndRefusesEveryTruncation() {
+    for (PeerMessage message : MESSAGES) {
+      ByteBuf encoded = Unpooled.buffer();
+      MessageCodec.write(encoded, message);
+      for (int length = 0; length < encoded.readableBytes(); length++) {
+        ByteBuf prefix = encoded.slice(0, length);
+        assertThatThrownBy(() -> MessageCodec.read(prefix))
+            .isInstanceOf(MalformedDataException.class);
+      }
+      assertThat(MessageCodec.read(encoded))
+          .hasSameClassAs(message)
+          .usingRecursiveComparison()
+          .isEqualTo(message);
+      assertThat(encoded.readableBytes()).isZero();
+    }
+  }
+
+  @Test
+  void refusesAnotherWireVersion() {
+    assertThatThrownBy(() -> Handshake.read(Unpooled.buffer().writeByte(99)))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("version is 99");
+  }
+}
