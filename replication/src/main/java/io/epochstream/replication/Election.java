@@ -78,6 +78,12 @@ final class Election {
     countPreVote(node.nodeId());
   }
 
+  /** Waits for one timeout, and makes {@code peerId} repeat a pre-vote that this replica missed. */
+  void deferTo(int peerId) {
+    restartTimer();
+    send(peerId, new VoteRequest(log.getCurrentTerm() + 1, true, log.getLastPosition()));
+  }
+
   /** Requests votes while the fsync of its own runs. That one counts only once it is durable. */
   void startCampaign() {
     long term = log.getCurrentTerm() + 1;

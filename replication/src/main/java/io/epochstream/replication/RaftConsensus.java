@@ -69,7 +69,13 @@ final class RaftConsensus implements Leadership.Listener {
   }
 
   void start() {
-    startPreVoteIfEligible();
+    int preferredId = log.getMembership().voters().get(0);
+    boolean isNewGroup = log.getCurrentTerm() <= 1 && log.getLastIndex() == log.getMarkerIndex();
+    if (isNewGroup && node.transport().isAlive(preferredId)) {
+      election.deferTo(preferredId);
+    } else {
+      startPreVoteIfEligible();
+    }
   }
 
   void stop() {

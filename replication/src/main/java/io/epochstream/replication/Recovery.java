@@ -49,7 +49,7 @@ final class Recovery {
   private final NodeContext node;
   private final ReplicaLog log;
   private final StateMachineDriver driver;
-  private final List<Integer> seedNodeIds;
+  private List<Integer> seedNodeIds;
   private final Runnable callback;
   private final Map<Integer, ProbeReply> replies = new TreeMap<>();
   private @Nullable StateTransfer transfer;
@@ -130,6 +130,10 @@ final class Recovery {
     logger.warn(
         "Shard {} is forced to recover without nodes {}", log.getGroupId(), getAwaitedNodeIds());
     forced = true;
+  }
+
+  void setSeedNodeIds(List<Integer> nodeIds) {
+    seedNodeIds = List.copyOf(nodeIds);
   }
 
   void cancel() {

@@ -168,6 +168,12 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
+  void suggestMembers(List<Integer> nodeIds) {
+    if (recovery != null) {
+      recovery.setSeedNodeIds(nodeIds);
+    }
+  }
+
   boolean forceRecovery() {
     if (recovery != null) {
       recovery.force();

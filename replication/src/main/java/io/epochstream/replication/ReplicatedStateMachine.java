@@ -14,6 +14,14 @@ public interface ReplicatedStateMachine {
   long getAppliedIndex();
 
   /**
+   * Returns the lowest applied index at which a state is usable, such as the index of the split
+   * that set a shard's range. Below it the replica waits for a snapshot, and refuses older ones.
+   */
+  default long getMinStateIndex() {
+    return 0;
+  }
+
+  /**
    * Applies a committed entry. Indexes rise but may skip. An entry that Raft itself added is empty.
    */
   void apply(long index, byte[] entry);

@@ -177,6 +177,17 @@ public final class ReplicationService {
     membershipListener = listener;
   }
 
+  /**
+   * Replaces the nodes that a recovering replica asks beside the members in its own log, which may
+   * all have left. It has no effect on any other replica.
+   */
+  public void suggestMembers(int shardId, List<Integer> nodeIds) {
+    Replica replica = replicas.get(shardId);
+    if (replica != null) {
+      replica.suggestMembers(nodeIds);
+    }
+  }
+
   /** Returns null if this node has not started {@code shardId}. */
   public @Nullable GroupStatus getGroupStatus(int shardId) {
     Replica replica = replicas.get(shardId);

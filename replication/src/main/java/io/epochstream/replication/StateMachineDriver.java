@@ -44,7 +44,12 @@ final class StateMachineDriver {
 
   void start() {
     appliedIndex = stateMachine.getAppliedIndex();
-    hasState = log.getState() == State.COMPLETE && appliedIndex >= log.getMarkerIndex();
+    hasState = log.getState() == State.COMPLETE && appliedIndex >= getMinStateIndex();
+  }
+
+  /** Returns the lowest applied index from which this replica can continue. */
+  long getMinStateIndex() {
+    return Math.max(log.getMarkerIndex(), stateMachine.getMinStateIndex());
   }
 
   /** Returns false if only a snapshot can make the state usable. */

@@ -156,8 +156,8 @@ final class StateTransfer {
       finish(Outcome.DIVERGED);
       return;
     }
-    if (received.stateIndex() < log.getMarkerIndex()) {
-      // The local log cannot continue this state. The source will apply more entries.
+    if (received.stateIndex() < driver.getMinStateIndex()) {
+      // This replica cannot continue from that state. The source will apply more entries.
       finish(Outcome.FAILED);
       return;
     }
@@ -172,6 +172,11 @@ final class StateTransfer {
     log.whenDurable(
         unlessFinished(
             () -> {
+              // The state machine may have applied a queued split during the fsync.
+              if (received.stateIndex() < driver.getMinStateIndex()) {
+                finish(Outcome.FAILED);
+                return;
+              }
               installer = driver.installSnapshot();
               sendRequest(new FetchPage(nonce));
             }));

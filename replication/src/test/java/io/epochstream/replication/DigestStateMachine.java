@@ -22,6 +22,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   State state;
   ReplicaGroup group;
   boolean leading;
+  long minStateIndex;
   private final TestNode node;
   private final int groupId;
   private final GroupChecker checker;
@@ -68,6 +69,11 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   @Override
   public long getAppliedIndex() {
     return state.index();
+  }
+
+  @Override
+  public long getMinStateIndex() {
+    return minStateIndex;
   }
 
   @Override

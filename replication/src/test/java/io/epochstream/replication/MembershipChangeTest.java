@@ -53,14 +53,29 @@ class MembershipChangeTest {
   }
 
   @Test
+  void suggestedMembersReplaceFormerPeersThatAreGone() {
+    TestNode.DiskImage oldDisk = replaceBothFollowers();
+    List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).crash());
+    cluster.getNode(1).restoreDisk(oldDisk);
+    cluster.restartNode(1);
+    cluster.runMillis(1000);
+    assertThat(cluster.getNode(1).getStatus(0).awaitedNodeIds()).containsExactly(2, 3);
+    cluster.getNode(1).service.suggestMembers(0, List.of(4));
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void childElectsThePreferredLeaderAtOnce() {
+    cluster.runMillis(500);
+    cluster.getNode(1).stateMachines.get(0).proposeSplit();
+    assertThat(cluster.waitUntil("the child's leader", () -> cluster.isLeading(1, CHILD_GROUP_ID)))
+        .isLessThan(40);
+  }
+
+  @Test
   void tombstonesDirectAnOldDiskToTheCurrentVoters() {
-    cluster.runMillis(500);
     TestNode first = cluster.getNode(1);
-    TestNode.DiskImage oldDisk = first.copyDisk();
-    cluster.addNode().boot();
-    cluster.addNode().boot();
-    moveGroup(List.of(1, 4, 5));
-    cluster.runMillis(500);
+    TestNode.DiskImage oldDisk = replaceBothFollowers();
     cluster.getNode(2).deleteReplica(0);
     cluster.getNode(3).deleteReplica(0);
     assertThat(cluster.getNode(2).service.getStoredGroupIds()).isEmpty();
@@ -118,6 +133,17 @@ class MembershipChangeTest {
     cluster.runMillis(1);
     assertThat(cluster.getNode(3).getStatus(CHILD_GROUP_ID).role()).isEqualTo(Role.RECOVERING);
     cluster.awaitProgress();
+  }
+
+  /** Returns the disk of node 1 from before the change. */
+  private TestNode.DiskImage replaceBothFollowers() {
+    cluster.runMillis(500);
+    TestNode.DiskImage oldDisk = cluster.getNode(1).copyDisk();
+    cluster.addNode().boot();
+    cluster.addNode().boot();
+    moveGroup(List.of(1, 4, 5));
+    cluster.runMillis(500);
+    return oldDisk;
   }
 
   private void moveGroup(List<Integer> targetIds) {

@@ -106,6 +106,26 @@ class RecoveryTest {
   }
 
   @Test
+  void oneFounderCreatesTheGroupOnAllVoters() {
+    TestCluster cluster = new TestCluster(9, 3, 1);
+    cluster.nodes.forEach(node -> cluster.startNode(node, node.id == 2));
+    cluster.waitUntil(
+        "the first entry",
+        () -> cluster.nodes.stream().allMatch(node -> node.getStatus(0).appliedIndex() > 0));
+  }
+
+  @Test
+  void installsNoStateBelowTheMinimumIndex() {
+    TestCluster cluster = new TestCluster(10, 3, 1).start();
+    cluster.runMillis(100);
+    cluster.restartNode(3);
+    cluster.getNode(3).stateMachines.get(0).minStateIndex = 500;
+    cluster.waitUntil("recovery", cluster.getNode(3)::isRecovered);
+    assertThat(cluster.getNode(3).getStatus(0).appliedIndex()).isGreaterThanOrEqualTo(500);
+    assertThat(cluster.getChecker(0).installedSnapshotCount).isEqualTo(1);
+  }
+
+  @Test
   void refusesANodeOfAnotherCluster() {
     TestCluster cluster = new TestCluster(8, 3, 1).start();
     cluster.runMillis(100);

@@ -1,0 +1,78 @@
+package io.epochstream.replication;
+
+import com.google.common.net.HostAndPort;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Substitutes for a node: the test decides which messages of group 0 it sends to node 1. */
+final class ScriptedPeer implements PeerTransport.Listener {
+  final List<PeerMessage> received = new ArrayList<>();
+
+  /** The term in this peer's probe replies, which report an empty log. */
+  long reportedTerm;
+
+  private final TestCluster cluster;
+  private final TestLoop loop;
+  private final PeerTransport transport;
+
+  ScriptedPeer(TestCluster cluster, int nodeId) {
+    this.cluster = cluster;
+    TestNode node = cluster.getNode(nodeId);
+    loop = new TestLoop(cluster.scheduler);
+    node.loop = loop;
+    transport =
+        new PeerTransport(
+            loop,
+            (address, unused, handler) ->
+                cluster.network.connect(node, cluster.getNode(1), handler),
+            node.clusterId,
+            nodeId,
+            peerId -> HostAndPort.fromParts("simulated", peerId),
+            cluster.settings.failureTimeout(),
+            this);
+    tick();
+  }
+
+  /** Sends {@code message}, and lets the replies arrive. */
+  void send(PeerMessage message) {
+    transport.send(1, 0, message);
+    cluster.runMillis(5);
+  }
+
+  <T> List<T> getReceived(Class<T> type) {
+    return received.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  <T> T awaitNext(Class<T> type) {
+    received.clear();
+    cluster.waitUntil(type.getSimpleName(), () -> !getReceived(type).isEmpty());
+    return getReceived(type).get(0);
+  }
+
+  @Override
+  public void onMessage(int peerId, int groupId, PeerMessage message) {
+    received.add(message);
+    if (message instanceof PeerMessage.Probe probe) {
+      transport.send(
+          peerId,
+          groupId,
+          new PeerMessage.ProbeReply(
+              probe.nonce(),
+              reportedTerm,
+              LogPosition.ORIGIN,
+              0,
+              Membership.NONE,
+              Membership.NONE,
+              false));
+    }
+  }
+
+  @Override
+  public void onSessionChange(int peerId) {}
+
+  private void tick() {
+    transport.retainPeer(1);
+    transport.tick();
+    loop.schedule(FailureDetector.TICK_NANOS, this::tick);
+  }
+}
