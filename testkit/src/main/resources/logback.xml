@@ -6,7 +6,6 @@
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'\p{Cc}', '?'}%n</pattern>
     </encoder>
   </appender>
-  <logger name="io.microraft" level="ERROR"/>
   <logger name="io.netty" level="WARN"/>
   <root level="${epochstream.log.level:-INFO}">
     <appender-ref ref="stderr"/>

@@ -11,7 +11,6 @@ import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -338,16 +337,12 @@ final class Leadership {
     }
   }
 
-  /** Returns the highest value that a majority of the voters has reached. */
   private long computeQuorumValue(long localValue, ToLongFunction<FollowerProgress> followerValue) {
-    Membership membership = log.getMembership();
-    long[] values = new long[membership.voters().size()];
-    for (int index = 0; index < values.length; index++) {
-      int voterId = membership.voters().get(index);
-      values[index] =
-          voterId == node.nodeId() ? localValue : followerValue.applyAsLong(getFollower(voterId));
-    }
-    Arrays.sort(values);
-    return values[values.length - membership.getQuorumSize()];
+    return log.getMembership()
+        .computeQuorumValue(
+            voterId ->
+                voterId == node.nodeId()
+                    ? localValue
+                    : followerValue.applyAsLong(getFollower(voterId)));
   }
 }

@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -70,7 +72,15 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
     return count >= getQuorumSize();
   }
 
-  int getQuorumSize() {
+  /** Returns the highest value that a majority of the voters has reached. */
+  long computeQuorumValue(IntToLongFunction valueByVoter) {
+    long[] values = new long[voters.size()];
+    Arrays.setAll(values, index -> valueByVoter.applyAsLong(voters.get(index)));
+    Arrays.sort(values);
+    return values[values.length - getQuorumSize()];
+  }
+
+  private int getQuorumSize() {
     return voters.size() / 2 + 1;
   }
 

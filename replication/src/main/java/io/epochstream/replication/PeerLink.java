@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
  *
  * <p>A frame is the sender's clock, the echo of the recipient's clock plus the time it was held (0
- * if none), and any number of (group id, message) pairs. A heartbeat is a frame without messages.
+ * if none), the sender's wall clock, and any number of (group id, message) pairs. A heartbeat is a
+ * frame without messages.
  */
 final class PeerLink {
   static final long HEARTBEAT_NANOS = 2 * FailureDetector.TICK_NANOS;
@@ -69,7 +70,8 @@ final class PeerLink {
     }
   }
 
-  void readFrameHeader(ByteBuf input) {
+  /** Consumes the header of a frame, and returns the wall clock of its sender. */
+  long readFrameHeader(ByteBuf input) {
     long now = loop.nanoTime();
     clockOffsetNanos = input.readLong() - now;
     long echoNanos = input.readLong();
@@ -77,6 +79,7 @@ final class PeerLink {
       roundTripSampleNanos = now - echoNanos;
     }
     detector.recordFrame();
+    return input.readLong();
   }
 
   void tick() {
@@ -101,7 +104,8 @@ final class PeerLink {
     return connection
         .allocateFrame()
         .writeLong(now)
-        .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos);
+        .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
+        .writeLong(loop.currentTimeMillis());
   }
 
   private void flush() {

@@ -114,6 +114,12 @@ final class PeerTransport {
     return peer != null && peer.link != null && !peer.detector.isTimedOut();
   }
 
+  /** Returns the wall clock in the latest frame from {@code peerId}, or 0 if there was none. */
+  long getWallClockMs(int peerId) {
+    Peer peer = peers.get(peerId);
+    return peer == null ? 0 : peer.wallClockMs;
+  }
+
   boolean isWritable(int peerId) {
     PeerLink link = usePeer(peerId).link;
     return link != null && link.isWritable();
@@ -168,6 +174,7 @@ final class PeerTransport {
     @Nullable Endpoint dial;
     long nextDialNanos = loop.nanoTime();
     long unusedNanos;
+    long wallClockMs;
     boolean refusedSimultaneousDial;
 
     Peer(int id) {
@@ -259,7 +266,7 @@ final class PeerTransport {
       } else if (link == null) {
         completeHandshake(connection, Handshake.read(frame));
       } else if (peer != null && peer.link == link) {
-        link.readFrameHeader(frame);
+        peer.wallClockMs = link.readFrameHeader(frame);
         dispatchMessages(peer.id, frame);
       }
     }

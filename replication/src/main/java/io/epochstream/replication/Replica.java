@@ -124,6 +124,19 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
+  @Override
+  public long getMajorityWallClockMs() {
+    Membership membership = log.getMembership();
+    if (membership.voters().isEmpty()) {
+      return 0;
+    }
+    return membership.computeQuorumValue(
+        voterId ->
+            voterId == node.nodeId()
+                ? node.loop().currentTimeMillis()
+                : node.transport().getWallClockMs(voterId));
+  }
+
   void handleMessage(int peerId, PeerMessage message) {
     if (message instanceof TransferRequest request) {
       if (recovery != null || consensus != null) {

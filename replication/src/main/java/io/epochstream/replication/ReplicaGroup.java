@@ -14,9 +14,7 @@ public interface ReplicaGroup {
   void propose(byte[] entry);
 
   /** Returns the latest time that the wall clocks of a majority of the voters have reached. */
-  default long getMajorityWallClockMs() {
-    return Long.MAX_VALUE;
-  }
+  long getMajorityWallClockMs();
 
   /**
    * Runs {@code callback} once a majority has confirmed, after this call, that this replica leads.

@@ -131,6 +131,18 @@ class FailoverTest {
     assertThat(cluster.network.frameCount).isBetween(4L, 10L);
   }
 
+  @Test
+  void majorityWallClockIgnoresOneClockThatIsAhead() {
+    cluster.start();
+    ReplicaGroup group = cluster.getNode(1).stateMachines.get(0).group;
+    cluster.getNode(1).loop.wallClockOffsetMs = 2_000_000;
+    cluster.runMillis(500);
+    assertThat(group.getMajorityWallClockMs()).isBetween(400L, 5000L);
+    cluster.getNode(3).loop.wallClockOffsetMs = 1_000_000;
+    cluster.runMillis(100);
+    assertThat(group.getMajorityWallClockMs()).isBetween(1_000_000L, 1_005_000L);
+  }
+
   private long awaitSuccessor() {
     return cluster.waitUntil(
         "a successor", () -> cluster.isLeading(2, 0) || cluster.isLeading(3, 0));

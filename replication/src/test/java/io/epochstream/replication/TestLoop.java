@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 
 /** The event loop of one boot of a simulated node. It can be paused and terminated. */
 final class TestLoop implements EventLoop {
+  long wallClockOffsetMs;
   private final Scheduler scheduler;
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private long resumeNanos;
@@ -56,7 +57,7 @@ final class TestLoop implements EventLoop {
 
   @Override
   public long currentTimeMillis() {
-    return nanoTime() / Scheduler.MILLISECOND;
+    return nanoTime() / Scheduler.MILLISECOND + wallClockOffsetMs;
   }
 
   @Override
