@@ -191,7 +191,11 @@ public final class TailCursor implements Cancellable {
   }
 
   private boolean acceptsLiveEvents() {
-    return started && !paused && !resetPending && position.incarnation() == feed.getIncarnation();
+    return started
+        && !closed
+        && !paused
+        && !resetPending
+        && position.incarnation() == feed.getIncarnation();
   }
 
   /** Takes the next step from the delivered state towards the feed's state. */
@@ -299,6 +303,10 @@ public final class TailCursor implements Cancellable {
 
   /** Delivers an event of a page, unless live events have superseded it since it was requested. */
   private void deliverIfContiguous(TailEvent event) {
+    if (closed) {
+      // The consumer may resume from the position, so it must not pass undelivered records.
+      return;
+    }
     if (event instanceof TailEvent.Records records && records.offset() == position.offset()) {
       deliverRecords(records);
     } else if (event instanceof TailEvent.Provisional staged

@@ -64,6 +64,23 @@ class TailCursorTest {
   }
 
   @Test
+  void pageThatArrivesAfterCancelDoesNotMoveThePosition() {
+    CheckingReader reader = openReader(TailPosition.START);
+    TailPosition deliveredPosition = reader.cursor.getPosition();
+    reader.cursor.pause();
+    stream.commitAttempt(OPEN_EPOCH);
+    stream.runUntilIdle();
+    reader.cursor.resume();
+    reader.cursor.advance();
+    reader.cursor.cancel();
+    stream.runUntilIdle();
+
+    assertThat(stream.requests).hasSize(1);
+    assertThat(reader.events).isEmpty();
+    assertThat(reader.cursor.getPosition()).isEqualTo(deliveredPosition);
+  }
+
+  @Test
   void trimPastAPausedCursorIsReported() {
     CheckingReader reader = openReader(TailPosition.START);
     reader.cursor.pause();
