@@ -1,5 +1,6 @@
 package io.epochstream.cli;
 
+import io.epochstream.cli.demo.DemoCommand;
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.node.ServerCommand;
 import picocli.CommandLine.Command;
@@ -16,9 +17,11 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       BenchCommand.class,
+      DemoCommand.class,
       DevCommand.class,
       ServerCommand.class,
       TailCommand.class,
+      CheckCommand.class,
       StreamCommand.class,
       AttemptCommand.class,
       ClusterCommand.class,
