@@ -51,6 +51,26 @@ A million new one-record streams cost 12.1 µs each on the leader's loop, 14.3 o
 4.4 on the read thread. The heap then held 273 MB per replica against an estimate of 357 MB, and 11 MB
 a minute later, with 5,161 streams still cached.
 
+## Open problem: garbage collection
+
+On three real nodes pinned to two cores each, `ingest.toml` gave long young collections. The machine
+was shared (load average 14 to 37), the consensus core was MicroRaft, each row is one run, and the
+JVM options also applied to the generator. No run had a violation.
+
+| Appends/s offered | JVM options | Pause | Visibility p99 per 5 s | Generator valid |
+| --- | --- | --- | --- | --- |
+| 100,000 | G1, 10 ms goal | Mean 228 ms on one node | 4 to 42 s, with repeated elections | No |
+| 50,000 | The same | Median 62 to 71 ms, at most 166 | 220 to 338 ms | Yes |
+| 50,000 | A pre-touched 3 GB heap with huge pages | Median 43 to 45 ms, at most 223 | 212 to 350 ms | No |
+| 50,000 | `-Xmn48m -XX:MaxTenuringThreshold=1` | Median 28 to 31 ms, at most 127; total pause time 1.8 times as long | 352 to 455 ms | Yes |
+| 50,000 | ZGC | Under 0.1 ms | 2.4 to 7.9 s | No |
+
+In a profile of the first run the shard loop took 21% of the node's CPU samples, the I/O loop 29%,
+the JIT compiler 21% and the collector 19%. The likely cause of the pauses, not confirmed by a heap
+histogram, is this design: cached streams of several dozen objects each, and buffered records, live
+for seconds and survive young collections. The flat stream representation above and record buffers
+outside the heap are the next things to try.
+
 ## What the tests catch
 
 `RandomizedShardTest` passed 600 seeds. Of nine planted bugs its default 40 seeds caught six, two of

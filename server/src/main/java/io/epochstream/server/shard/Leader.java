@@ -111,6 +111,10 @@ final class Leader {
     return true;
   }
 
+  void discardProposals(int count) {
+    proposer.discardProposals(count);
+  }
+
   void commitEntry(long index, byte[] encoded) {
     proposer.commitEntry(index, encoded);
   }

@@ -132,6 +132,16 @@ final class Proposer {
     state.applier.whenApplied(this::finishEntry);
   }
 
+  /**
+   * Records that the last {@code count} proposed entries never reached the log. {@link #close}
+   * follows.
+   */
+  void discardProposals(int count) {
+    for (int i = 0; i < count; i++) {
+      sealedProposals.addFirst(uncommittedProposals.removeLast());
+    }
+  }
+
   /** Answers all unapplied commands with {@link Response.NotLeader}. */
   void close() {
     sealOpenEntry();

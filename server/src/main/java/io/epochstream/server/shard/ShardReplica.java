@@ -192,7 +192,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     return lastIndex;
   }
 
-  @SuppressWarnings("MissingOverride")
+  @Override
   public long getMinStateIndex() {
     return getRangeIndex();
   }
@@ -226,6 +226,13 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     Leader newLeader = new Leader(state, requireNonNull(group, "the replica is not attached"));
     leader = newLeader;
     logGate.runTask(() -> state.applier.whenApplied(newLeader::start));
+  }
+
+  @Override
+  public void onProposalsDiscarded(int count) {
+    if (leader != null) {
+      leader.discardProposals(count);
+    }
   }
 
   @Override

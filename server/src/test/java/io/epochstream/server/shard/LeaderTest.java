@@ -64,6 +64,20 @@ class LeaderTest {
   }
 
   @Test
+  void commandsOfADiscardedProposalAreSafeToResend() {
+    shard.commitsStalled = true;
+    List<Response> appended = shard.submit(first.open());
+    shard.runUntilIdle();
+    List<Response> discarded = shard.submit(first.append(0, "a"));
+    shard.runUntilIdle();
+    shard.getLeader().replica.onProposalsDiscarded(1);
+    shard.electLeader(1);
+
+    assertThat(appended).containsExactly(new Response.NotLeader(true));
+    assertThat(discarded).containsExactly(new Response.NotLeader(false));
+  }
+
+  @Test
   void unconfirmedLeaderAnswersNoQueryDuplicateOrSubscription() {
     shard.execute(first.open());
     shard.confirmationsStalled = true;
