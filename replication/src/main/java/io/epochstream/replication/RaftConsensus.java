@@ -58,6 +58,7 @@ final class RaftConsensus implements Leadership.Listener {
    */
   private long durableMatchIndex;
 
+  private boolean reportedLogEnd;
   private boolean retired;
 
   RaftConsensus(NodeContext node, ReplicaLog log, StateMachineDriver driver, Listener listener) {
@@ -223,6 +224,12 @@ final class RaftConsensus implements Leadership.Listener {
 
   private void rejectAppend(Append append) {
     LogPosition hint = log.findPossibleMatch(append.previous());
+    if (hint == null && !reportedLogEnd) {
+      // The leader may have chosen its probe before this replica installed a later snapshot. If it
+      // returns below the base after hearing of the log end, the logs have diverged.
+      reportedLogEnd = true;
+      hint = log.getLastPosition();
+    }
     if (hint == null) {
       listener.onTransferRequired(leaderId);
     } else {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultTest {
   private TestCluster cluster;
   private Random random;
+  private boolean retainsWholeLog;
   private int minoritySize;
   private List<Integer> targetVoters = List.of(1, 2, 3);
   private boolean movingVoters = true;
@@ -43,6 +44,12 @@ class RandomFaultTest {
           injectFaults();
           cluster.awaitProgress();
           cluster.awaitPreferredLeaders();
+          cluster.waitUntil(
+              "acknowledgements from all followers",
+              () ->
+                  cluster.nodes.stream()
+                      .flatMap(node -> node.service.getGroupStatuses().stream())
+                      .allMatch(status -> !status.followerLag().containsValue(status.lastIndex())));
         });
   }
 
@@ -68,6 +75,14 @@ class RandomFaultTest {
         });
   }
 
+  /** Releasing entries restarts a leader's probe, which can hide a follower that never rejoins. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void resumesWhenNoEntriesAreReleased(long seed) {
+    retainsWholeLog = true;
+    keepsOneHistoryAndResumes(seed);
+  }
+
   private static void reportSeed(long seed, Runnable simulation) {
     try {
       simulation.run();
@@ -87,6 +102,9 @@ class RandomFaultTest {
 
   private void startCluster(long seed, int voterCount, int groupCount) {
     cluster = new TestCluster(seed, voterCount, groupCount);
+    if (retainsWholeLog) {
+      cluster.settings = ReplicationSettings.DEFAULTS;
+    }
     minoritySize = voterCount / 2;
     random = cluster.scheduler.random;
     cluster.network.latencyNanos = 50_000L << random.nextInt(10);
