@@ -3,10 +3,12 @@ package io.epochstream.bench.generator;
 import static io.epochstream.bench.measure.Json.MAPPER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.epochstream.bench.backend.Deployment;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +22,10 @@ import java.util.Set;
  * status.
  */
 public final class GeneratorProcesses implements Deployment.OutageListener, AutoCloseable {
-  private static final double TOTAL_RAM_PERCENTAGE = 35;
+  private static final double MAX_MEMORY_SHARE = 0.35;
+  private static final double BASE_HEAP_BYTES = 256 << 20;
+  private static final double HEAP_BYTES_PER_STREAM = 3000;
+  private static final double HEAP_BYTES_PER_APPEND_PER_SECOND = 20_000;
 
   /** A collector pause would count as scheduling lag, so the generator uses ZGC. */
   private static final List<String> JVM_OPTIONS =
@@ -43,7 +48,7 @@ public final class GeneratorProcesses implements Deployment.OutageListener, Auto
     List<String> command = new ArrayList<>(commandPrefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
-    command.add("-XX:MaxRAMPercentage=" + TOTAL_RAM_PERCENTAGE / plans.size());
+    command.addAll(createHeapOptions(plans));
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), GeneratorMain.class.getName()));
     for (GeneratorPlan plan : plans) {
@@ -52,6 +57,28 @@ public final class GeneratorProcesses implements Deployment.OutageListener, Auto
       processes.add(process);
       sendMessage(process, plan);
     }
+  }
+
+  /**
+   * Touches the expected heap at the start and asks the collector to stay within it, because a
+   * growing heap takes its page faults on the partitions' threads.
+   */
+  private static List<String> createHeapOptions(List<GeneratorPlan> plans) {
+    GeneratorPlan plan = plans.get(0);
+    double loadShare = (double) plan.partitionIndexes().size() / plan.partitionCount();
+    double loadBytes =
+        HEAP_BYTES_PER_STREAM * plan.workload().openStreams()
+            + HEAP_BYTES_PER_APPEND_PER_SECOND * plan.workload().getAppendsPerSecond();
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long maxMebibytes = (long) (MAX_MEMORY_SHARE * memoryBytes / plans.size()) >> 20;
+    long expectedMebibytes =
+        Math.min(maxMebibytes, (long) (BASE_HEAP_BYTES + loadShare * loadBytes) >> 20);
+    return List.of(
+        "-Xmx" + maxMebibytes + "m",
+        "-Xms" + expectedMebibytes + "m",
+        "-XX:SoftMaxHeapSize=" + expectedMebibytes + "m",
+        "-XX:+AlwaysPreTouch");
   }
 
   public void startLoad(long warmupStartNanos) {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * on the workload, because it is an input of the schedule.
  */
 final class GeneratorLayout {
-  private static final double APPENDS_PER_SECOND_PER_THREAD = 10_000;
+  private static final double APPENDS_PER_SECOND_PER_THREAD = 4000;
   private static final double SOCKETS_PER_THREAD = 8000;
   private static final int MAX_THREADS_FOR_RATE = 20;
   private static final int ASSUMED_SERVERS_PER_WORKER = 3;

@@ -45,7 +45,8 @@ final class EventParser {
         }
       }
     }
-    if (!stream.equals(expectedStream)) {
+    // A failure of the whole connection, such as a shutdown, names no stream.
+    if (code.isEmpty() && !stream.equals(expectedStream)) {
       throw new IOException("the event names stream \"" + stream + "\"");
     }
   }

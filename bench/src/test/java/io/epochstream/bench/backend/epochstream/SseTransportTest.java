@@ -71,6 +71,13 @@ class SseTransportTest {
   }
 
   @Test
+  void failureWithoutAStreamIsADisconnect() throws Exception {
+    connect(60_000, 0);
+    sendText(HEADERS + "event: failure\ndata: {\"stream\":null,\"code\":\"UNAVAILABLE\"}\n\n");
+    assertThat(calls.take()).startsWith("onDisconnect");
+  }
+
+  @Test
   void eventOfAnotherStreamIsAProtocolError() throws Exception {
     connect(60_000, 0);
     sendText(HEADERS + RECORDS_EVENT.replace("a/b c", "other"));
