@@ -5,6 +5,7 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,12 +18,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Walks a paged listing again and again, and processes each page's items concurrently. It skips a
  * part of the hash space whose listing fails or is late, so that an unavailable shard does not
- * block the shards behind it. The next pass covers whatever was skipped or failed.
+ * block the shards behind it. The next pass covers whatever was skipped.
+ *
+ * <p>An item that fails with a retryable error is processed again even if it is no longer listed,
+ * because the part of its processing that succeeded may have removed it from the listing.
  */
 final class PeriodicScan<T> {
   private static final Logger logger = LoggerFactory.getLogger(PeriodicScan.class);
   private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SKIPPED_HASHES = StreamHash.END / 16;
+  private static final int MAX_FAILED_ITEMS = 10_000;
 
   record Page<T>(List<T> items, @Nullable ScanCursor next) {}
 
@@ -32,6 +37,7 @@ final class PeriodicScan<T> {
   private final Duration pageInterval;
   private final Duration passInterval;
   private final BooleanSupplier stopCondition;
+  private final List<T> failedItems = new ArrayList<>();
 
   /** The futures of {@code lister} and {@code processor} must complete on {@code loop}. */
   PeriodicScan(
@@ -57,6 +63,7 @@ final class PeriodicScan<T> {
     if (stopCondition.getAsBoolean()) {
       return;
     }
+    retryFailedItems();
     // Completed by the timeout or the processed page, whichever is first. A late page is still
     // processed.
     CompletableFuture<Page<T>> finished = new CompletableFuture<>();
@@ -78,6 +85,21 @@ final class PeriodicScan<T> {
     var unusedContinuation = finished.thenAccept(this::scheduleNextPage);
   }
 
+  private void retryFailedItems() {
+    List<T> items = List.copyOf(failedItems);
+    failedItems.clear();
+    var unused = processItems(items);
+  }
+
+  private void handleItemFailure(T item, Throwable error) {
+    logFailure(item, error);
+    if (OutcomeDelivery.unwrapFailure(error) instanceof EpochStreamException failure
+        && failure.getCode().isRetryable()
+        && failedItems.size() < MAX_FAILED_ITEMS) {
+      failedItems.add(item);
+    }
+  }
+
   private void scheduleNextPage(Page<T> page) {
     ScanCursor next = page.next();
     if (next != null) {
@@ -96,7 +118,7 @@ final class PeriodicScan<T> {
                         .apply(item)
                         .exceptionally(
                             error -> {
-                              logFailure(item, error);
+                              handleItemFailure(item, error);
                               return false;
                             }))
             .toArray(CompletableFuture<?>[]::new));
