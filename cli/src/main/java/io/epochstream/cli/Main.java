@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       DevCommand.class,
       ServerCommand.class,
+      SimulateCommand.class,
       TailCommand.class,
       CheckCommand.class,
       StreamCommand.class,

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on the heap that models power loss, for tests and the simulation. */
 public final class MemoryDisk implements Disk {
+  public static final long DEFAULT_FREE_BYTES = 1L << 40;
+
   private final TreeMap<String, MemoryFile> files = new TreeMap<>();
 
   /** The directory at its last sync and after each later change. A crash selects one of them. */
   private final List<Map<String, MemoryFile>> directoryVersions = new ArrayList<>();
 
-  private long freeBytes = 1L << 40;
+  private long freeBytes = DEFAULT_FREE_BYTES;
   private volatile Runnable syncListener = () -> {};
 
   public MemoryDisk() {

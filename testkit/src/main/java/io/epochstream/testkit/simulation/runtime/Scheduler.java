@@ -14,6 +14,7 @@ public final class Scheduler {
   private long nowNanos;
   private long eventCount;
   private long traceHash;
+  private String runningHost = "";
 
   private record Event(long timeNanos, long sequence, Runnable action)
       implements Comparable<Event> {
@@ -63,6 +64,7 @@ public final class Scheduler {
       nowNanos = event.timeNanos;
       addToTraceHash(nowNanos);
       event.action.run();
+      runningHost = "";
     }
     return true;
   }
@@ -74,6 +76,15 @@ public final class Scheduler {
   /** Returns a hash of the time of every event and the bytes of every frame so far. */
   public long getTraceHash() {
     return traceHash;
+  }
+
+  /** Returns the host whose task is running, or an empty string between tasks. */
+  public String getRunningHost() {
+    return runningHost;
+  }
+
+  void setRunningHost(String host) {
+    runningHost = host;
   }
 
   void addToTraceHash(long value) {

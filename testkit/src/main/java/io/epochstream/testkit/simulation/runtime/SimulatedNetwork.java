@@ -75,10 +75,6 @@ public final class SimulatedNetwork {
     return links.row(sourceHost).computeIfAbsent(targetHost, unused -> new Link());
   }
 
-  public void healLinks() {
-    links.values().forEach(link -> link.setConditions(0, 0));
-  }
-
   /** A host without power drops all packets. Otherwise it resets those for a dead process. */
   public void setPoweredOn(String host, boolean poweredOn) {
     if (poweredOn) {

@@ -42,6 +42,7 @@ final class SimulatedThread implements Executor {
   }
 
   private void runTasks() {
+    process.getScheduler().setRunningHost(process.getHost());
     try {
       for (int count = blocking ? 1 : tasks.size();
           count > 0 && process.canRun(blocking);

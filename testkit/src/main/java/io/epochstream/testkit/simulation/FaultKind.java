@@ -1,0 +1,30 @@
+package io.epochstream.testkit.simulation;
+
+/** The faults that a {@link FaultInjector} draws from. */
+enum FaultKind {
+  /** The process dies, and its connections close. */
+  KILL,
+  GRACEFUL_RESTART,
+  /** One machine stops silently, often in the middle of an fsync. */
+  POWER_LOSS,
+  CLUSTER_POWER_LOSS,
+  /** A node restarts with an earlier copy of its log, its store or both. */
+  OLD_DISK,
+  EMPTY_DISK,
+  CORRUPT_DISK,
+  STALLED_DISK,
+  FULL_DISK,
+  PAUSE,
+  /** A node's wall clock steps by up to two days in either direction, and later steps back. */
+  CLOCK_STEP,
+  /** The nodes and clients split into two sides. */
+  PARTITION,
+  /** Like a partition, but packets in one direction still arrive. */
+  ONE_WAY_PARTITION,
+  /** Two nodes lose contact with each other, but with no other host. */
+  LINK_FAILURE,
+  PACKET_LOSS,
+  PACKET_DELAY,
+  /** Connections close with frames in flight, so requests are resent and arrive twice. */
+  CONNECTION_RESET
+}

@@ -1,0 +1,41 @@
+package io.epochstream.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.storage.MemoryDisk;
+import io.epochstream.storage.MemoryKeyValueStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** All persistent state of one simulated node. */
+record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store) {
+  static NodeStorage createEmpty() {
+    return new NodeStorage(new MemoryDisk(), new MemoryKeyValueStore());
+  }
+
+  NodeStorage copy() {
+    return new NodeStorage(disk.copy(), store.copy());
+  }
+
+  /** Returns a copy in which one log segment has a flipped bit, is truncated or is missing. */
+  NodeStorage copyWithCorruptLog(RandomGenerator random) {
+    NodeStorage copy = copy();
+    List<String> names = disk.listFiles().stream().filter(name -> name.endsWith(".wal")).toList();
+    if (names.isEmpty()) {
+      return copy;
+    }
+    String name = names.get(random.nextInt(names.size()));
+    byte[] contents = requireNonNull(disk.readFile(name));
+    if (contents.length == 0 || random.nextInt(4) == 0) {
+      copy.disk.deleteFile(name);
+      copy.disk.syncDirectory();
+    } else if (random.nextInt(3) == 0) {
+      copy.disk.replaceFile(name, Arrays.copyOf(contents, random.nextInt(contents.length)));
+    } else {
+      contents[random.nextInt(contents.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      copy.disk.replaceFile(name, contents);
+    }
+    return copy;
+  }
+}

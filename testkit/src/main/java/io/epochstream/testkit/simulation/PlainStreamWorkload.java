@@ -1,0 +1,200 @@
+package io.epochstream.testkit.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Checks the operations that workflows do not use: create, plain append, trim and delete. One
+ * command is outstanding at a time, so each response has exactly one correct value. A reader on
+ * another host checks that reads are linearizable, also when it reaches a deposed leader.
+ */
+final class PlainStreamWorkload {
+  private static final String CONTENT_TYPE = ContentKind.DEFAULT_CONTENT_TYPE;
+  private static final long MAX_GAP_NANOS = 60_000_000;
+  private static final int READ_WINDOW = 3;
+
+  private final SimulatedClient writer;
+  private final SimulatedClient reader;
+  private final ClusterChannel writeChannel;
+  private final ClusterChannel readChannel;
+  private StreamModel stream = new StreamModel(0);
+  private boolean stopping;
+  private boolean stopped;
+
+  /** What the writer knows about one stream. A name is never reused. */
+  private static final class StreamModel {
+    final int number;
+    long acknowledgedCount;
+    long requestedTrimOffset;
+    boolean deleteSent;
+
+    StreamModel(int number) {
+      this.number = number;
+    }
+
+    String getName() {
+      return "plain/" + number;
+    }
+
+    byte[] createRecord(long offset) {
+      return ("[" + number + "," + offset + "]").getBytes(UTF_8);
+    }
+  }
+
+  PlainStreamWorkload(SimulatedClient writer, SimulatedClient reader) {
+    this.writer = writer;
+    this.reader = reader;
+    writeChannel = writer.openChannel();
+    readChannel = reader.openChannel();
+    writer.loop.execute(this::createStream);
+    reader.loop.execute(this::readTail);
+  }
+
+  /** Stops once the outstanding command has succeeded. */
+  void requestStop() {
+    stopping = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  private void createStream() {
+    sendCommand(
+        new Command.Create(
+            stream.getName(), CONTENT_TYPE, Expiry.NEVER, RecordBatch.of(List.of()), false),
+        response ->
+            response instanceof Response.Written written && written.stream().nextOffset() == 0,
+        this::sendNextCommand);
+  }
+
+  private void sendNextCommand() {
+    int choice = writer.loop.getRandom().nextInt(60);
+    long offset = stream.acknowledgedCount;
+    if (choice == 0) {
+      stream.deleteSent = true;
+      sendCommand(
+          new Command.Delete(stream.getName(), 0),
+          response ->
+              response instanceof Response.Done || isRefusal(response, ErrorCode.STREAM_NOT_FOUND),
+          () -> {
+            stream = new StreamModel(stream.number + 1);
+            createStream();
+          });
+    } else if (choice < 5) {
+      long trimOffset = writer.loop.getRandom().nextLong(stream.requestedTrimOffset, offset + 1);
+      stream.requestedTrimOffset = trimOffset;
+      sendCommand(
+          new Command.Trim(stream.getName(), 0, trimOffset),
+          response ->
+              response instanceof Response.Described described
+                  && described.stream().firstOffset() == trimOffset
+                  && described.stream().nextOffset() == offset,
+          this::sendNextCommand);
+    } else {
+      RecordBatch records = RecordBatch.of(List.of(stream.createRecord(offset)));
+      sendCommand(
+          new Command.PlainAppend(
+              stream.getName(),
+              CONTENT_TYPE,
+              records,
+              false,
+              null,
+              new PlainProducer("writer", 0, offset)),
+          response -> {
+            stream.acknowledgedCount++;
+            return response instanceof Response.Written written
+                && written.stream().nextOffset() == offset + 1;
+          },
+          this::sendNextCommand);
+    }
+  }
+
+  private void sendCommand(Command command, Predicate<Response> isExpected, Runnable nextStep) {
+    writeChannel.send(
+        command,
+        response -> {
+          if (isTransient(response)) {
+            scheduleStep(writer, () -> sendCommand(command, isExpected, nextStep));
+            return;
+          }
+          checkState(isExpected.test(response), "violation: %s got %s", command, response);
+          if (stopping) {
+            stopped = true;
+            writeChannel.close();
+          } else {
+            scheduleStep(writer, nextStep);
+          }
+        });
+  }
+
+  private void readTail() {
+    if (stopping) {
+      readChannel.close();
+      return;
+    }
+    StreamModel target = stream;
+    long minTailOffset = target.acknowledgedCount;
+    Query.Read query =
+        new Query.Read(target.getName(), 0, Math.max(0, minTailOffset - READ_WINDOW), 1 << 10);
+    readChannel.send(
+        query,
+        response -> {
+          checkState(
+              isValidRead(target, query.offset(), minTailOffset, response),
+              "violation: %s, sent after offset %s was acknowledged, got %s",
+              query,
+              minTailOffset,
+              response);
+          scheduleStep(reader, this::readTail);
+        });
+  }
+
+  private static boolean isValidRead(
+      StreamModel target, long fromOffset, long minTailOffset, Response response) {
+    if (!(response instanceof Response.Records page)) {
+      return isTransient(response)
+          || (isRefusal(response, ErrorCode.STREAM_NOT_FOUND)
+              && (minTailOffset == 0 || target.deleteSent))
+          || (isRefusal(response, ErrorCode.OFFSET_TRIMMED)
+              && fromOffset < target.requestedTrimOffset);
+    }
+    long offset = fromOffset;
+    for (CommittedRecords range : page.ranges()) {
+      for (byte[] record : range.records().toList()) {
+        if (!Arrays.equals(record, target.createRecord(offset++))) {
+          return false;
+        }
+      }
+    }
+    return page.stream().nextOffset() >= minTailOffset
+        && (offset > fromOffset || minTailOffset == 0);
+  }
+
+  private static boolean isTransient(Response response) {
+    return response instanceof Response.Refused refused
+        && (refused.code().isRetryable() || refused.code() == ErrorCode.STORAGE_FULL);
+  }
+
+  private static boolean isRefusal(Response response, ErrorCode code) {
+    return response instanceof Response.Refused refused && refused.code() == code;
+  }
+
+  private static void scheduleStep(SimulatedClient client, Runnable step) {
+    client.loop.schedule(client.loop.getRandom().nextLong(MAX_GAP_NANOS), step);
+  }
+}

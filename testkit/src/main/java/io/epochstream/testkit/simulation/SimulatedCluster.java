@@ -1,0 +1,136 @@
+package io.epochstream.testkit.simulation;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.node.InitialPlacement;
+import io.epochstream.testkit.history.History;
+import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testkit.simulation.runtime.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The nodes, the network and the history of one simulation. */
+final class SimulatedCluster {
+  /** The virtual time within which a cluster without faults must finish any one task. */
+  static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int PORT = 4437;
+  private static final long POLL_INTERVAL_NANOS = 10_000_000;
+
+  final Scheduler scheduler;
+  final Trace trace;
+  final SimulationSettings settings;
+  final SimulatedNetwork network;
+  final History history;
+  final RoutingTable routingTable;
+  final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<String> clientHosts = new ArrayList<>();
+
+  SimulatedCluster(Scheduler scheduler, Trace trace, SimulationSettings settings) {
+    this.scheduler = scheduler;
+    this.trace = trace;
+    this.settings = settings;
+    trace.printEvent(settings);
+    network = new SimulatedNetwork(scheduler, settings.networkDelayNanos());
+    history = History.create(scheduler::getNowNanos);
+    history.setListener(trace::printEvent);
+    List<NodeInfo> members =
+        IntStream.rangeClosed(1, settings.nodeCount())
+            .mapToObj(
+                id ->
+                    new NodeInfo(id, HostAndPort.fromParts("node" + id, PORT), "machine" + id, ""))
+            .toList();
+    routingTable =
+        InitialPlacement.createRoutingTable(
+            "simulation", members, settings.replicationFactor(), settings.shardCount());
+    members.forEach(member -> nodes.add(new SimulatedNode(this, member)));
+  }
+
+  SimulatedNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  SimulatedClient addClient(String host) {
+    clientHosts.add(host);
+    return new SimulatedClient(this, host);
+  }
+
+  /** Returns the hosts of all clients and nodes. */
+  List<String> getHosts() {
+    return Stream.concat(clientHosts.stream(), nodes.stream().map(SimulatedNode::getHost)).toList();
+  }
+
+  /** Drops all further packets from clients, including those of abandoned connections. */
+  void disconnectClients() {
+    clientHosts.forEach(
+        host -> nodes.forEach(node -> network.getLink(host, node.getHost()).setConditions(1, 0)));
+  }
+
+  /** Runs for {@code duration}, and throws at the first violation in the history. */
+  void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs until {@code condition} holds, and throws after {@link #PROGRESS_TIMEOUT}. */
+  void awaitCondition(String description, BooleanSupplier condition) {
+    if (!runUntil(condition, PROGRESS_TIMEOUT)) {
+      throw new IllegalStateException("no progress: timed out waiting for " + description);
+    }
+  }
+
+  /** Like {@link #awaitCondition}, for a condition that is too costly to test after every event. */
+  void pollCondition(String description, BooleanSupplier condition) {
+    long[] nextPollNanos = {0};
+    awaitCondition(
+        description,
+        () -> {
+          if (scheduler.getNowNanos() < nextPollNanos[0]) {
+            return false;
+          }
+          nextPollNanos[0] = scheduler.getNowNanos() + POLL_INTERVAL_NANOS;
+          return condition.getAsBoolean();
+        });
+  }
+
+  /**
+   * Starts {@code operation} on {@code loop}, and runs until it passes a result to its argument.
+   */
+  <T> T awaitResult(String description, EventLoop loop, Consumer<Consumer<T>> operation) {
+    List<T> results = new ArrayList<>();
+    loop.execute(() -> operation.accept(results::add));
+    awaitCondition(description, () -> !results.isEmpty());
+    return results.get(0);
+  }
+
+  boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    boolean satisfied =
+        scheduler.runUntil(
+            () -> history.getViolationCount() > 0 || condition.getAsBoolean(), timeout);
+    checkHistory();
+    return satisfied;
+  }
+
+  void checkHistory() {
+    if (history.getViolationCount() > 0) {
+      throw new IllegalStateException("violation: " + history.finish().violations().get(0));
+    }
+  }
+
+  String describeReplicas() {
+    StringBuilder text = new StringBuilder();
+    for (SimulatedNode node : nodes) {
+      for (GroupStatus status : node.getGroupStatuses()) {
+        text.append(node.getHost()).append(' ').append(status).append('\n');
+      }
+    }
+    return text.toString();
+  }
+}

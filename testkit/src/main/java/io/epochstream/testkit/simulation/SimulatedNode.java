@@ -1,0 +1,169 @@
+package io.epochstream.testkit.simulation;
+
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Service;
+import io.epochstream.server.node.Node;
+import io.epochstream.server.node.NodeEnvironment;
+import io.epochstream.server.node.NodeIdentity;
+import io.epochstream.server.session.SessionGroup;
+import io.epochstream.testkit.simulation.runtime.ProcessKilledException;
+import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One machine, which runs the production {@link Node} and keeps its storage across restarts. */
+final class SimulatedNode {
+  private static final int READ_THREAD_COUNT = 3;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final NodeInfo info;
+  private NodeStorage storage = NodeStorage.createEmpty();
+  private SimulatedProcess process;
+  private @Nullable EventLoop shardLoop;
+  private @Nullable Node node;
+  private boolean stateLost;
+
+  /** Initializes the storage as a member of a new cluster, and starts the node. */
+  SimulatedNode(SimulatedCluster cluster, NodeInfo info) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
+    this.info = info;
+    new NodeIdentity(info.id(), cluster.routingTable, true).writeTo(storage.disk());
+    process = createProcess();
+    launchNode();
+  }
+
+  int getId() {
+    return info.id();
+  }
+
+  String getHost() {
+    return info.address().getHost();
+  }
+
+  /** Returns the running process, or the last one if the node is down. */
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  NodeStorage getStorage() {
+    return storage;
+  }
+
+  List<GroupStatus> getGroupStatuses() {
+    return node == null ? List.of() : node.getReplication().getGroupStatuses();
+  }
+
+  boolean hasRole(GroupStatus.Role role) {
+    return getGroupStatuses().stream().anyMatch(status -> status.role() == role);
+  }
+
+  boolean isReady() {
+    return node != null && node.isReady();
+  }
+
+  /** Returns whether the storage was replaced and some replica has not recovered since. */
+  boolean hasLostState() {
+    stateLost &= node == null || hasRole(GroupStatus.Role.RECOVERING);
+    return stateLost;
+  }
+
+  /** Starts the node unless it is running. */
+  void start() {
+    if (!process.isAlive()) {
+      cluster.trace.printEvent("starting " + getHost());
+      cluster.network.setPoweredOn(getHost(), true);
+      process = createProcess();
+      launchNode();
+    }
+  }
+
+  /** Kills the process. The operating system closes its connections and keeps its file writes. */
+  void kill() {
+    stateLost = hasLostState();
+    process.kill();
+    node = null;
+    storage.disk().setSyncListener(() -> {});
+    storage.store().crash(scheduler.getRandom());
+    cluster.network.resetConnections(getHost(), 1);
+  }
+
+  /** Stops the machine silently. Unsynced writes are dropped or torn. */
+  void cutPower() {
+    cluster.network.setPoweredOn(getHost(), false);
+    cluster.network.discardConnections(getHost());
+    kill();
+    storage.disk().crash(scheduler.getRandom());
+  }
+
+  /** Runs {@code action}, which must stop this node, in place of the node's next fsync. */
+  void interruptNextSync(Runnable action) {
+    storage
+        .disk()
+        .setSyncListener(
+            () -> {
+              action.run();
+              throw new ProcessKilledException();
+            });
+  }
+
+  /** Begins a graceful shutdown, after which the process exits. */
+  void shutDown() {
+    Node running = node;
+    EventLoop loop = shardLoop;
+    if (running != null && loop != null) {
+      shardLoop = null;
+      loop.execute(() -> running.shutDown(() -> loop.execute(this::kill)));
+    }
+  }
+
+  /** Cuts the power and installs {@code replacement}, which may lack acknowledged writes. */
+  void replaceStorage(NodeStorage replacement) {
+    cutPower();
+    storage = replacement;
+    storage.store().crash(scheduler.getRandom());
+    stateLost = true;
+  }
+
+  private SimulatedProcess createProcess() {
+    return new SimulatedProcess(
+        scheduler, getHost(), scheduler.getRandom().nextLong(-1L << 50, 1L << 50));
+  }
+
+  private void launchNode() {
+    EventLoop loop = process.createLoop();
+    EventLoop ioLoop = process.createLoop();
+    shardLoop = loop;
+    long latencyNanos = cluster.settings.diskLatencyNanos();
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            loop,
+            cluster.network.createEndpoint(process, loop),
+            storage.disk(),
+            new InspectedStore(storage.store(), cluster.history::checkStoredBytes),
+            process.createExecutor(loop, 1, latencyNanos),
+            process.createExecutor(loop, 1, latencyNanos),
+            process.createExecutor(loop, 1, 10 * latencyNanos),
+            process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2));
+    loop.execute(
+        () -> {
+          Node started = new Node(environment, cluster.settings.node(), loadIdentity());
+          node = started;
+          SessionGroup sessions =
+              new SessionGroup(ioLoop, loop, started.getDirectory(), Limits.DEFAULT);
+          cluster.network.listen(process, Service.PEER, loop, started.getReplication()::acceptPeer);
+          cluster.network.listen(process, Service.CLIENT, ioLoop, sessions::acceptConnection);
+        });
+  }
+
+  /** A node with an empty disk gets the identity that joining the cluster would give it. */
+  private NodeIdentity loadIdentity() {
+    NodeIdentity stored = NodeIdentity.readFrom(storage.disk());
+    return stored != null ? stored : new NodeIdentity(info.id(), cluster.routingTable, false);
+  }
+}

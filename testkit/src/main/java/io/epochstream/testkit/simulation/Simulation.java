@@ -1,0 +1,123 @@
+package io.epochstream.testkit.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Throwables;
+import io.epochstream.testkit.engine.EngineCounter;
+import io.epochstream.testkit.scenario.AgentScenario;
+import io.epochstream.testkit.scenario.ScenarioResult;
+import io.epochstream.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs production nodes and clients under load and faults, on one thread and in virtual time. The
+ * seed determines the cluster, the load, the faults and every interleaving.
+ *
+ * <p>A seed passes if no promise is broken, nothing throws, all work finishes after the faults end,
+ * and all replicas then hold the same streams.
+ */
+public final class Simulation {
+  private static final Duration FAULT_PHASE = Duration.ofSeconds(6);
+  private static final int MAX_AGENT_COUNT = 4;
+
+  private Simulation() {}
+
+  /**
+   * Runs one seed, and passes each line of its trace to {@code traceOutput} unless that is null.
+   */
+  public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Scheduler scheduler = new Scheduler(seed);
+    try (Trace trace = new Trace(scheduler, traceOutput)) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler));
+      String failure = null;
+      try {
+        runWorkloads(cluster, seed);
+        new ReplicaAudit(cluster).checkReplicas();
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        failure = Throwables.getStackTraceAsString(e) + cluster.describeReplicas();
+      }
+      return new SimulationResult(
+          seed,
+          failure,
+          scheduler.getTraceHash(),
+          Duration.ofNanos(scheduler.getNowNanos()),
+          trace.getEventCounts());
+    }
+  }
+
+  /**
+   * Runs {@code seedCount} consecutive seeds on {@code threadCount} threads.
+   *
+   * @param listener receives the results one at a time, and returns false to skip the remaining
+   *     seeds
+   */
+  public static void runSeeds(
+      long firstSeed, long seedCount, int threadCount, Predicate<SimulationResult> listener) {
+    AtomicLong nextIndex = new AtomicLong();
+    Object listenerLock = new Object();
+    Runnable worker =
+        () -> {
+          for (long index = nextIndex.getAndIncrement();
+              index < seedCount;
+              index = nextIndex.getAndIncrement()) {
+            SimulationResult result = runSeed(firstSeed + index, null);
+            synchronized (listenerLock) {
+              if (!listener.test(result)) {
+                nextIndex.set(seedCount);
+              }
+            }
+          }
+        };
+    ExecutorService threads = Executors.newFixedThreadPool(threadCount);
+    try {
+      Stream.generate(() -> CompletableFuture.runAsync(worker, threads))
+          .limit(threadCount)
+          .toList()
+          .forEach(CompletableFuture::join);
+    } finally {
+      nextIndex.set(seedCount);
+      threads.shutdown();
+    }
+  }
+
+  private static void runWorkloads(SimulatedCluster cluster, long seed) {
+    SimulatedClient workers = cluster.addClient("workers");
+    SimulatedClient writer = cluster.addClient("writer");
+    SimulatedClient reader = cluster.addClient("reader");
+    int agentCount = cluster.scheduler.getRandom().nextInt(MAX_AGENT_COUNT) + 1;
+    AgentScenario scenario =
+        AgentScenario.start(workers.loop, workers::openChannel, cluster.history, seed, agentCount);
+    PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader);
+    FaultInjector injector = new FaultInjector(cluster);
+    injector.scheduleFaults();
+    cluster.runFor(FAULT_PHASE);
+    injector.healCluster();
+
+    plainStreams.requestStop();
+    // The scenario waits three times, and reports a timeout in more detail than the cluster does.
+    long timeoutNanos = SimulatedCluster.PROGRESS_TIMEOUT.toNanos() / 4;
+    ScenarioResult result =
+        cluster.awaitResult(
+            "the workflows", workers.loop, callback -> scenario.stop(timeoutNanos, callback));
+    checkState(result.isPassed(), "the workflows did not finish:\n%s", result);
+    cluster.awaitCondition("the plain stream's writer", plainStreams::isStopped);
+    for (EngineCounter counter :
+        List.of(
+            EngineCounter.ATTEMPTS_COMPLETED,
+            EngineCounter.ZOMBIES_REFUSED,
+            EngineCounter.OUTCOMES_LOST)) {
+      cluster.trace.countEvent(
+          "engine: " + counter, Math.toIntExact(result.counters().get(counter)));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The only replica that holds a commit is cut off, and the other two have no trace of it. */
+class OldDiskTest {
+  private static final String STREAM = "stream";
+
+  /**
+   * The tail offsets that a reader gets while A is cut off and after it returns, or -1 for none.
+   */
+  private record TailOffsets(long withoutA, long withA) {}
+
+  @Test
+  void staleMajorityServesNothingUntilTheThirdReplicaReturns() {
+    for (long seed = 1; seed <= 10; seed++) {
+      assertThat(runScript(seed)).as("seed %d", seed).isEqualTo(new TailOffsets(-1, 2));
+    }
+  }
+
+  @Test
+  void staleMajorityLosesTheCommitWithoutTheRecoveryRule() throws Exception {
+    PlantedBug.NO_RECOVERY_RULE.runPlanted(() -> assertThat(runScript(1).withoutA()).isEqualTo(1));
+  }
+
+  private static TailOffsets runScript(long seed) {
+    Scheduler scheduler = new Scheduler(seed);
+    try (Trace trace = new Trace(scheduler, null)) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+      SimulatedClient client = cluster.addClient("client");
+      SimulatedNode nodeA = cluster.getNode(1);
+      SimulatedNode nodeB = cluster.getNode(2);
+      SimulatedNode nodeC = cluster.getNode(3);
+      commitRecord(cluster, client, 1);
+      cluster.runFor(Duration.ofSeconds(1));
+      NodeStorage oldStorage = nodeB.getStorage().copy();
+
+      setIsolated(cluster, nodeC, true);
+      commitRecord(cluster, client, 2);
+      // Frames that carry the commit must not reach C when it returns.
+      cluster.network.resetConnections(nodeC.getHost(), 1);
+      nodeB.replaceStorage(oldStorage);
+      nodeB.start();
+      setIsolated(cluster, nodeC, false);
+      setIsolated(cluster, nodeA, true);
+      long withoutA = readTailOffset(cluster, client);
+      setIsolated(cluster, nodeA, false);
+      return new TailOffsets(withoutA, withoutA < 0 ? readTailOffset(cluster, client) : -1);
+    }
+  }
+
+  private static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {
+    for (String host : cluster.getHosts()) {
+      cluster.network.getLink(node.getHost(), host).setConditions(isolated ? 1 : 0, 0);
+      cluster.network.getLink(host, node.getHost()).setConditions(isolated ? 1 : 0, 0);
+    }
+  }
+
+  private static void commitRecord(SimulatedCluster cluster, SimulatedClient client, long task) {
+    AttemptId attempt =
+        new AttemptId(STREAM, AttemptId.DEFAULT_PRODUCER, new Epoch(1, task, 1), "writer");
+    sendRequest(
+        cluster,
+        client,
+        new Command.Open(
+            attempt,
+            client.loop.currentTimeMillis(),
+            List.of(),
+            0,
+            ContentKind.DEFAULT_CONTENT_TYPE,
+            ""));
+    sendRequest(cluster, client, new Command.Append(attempt, 0, RecordBatch.ofStrings("{}")));
+    sendRequest(cluster, client, new Command.Prepare(attempt, 1, false));
+    assertThat(sendRequest(cluster, client, new Command.Commit(attempt)))
+        .isEqualTo(new Response.Committed(task - 1, 1));
+  }
+
+  private static long readTailOffset(SimulatedCluster cluster, SimulatedClient client) {
+    Response response = sendRequest(cluster, client, new Query.Describe(STREAM));
+    if (response instanceof Response.Refused refused) {
+      assertThat(refused.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+      return -1;
+    }
+    return ((Response.Described) response).stream().nextOffset();
+  }
+
+  private static Response sendRequest(
+      SimulatedCluster cluster, SimulatedClient client, Request request) {
+    ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
+    Response response =
+        cluster.awaitResult("a response", client.loop, callback -> channel.send(request, callback));
+    channel.close();
+    return response;
+  }
+}

@@ -1,0 +1,104 @@
+package io.epochstream.testkit.simulation;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.instrument.ClassDefinition;
+import java.util.List;
+import net.bytebuddy.ByteBuddy;
+import net.bytebuddy.agent.ByteBuddyAgent;
+import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.AsmVisitorWrapper.ForDeclaredMethods;
+import net.bytebuddy.asm.AsmVisitorWrapper.ForDeclaredMethods.MethodVisitorWrapper;
+import net.bytebuddy.asm.MemberSubstitution;
+import net.bytebuddy.dynamic.ClassFileLocator;
+
+/** A change to the bytecode of one production method, so that production needs no bug switches. */
+record PlantedBug(
+    String description, String className, String methodName, MethodVisitorWrapper patch) {
+  static final PlantedBug NO_RECOVERY_RULE =
+      new PlantedBug(
+          "no recovery rule",
+          "replication.Recovery",
+          "hasEnoughReplies",
+          Advice.to(ReturnTrue.class));
+
+  static List<PlantedBug> listBugs() {
+    return List.of(
+        new PlantedBug("no fsync", "storage.wal.BlockWriter", "writeBlock", removeCalls("sync")),
+        new PlantedBug(
+            "no fence check on open",
+            "core.TaskFences",
+            "isAboveFence",
+            Advice.to(ReturnTrue.class)),
+        new PlantedBug(
+            "no fencing of predecessors",
+            "core.AttemptWrites",
+            "executeOpen",
+            removeCalls("enforceFences")),
+        NO_RECOVERY_RULE,
+        new PlantedBug(
+            "acknowledgement before the majority",
+            "replication.Leadership",
+            "computeQuorumValue",
+            Advice.to(CommitAlone.class)),
+        new PlantedBug(
+            "read without confirmed leadership",
+            "replication.Leadership",
+            "computeQuorumValue",
+            Advice.to(ConfirmAlone.class)));
+  }
+
+  private static MethodVisitorWrapper removeCalls(String calledMethodName) {
+    return MemberSubstitution.strict().method(named(calledMethodName)).stub();
+  }
+
+  /** Runs {@code action} with the bug present in this JVM. */
+  void runPlanted(Runnable action) throws Exception {
+    Class<?> type = Class.forName("io.epochstream." + className);
+    assertThat(type).hasDeclaredMethods(methodName);
+    byte[] patched =
+        new ByteBuddy()
+            .redefine(type)
+            .visit(new ForDeclaredMethods().method(named(methodName), patch))
+            .make()
+            .getBytes();
+    ByteBuddyAgent.install().redefineClasses(new ClassDefinition(type, patched));
+    try {
+      action.run();
+    } finally {
+      ByteBuddyAgent.install()
+          .redefineClasses(new ClassDefinition(type, ClassFileLocator.ForClassLoader.read(type)));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return description;
+  }
+
+  @SuppressWarnings("UnusedVariable") // Advice reads the assigned parameter.
+  static final class ReturnTrue {
+    @Advice.OnMethodExit
+    static void replaceResult(@Advice.Return(readOnly = false) boolean result) {
+      result = true;
+    }
+  }
+
+  /** The leader's own value is its durable index for a commit, and the maximum for a read. */
+  static final class CommitAlone {
+    @Advice.OnMethodExit
+    static void replaceResult(
+        @Advice.Argument(0) long localValue, @Advice.Return(readOnly = false) long result) {
+      result = localValue == Long.MAX_VALUE ? result : localValue;
+    }
+  }
+
+  static final class ConfirmAlone {
+    @Advice.OnMethodExit
+    static void replaceResult(
+        @Advice.Argument(0) long localValue, @Advice.Return(readOnly = false) long result) {
+      result = localValue == Long.MAX_VALUE ? localValue : result;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 300;
+  private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  @Test
+  void everySeedKeepsThePromisesAndTheSeedsReachEveryFault() {
+    Set<String> events = new HashSet<>();
+    Simulation.runSeeds(
+        1,
+        SEED_COUNT,
+        THREAD_COUNT,
+        result -> {
+          assertThat(result.failure())
+              .as("bin/epochstream simulate --seed %d --trace", result.seed())
+              .isNull();
+          events.addAll(result.eventCounts().elementSet());
+          return true;
+        });
+    for (FaultKind kind : FaultKind.values()) {
+      assertThat(events).contains("fault: " + kind);
+    }
+    assertThat(String.join("\n", events))
+        .contains(
+            "installs a snapshot",
+            "torn tail",
+            "Discarding all replicas",
+            "ZOMBIES_REFUSED",
+            "OUTCOMES_LOST");
+  }
+
+  @Test
+  void aSeedRepeatsExactlyOnAnotherThreadAndWithTracing() {
+    Map<Long, SimulationResult> expected = new HashMap<>();
+    Simulation.runSeeds(1, 10, THREAD_COUNT, result -> expected.put(result.seed(), result) == null);
+    expected.forEach(
+        (seed, result) -> assertThat(Simulation.runSeed(seed, line -> {})).isEqualTo(result));
+    assertThat(expected.values())
+        .extracting(SimulationResult::traceHash)
+        .hasSize(10)
+        .doesNotHaveDuplicates();
+  }
+
+  /** A crash or a stall does not count: a check must report a wrong answer. */
+  @ParameterizedTest
+  @MethodSource("io.epochstream.testkit.simulation.PlantedBug#listBugs")
+  void someSeedReportsAViolationForAPlantedBug(PlantedBug bug) throws Exception {
+    List<String> violations = new ArrayList<>();
+    bug.runPlanted(
+        () ->
+            Simulation.runSeeds(
+                1,
+                SEED_COUNT,
+                THREAD_COUNT,
+                result -> {
+                  if (result.failure() != null && result.failure().contains("violation: ")) {
+                    violations.add(result.failure());
+                  }
+                  return violations.isEmpty();
+                }));
+    assertThat(violations).isNotEmpty();
+  }
+}
