@@ -63,3 +63,6 @@ the node's interfaces instead.
   resolver had logged `UNAVAILABLE` for attempts of at least three of them. If its abort takes effect and a later request
   fails, the attempt is no longer listed, which leaves the close to a sweep of 100 streams/s. It now retries such items.
 - The reader rejected the `failure` event of a node that shuts down, because it names no stream. That was the reader's bug.
+- An outbound partition of 10 s showed a reader failover p99 of 14.9 s. Most of those readers kept their connections,
+  because their node still heard the other leaders, and were timed until their first keep-alive after the partition. Now
+  such a reader gives a sample only if it fell behind. The readers that had to move took 3.9 s at p99.

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class ReaderSession implements DeliveryListener {
   private static final long NEVER = AttemptSchedule.NEVER;
 
+  /** The promised commit visibility. A reader with a later delivery has fallen behind. */
+  private static final long LATE_DELIVERY_NANOS = Timeline.millisToNanos(500);
+
   private final Readers readers;
   private final ReaderContext context;
   private final ReaderGroup group;
@@ -54,6 +57,9 @@ final class ReaderSession implements DeliveryListener {
 
   /** The offset that ends a failover on a connection that has outlasted its server's outage. */
   private long recoveryOffset = Long.MAX_VALUE;
+
+  private boolean behindAfterOutage;
+  private long lastLateDeliveryNanos = Long.MIN_VALUE;
 
   /** Creates a session that runs {@code onEnded} when the server has nothing more for it. */
   ReaderSession(
@@ -132,6 +138,7 @@ final class ReaderSession implements DeliveryListener {
   void onOutageEnded(Set<URI> servers) {
     if (isCaughtUp() && servers.contains(server) && failoverStartNanos != NEVER) {
       recoveryOffset = context.history().getKnownTailOffset(workflow.getStream());
+      behindAfterOutage = nextOffset < recoveryOffset;
     }
   }
 
@@ -267,6 +274,10 @@ final class ReaderSession implements DeliveryListener {
     long nowNanos = countDelivery(payloadBytes == 0 ? 0 : recordCount, payloadBytes);
     nextOffset = offset + recordCount;
     if (attempt != null && !isThrottled()) {
+      if (!attempt.isOutcomeLost()
+          && nowNanos - attempt.getCompletionNanos() > LATE_DELIVERY_NANOS) {
+        lastLateDeliveryNanos = nowNanos;
+      }
       // The records of a large attempt arrive in consecutive events.
       if (!attempt.equals(lastCommittedAttempt)) {
         lastCommittedAttempt = attempt;
@@ -287,6 +298,18 @@ final class ReaderSession implements DeliveryListener {
 
   private void checkRecovery() {
     if (nextOffset >= recoveryOffset) {
+      if (!behindAfterOutage) {
+        // The reader caught up during the outage, with its last late delivery, or was never behind.
+        if (lastLateDeliveryNanos > failoverStartNanos) {
+          context
+              .recorder()
+              .recordLatency(
+                  Latency.READER_FAILOVER,
+                  failoverStartNanos,
+                  lastLateDeliveryNanos - failoverStartNanos);
+        }
+        failoverStartNanos = NEVER;
+      }
       finishCatchUp(context.loop().nanoTime());
     }
   }
