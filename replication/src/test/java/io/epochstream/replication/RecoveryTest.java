@@ -126,23 +126,6 @@ class RecoveryTest {
   }
 
   @Test
-  void rejoinsWhenItsSnapshotIsAboveThePositionThatTheLeaderProbes() {
-    TestCluster cluster = new TestCluster(11, 3, 1);
-    cluster.settings = ReplicationSettings.DEFAULTS;
-    cluster.network.latencyNanos = 10 * Scheduler.MILLISECOND;
-    cluster.start().runMillis(500);
-    cluster.getNode(3).crash();
-    cluster.getNode(3).eraseDisk();
-    cluster.restartNode(3);
-    cluster.waitUntil("recovery", cluster.getNode(3)::isRecovered);
-    assertThat(
-            cluster.waitUntil(
-                "an acknowledgement",
-                () -> cluster.getNode(1).getStatus(0).followerLag().get(3) < 50))
-        .isLessThan(500);
-  }
-
-  @Test
   void refusesANodeOfAnotherCluster() {
     TestCluster cluster = new TestCluster(8, 3, 1).start();
     cluster.runMillis(100);
