@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * <p>Silence is counted in ticks that the local loop ran, not in elapsed time. A paused or starved
  * loop has not read its sockets either, so its own delay is no evidence against the peer. The
- * timeout grows with the round-trip time, and for a few seconds after the peer itself was late.
+ * timeout grows with the round-trip time, and for a few seconds after the peer or the local loop
+ * was late: load that starves one node usually starves its peers too.
  */
 final class FailureDetector {
   static final long TICK_NANOS = 25_000_000;
@@ -18,6 +19,8 @@ final class FailureDetector {
   /** Halves the delay allowance in about 3.5 s. */
   private static final double DELAY_DECAY_PER_TICK = 0.995;
 
+  private static final int DELAY_FACTOR = 4;
+
   private final long baseTimeoutNanos;
   private long silenceNanos;
   private long roundTripNanos;
@@ -27,17 +30,15 @@ final class FailureDetector {
     baseTimeoutNanos = baseTimeout.toNanos();
   }
 
-  void tick() {
+  /** Counts one tick, which the local loop ran {@code localDelayNanos} late. */
+  void tick(long localDelayNanos) {
     silenceNanos += TICK_NANOS;
     delayAllowanceNanos = (long) ((double) delayAllowanceNanos * DELAY_DECAY_PER_TICK);
+    recordDelay(localDelayNanos);
   }
 
   void recordFrame() {
-    long latenessNanos = silenceNanos - PeerLink.HEARTBEAT_NANOS - TICK_NANOS;
-    if (silenceNanos < MAX_DELAY_SAMPLE_NANOS) {
-      delayAllowanceNanos =
-          Math.max(delayAllowanceNanos, Math.min(2 * latenessNanos, baseTimeoutNanos));
-    }
+    recordDelay(silenceNanos - PeerLink.HEARTBEAT_NANOS - TICK_NANOS);
     silenceNanos = 0;
   }
 
@@ -62,5 +63,13 @@ final class FailureDetector {
 
   boolean isTimedOut() {
     return silenceNanos > baseTimeoutNanos + roundTripNanos + delayAllowanceNanos;
+  }
+
+  /** The limit keeps a failover below 500 ms with the default timeout. */
+  private void recordDelay(long delayNanos) {
+    if (delayNanos < MAX_DELAY_SAMPLE_NANOS) {
+      long allowanceNanos = Math.min(DELAY_FACTOR * delayNanos, baseTimeoutNanos * 3 / 2);
+      delayAllowanceNanos = Math.max(delayAllowanceNanos, allowanceNanos);
+    }
   }
 }

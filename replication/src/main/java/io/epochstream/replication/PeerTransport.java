@@ -52,6 +52,7 @@ final class PeerTransport {
   private final long bootId;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private long handshakeCount;
+  private long lastTickNanos;
   private long nextRefusalLogNanos;
   private boolean closed;
 
@@ -72,6 +73,7 @@ final class PeerTransport {
     this.listener = listener;
     bootId = loop.getRandom().nextLong();
     nextRefusalLogNanos = loop.nanoTime();
+    lastTickNanos = loop.nanoTime();
   }
 
   ConnectionHandler accept(Connection connection) {
@@ -138,8 +140,10 @@ final class PeerTransport {
   }
 
   void tick() {
+    long localDelayNanos = loop.nanoTime() - lastTickNanos - FailureDetector.TICK_NANOS;
+    lastTickNanos = loop.nanoTime();
     for (Peer peer : List.copyOf(peers.values())) {
-      peer.detector.tick();
+      peer.detector.tick(localDelayNanos);
       peer.unusedNanos += FailureDetector.TICK_NANOS;
       if (peer.unusedNanos > UNUSED_PEER_TIMEOUT_NANOS) {
         peer.replaceLink(null);

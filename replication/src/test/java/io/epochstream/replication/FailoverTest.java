@@ -143,6 +143,24 @@ class FailoverTest {
     assertThat(group.getMajorityWallClockMs()).isBetween(1_000_000L, 1_005_000L);
   }
 
+  @Test
+  void keepsItsLeaderWhileAllNodesAreStarved() {
+    cluster.start().runMillis(500);
+    int electionCount = checker.getElectionCount();
+    for (int round = 1; round <= 200; round++) {
+      for (TestNode node : cluster.nodes) {
+        boolean longPause = node.id == 1 && round % 20 == 0;
+        node.loop.pause(
+            (longPause ? 300 : 40 + cluster.scheduler.random.nextInt(60)) * MILLISECOND);
+        cluster.runMillis(350);
+      }
+    }
+    assertThat(checker.getElectionCount() - electionCount).isZero();
+
+    cluster.isolateNode(1);
+    assertThat(awaitSuccessor()).isLessThan(420);
+  }
+
   private long awaitSuccessor() {
     return cluster.waitUntil(
         "a successor", () -> cluster.isLeading(2, 0) || cluster.isLeading(3, 0));
