@@ -1,0 +1,40 @@
+# Failure detection
+
+## Problem
+
+A silent leader must be replaced well within 500 ms, an idle node must stay under 3% of a core whatever its
+number of groups, and a busy machine must not cause elections.
+
+## Choice
+
+Heartbeats are per node, every 50 ms, and any frame counts as one. A follower trusts its leader while that
+node is alive, so a leader that steps down says so. Silence is counted in ticks that the local loop ran, so a
+local pause accuses nobody.
+
+## What failed
+
+The first version lengthened the 150 ms timeout only after the peer itself had been late. With
+`saltgrove.toml` at scale 0.05, on a 32-core machine with a load average of 45, nodes stalled during
+warm-up, and the six shards changed leader about 20 times in 25 s. Each node's first stall came without warning.
+
+The timeout now also grows with the lateness of the local loop: by four times the delay, up to 225 ms, with a
+half-life of 3.5 s. In a simulation where every node pauses for 40 to 100 ms each second and the leader
+sometimes for 300 ms, leader changes fell from 19 to 0. The same workload then ran without an election, but
+at a load average of about 30, so the two real runs are not comparable. The cost: under such load, a silent
+leader is detected after up to 400 ms instead of 175 ms.
+
+## Measured on real processes
+
+Three nodes and six shards on that shared machine, with ten HTTP writers that append through a surviving
+node. The figures are the slowest append in each of three faults, before the change above. All 109,916
+acknowledged appends were read back in order.
+
+| Fault | Slowest append, ms |
+| --- | --- |
+| `SIGSTOP` | 226, 187, 171 |
+| `SIGKILL` | 72, 92, 85 |
+| `SIGKILL`, data directory erased | 119, 117, 73 |
+| `SIGTERM` | 49, 66, 56 |
+
+An idle node used 3.5 to 5% of a core between 15 and 35 s after its start, and 1.6 to 4.8% in the next two
+minutes. The shard loop's part fell from 3.3% to between 1.3 and 1.8%, and the rest was the JIT compiler.

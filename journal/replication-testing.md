@@ -1,0 +1,42 @@
+# Checking the tests of the Raft core
+
+## Problem
+
+The built-in core passed its first 100 random fault seeds on the first run. That could mean a correct core or
+a weak test.
+
+## More seeds
+
+Of 5,000 seeds, 8 failed, all on liveness: leadership never returned to the preferred replica. A follower
+counted as able to lead only if it had applied everything it knew to be committed. One with a slow disk that
+once fell out of its entry cache kept applying from disk, always a few entries behind. It now counts if it
+applies entries within 250 ms. The same 5,000 seeds then passed, and so did 5,000 with continuous membership
+changes.
+
+## Removing rules on purpose
+
+Each row removes one rule, and runs the module's tests with 600 random simulations.
+
+| Removed rule | Failed simulations | Failed scenario tests |
+| --- | --- | --- |
+| Recovery on every start | 379 | 10 |
+| Round trip in a leadership confirmation | 196 | 1 |
+| Copying the best log | 40 | 1 |
+| Probing all members | 28 | 5 |
+| Fsync before an acknowledgement | 6 | 2 |
+| Adopting the highest term | 0 | 0 |
+| Fsync before a vote | 0 | 0 |
+| Committing only entries of the current term by count | 0 | 0 |
+| Forgetting acknowledgements when a session ends | 0 | 0 |
+
+The last four need several faults within a few milliseconds, which random faults rarely produce. So a passing
+random run says little about them. `RaftRuleTest` drives one real node from scripted peers, and fails for each
+of the four.
+
+## A defect that only real processes showed
+
+After a node's data directory was erased under load, the node installed its snapshots and never became ready.
+The leader kept probing at an index below the new snapshot; the follower took that for a diverged log and
+recovered again. The simulation missed it because its 64 KiB retention released entries every few seconds,
+which restarted the probe. `RandomFaultTest` now also runs with the default retention and requires
+acknowledgements from every follower; 9 of its 300 simulations failed before the fix.
