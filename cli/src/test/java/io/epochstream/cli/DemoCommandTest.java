@@ -33,6 +33,7 @@ class DemoCommandTest {
     assertThat(output)
         .containsSubsequence(
             "http://127.0.0.1:",
+            "/#stream=chat/demo",
             "The best",
             "[withdrawn]",
             "Take the direct flight on Friday at 9:40. [committed 7-14]",

@@ -57,7 +57,9 @@ final class DemoRun {
     NodeProcess gateway =
         findOtherNode(
             ShardLeaders.findLeader(cluster, DemoAgent.STREAM).orElse(cluster.getNodes().get(0)));
-    terminal.printLine("Follow the stream in a browser or with curl -N:");
+    terminal.printLine("Follow the stream in a browser:");
+    terminal.printLine("  " + gateway.getUrl() + "/#stream=" + DemoAgent.STREAM);
+    terminal.printLine("or with curl -N:");
     terminal.printLine(
         "  " + gateway.getUrl() + "/v1/events?stream=" + DemoAgent.STREAM + "&view=provisional");
     terminal.printLine(

@@ -67,6 +67,7 @@ public final class HttpGateway {
     putRoute(HttpMethod.PUT, streamPath, StreamWriteEndpoint::createStream);
     putRoute(HttpMethod.POST, streamPath, StreamWriteEndpoint::appendRecords);
     putRoute(HttpMethod.DELETE, streamPath, StreamWriteEndpoint::deleteStream);
+    PageEndpoint.addRoutes(this);
   }
 
   /** Serves {@code path} with {@code handler}, which must respond on the loop, at once or later. */

@@ -1,0 +1,53 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+const LAUNCHER = fileURLToPath(new URL("../bin/epochstream", import.meta.url));
+// The launcher may have to build the project first.
+const START_TIMEOUT_MS = 600_000;
+
+/** Starts a child process whose `stop` sends SIGTERM and waits for its exit. */
+export function startProcess(command, args, stdio = ["ignore", "inherit", "inherit"]) {
+  const child = spawn(command, args, { stdio });
+  const exited = once(child, "exit");
+  return Object.assign(child, {
+    async stop() {
+      child.kill("SIGTERM");
+      await exited;
+    },
+  });
+}
+
+/** Runs `epochstream dev` on free ports and a temporary directory. `nodes` is that of cluster.json. */
+export async function startLocalCluster({ nodeCount = 3, serverOptions = [] } = {}) {
+  const dataDirectory = await mkdtemp(join(tmpdir(), "epochstream-npm-"));
+  const clusterFile = join(dataDirectory, "cluster.json");
+  const options = ["--nodes", String(nodeCount), "--port", "0", "--data-dir", dataDirectory];
+  const launcher = startProcess(LAUNCHER, ["dev", ...options, "--", ...serverOptions]);
+  const processes = [launcher];
+  const stop = async () => {
+    await Promise.all(processes.map((child) => child.stop()));
+    await rm(dataDirectory, { recursive: true, force: true });
+  };
+
+  const deadlineMs = Date.now() + START_TIMEOUT_MS;
+  while (!existsSync(clusterFile)) {
+    if (launcher.exitCode !== null || Date.now() > deadlineMs) {
+      await stop();
+      throw new Error(`epochstream dev did not write ${clusterFile} (exit code ${launcher.exitCode})`);
+    }
+    await setTimeout(100);
+  }
+  const { nodes } = JSON.parse(await readFile(clusterFile, "utf8"));
+  const restartNode = (node) => {
+    const child = startProcess(node.command[0], node.command.slice(1), "ignore");
+    processes.push(child);
+    node.pid = child.pid;
+  };
+  return { nodes, restartNode, stop };
+}

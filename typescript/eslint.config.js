@@ -1,0 +1,20 @@
+import js from "@eslint/js";
+import { defineConfig } from "eslint/config";
+import globals from "globals";
+import typescript from "typescript-eslint";
+
+// `npm run lint` runs in the repository's root, so that it also covers the JavaScript outside this package.
+export default defineConfig(
+  { ignores: ["**/dist"] },
+  js.configs.recommended,
+  { files: ["**/*.js"], ignores: ["server/**"], languageOptions: { globals: globals.node } },
+  {
+    files: ["server/**/*.js", "**/{page,node-failure}.test.js"],
+    languageOptions: { globals: globals.browser },
+  },
+  {
+    files: ["**/*.ts"],
+    extends: [typescript.configs.recommendedTypeChecked],
+    languageOptions: { parserOptions: { projectService: true, tsconfigRootDir: import.meta.dirname } },
+  },
+);

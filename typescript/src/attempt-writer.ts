@@ -1,0 +1,167 @@
+import { EpochStreamError } from "./error.js";
+import type { AttemptId, Epoch } from "./events.js";
+import { type NodePool, waitForBackoff } from "./node-pool.js";
+
+/** An attempt that may have completed, and whose outcome has not reached the stream. */
+export interface PreparedAttempt extends AttemptId {
+  stream: string;
+  writer: string;
+  reference: string;
+}
+
+/** `failed` means that the attempt certainly did not complete and never will. */
+export type Outcome = "completed" | "failed" | "unknown";
+
+export interface AttemptOptions {
+  stream: string;
+  epoch: Epoch;
+  /** When the engine started this attempt, in Unix milliseconds. */
+  startedAtMs: number;
+  /** Default: `workflow`. */
+  producer?: string;
+  /** The lower tasks of this run that were pending when this task was scheduled. */
+  concurrentTasks?: readonly number[];
+  /** The attempt is withdrawn if it is unprepared this long after it opens. Default: one hour. */
+  timeoutMs?: number;
+  /** Records are JSON values (the default), strings for `text/*`, and otherwise base64 strings. */
+  contentType?: string;
+  /** Opaque text for `getOutcome` and the resolver, such as a run id. */
+  reference?: string;
+  /** Asks the engine about a predecessor whose commit was lost. Without it, `prepare` waits for a resolver. */
+  getOutcome?: (attempt: PreparedAttempt) => Outcome | Promise<Outcome>;
+}
+
+/** In UTF-16 code units, each at most 3 bytes, so a batch stays far below the request limit. */
+const MAX_BATCH_LENGTH = 1 << 19;
+
+/**
+ * Writes one attempt. One append request is in flight at a time, and carries the records that
+ * accumulated during the previous one. After an append fails, `append`, `flush` and `prepare` reject.
+ */
+export class AttemptWriter<T = unknown> {
+  readonly #pool: NodePool;
+  readonly #options: AttemptOptions;
+  readonly #identity: Pick<AttemptOptions, "stream" | "producer" | "epoch"> & { writer: string };
+  /** The last batch, as long as it can take more records. */
+  #openBatch: { records: string[]; length: number } | undefined;
+  /** Settles when all batches are acknowledged or one has failed. */
+  #lastRequest: Promise<void> = Promise.resolve();
+  #unacknowledgedLength = 0;
+  #recordCount = 0;
+  #state: "open" | "failed" | "sealed" = "open";
+
+  private constructor(pool: NodePool, options: AttemptOptions) {
+    this.#pool = pool;
+    this.#options = options;
+    // Browsers have crypto.randomUUID only in secure contexts.
+    const writer = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    this.#identity = { stream: options.stream, producer: options.producer, epoch: options.epoch, writer };
+  }
+
+  static async openAttempt<T>(pool: NodePool, options: AttemptOptions): Promise<AttemptWriter<T>> {
+    const writer = new AttemptWriter<T>(pool, options);
+    await writer.#sendOperation("open", options);
+    return writer;
+  }
+
+  /** Queues a copy of `record`. Resolves at once unless the queue is full; `flush` waits for durability. */
+  async append(record: T): Promise<void> {
+    if (this.#state === "failed") {
+      return this.flush();
+    }
+    if (this.#state === "sealed") {
+      throw new Error(`append to ${this.#identity.stream} after prepare or abort`);
+    }
+    const json = JSON.stringify(record) as string | undefined;
+    if (json === undefined) {
+      throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
+    }
+    if (this.#openBatch === undefined || this.#openBatch.length + json.length > MAX_BATCH_LENGTH) {
+      this.#openBatch = this.#scheduleBatch();
+    }
+    this.#openBatch.records.push(json);
+    this.#openBatch.length += json.length;
+    this.#unacknowledgedLength += json.length;
+    this.#recordCount++;
+    if (this.#unacknowledgedLength > 2 * MAX_BATCH_LENGTH) {
+      await this.flush();
+    }
+  }
+
+  /** Resolves once the cluster has acknowledged all appended records. */
+  flush(): Promise<void> {
+    return this.#lastRequest;
+  }
+
+  /**
+   * Seals the attempt. Report completion to the engine only after this resolves.
+   * With `close`, the commit also closes the stream.
+   */
+  async prepare({ close = false } = {}): Promise<void> {
+    this.#state = "sealed";
+    await this.flush();
+    const deadlineMs = performance.now() + this.#pool.writeTimeoutMs;
+    for (let failureCount = 0; ; failureCount++) {
+      try {
+        await this.#sendOperation("prepare", { recordCount: this.#recordCount, close });
+        return;
+      } catch (error) {
+        if (!hasCode(error, "IN_DOUBT") || performance.now() >= deadlineMs) {
+          throw error;
+        }
+        for (const predecessor of error.problem.prepared ?? []) {
+          await this.#resolvePredecessor(predecessor);
+        }
+        await waitForBackoff(failureCount);
+      }
+    }
+  }
+
+  /** Publishes the records. Call it only after the engine has accepted the completion. */
+  commit(): Promise<{ offset: number; recordCount: number }> {
+    return this.#sendOperation("commit", {});
+  }
+
+  /** Withdraws the records. Call it only if the attempt certainly did not complete. */
+  async abort(): Promise<void> {
+    this.#state = "sealed";
+    await this.#sendOperation("abort", { startedAtMs: this.#options.startedAtMs });
+  }
+
+  #scheduleBatch() {
+    const batch = { records: [] as string[], length: 0 };
+    const fields = JSON.stringify({ ...this.#identity, sequence: this.#recordCount }).slice(1, -1);
+    this.#lastRequest = this.#lastRequest.then(async () => {
+      if (this.#openBatch === batch) {
+        this.#openBatch = undefined;
+      }
+      await this.#pool.postJson("/v1/attempts/append", `{${fields},"records":[${batch.records.join(",")}]}`);
+      this.#unacknowledgedLength -= batch.length;
+    });
+    this.#lastRequest.catch(() => (this.#state = "failed"));
+    return batch;
+  }
+
+  async #resolvePredecessor(attempt: PreparedAttempt): Promise<void> {
+    const outcome = await this.#options.getOutcome?.(attempt);
+    if (outcome !== "completed" && outcome !== "failed") {
+      return;
+    }
+    const { producer, epoch, writer } = attempt;
+    try {
+      await this.#sendOperation(outcome === "completed" ? "commit" : "abort", { producer, epoch, writer });
+    } catch (error) {
+      if (!hasCode(error, "ALREADY_RESOLVED")) {
+        throw error;
+      }
+    }
+  }
+
+  #sendOperation<Reply>(operation: string, fields: object): Promise<Reply> {
+    return this.#pool.postJson(`/v1/attempts/${operation}`, JSON.stringify({ ...this.#identity, ...fields }));
+  }
+}
+
+function hasCode(error: unknown, code: string): error is EpochStreamError {
+  return error instanceof EpochStreamError && error.code === code;
+}

@@ -1,0 +1,29 @@
+import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
+import type { StreamEvent } from "./events.js";
+import { type ClientOptions, NodePool } from "./node-pool.js";
+import { readEvents, type ReadOptions } from "./reader.js";
+
+/** Writes and reads streams over HTTP. It holds no connection of its own, so it needs no closing. */
+export class EpochStreamClient {
+  readonly #pool: NodePool;
+
+  constructor(options: ClientOptions) {
+    this.#pool = new NodePool(options);
+  }
+
+  /** Opens an attempt, which fences its predecessors. Rejects with `FENCED` if a newer one has opened. */
+  openAttempt<T = unknown>(options: AttemptOptions): Promise<AttemptWriter<T>> {
+    return AttemptWriter.openAttempt(this.#pool, options);
+  }
+
+  /**
+   * Follows up to 100 streams on one connection until all have ended, and resumes after transient
+   * failures with no gap or repeat in the committed records. Leaving the loop closes the connection.
+   */
+  readEvents<T = unknown>(
+    streams: string | readonly string[],
+    options: ReadOptions = {},
+  ): AsyncGenerator<StreamEvent<T>, void> {
+    return readEvents(this.#pool, [streams].flat(), options);
+  }
+}

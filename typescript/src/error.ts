@@ -1,0 +1,47 @@
+import type { PreparedAttempt } from "./attempt-writer.js";
+
+/** The body of an error response or a `failure` event. */
+export interface Problem {
+  status: number;
+  code: string;
+  detail: string;
+  /** With `IN_DOUBT`: the attempts that need an outcome. */
+  prepared?: PreparedAttempt[];
+  /** With `OFFSET_TRIMMED` and `STREAM_REPLACED`: the offset token from which a read succeeds. */
+  earliestOffset?: string;
+}
+
+/** A refusal by the cluster, or `UNAVAILABLE` if no node answered. */
+export class EpochStreamError extends Error {
+  override readonly name = "EpochStreamError";
+  readonly code: string;
+
+  constructor(
+    readonly problem: Problem,
+    options?: ErrorOptions,
+  ) {
+    super(`${problem.code}: ${problem.detail}`, options);
+    this.code = problem.code;
+  }
+
+  get isRetryable(): boolean {
+    return this.problem.status === 408 || this.problem.status === 429 || this.problem.status >= 500;
+  }
+}
+
+export function createUnavailableError(detail: string, cause?: unknown): EpochStreamError {
+  return new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail }, { cause });
+}
+
+/** Consumes an error response, which may come from a proxy and not from a node. */
+export async function readResponseError(response: Response): Promise<EpochStreamError> {
+  if (response.headers.get("Content-Type")?.startsWith("application/problem+json")) {
+    return new EpochStreamError((await response.json()) as Problem);
+  }
+  await response.body?.cancel();
+  return new EpochStreamError({
+    status: response.status,
+    code: "UNEXPECTED_RESPONSE",
+    detail: `${response.url} returned status ${response.status} with Content-Type ${response.headers.get("Content-Type")}`,
+  });
+}

@@ -1,0 +1,23 @@
+/** Compared left to right. */
+export type Epoch = readonly [run: number, task: number, attempt: number];
+
+/** Identifies an attempt within its stream. */
+export interface AttemptId {
+  producer: string;
+  epoch: Epoch;
+}
+
+/** An event of `GET /v1/events`. Pass `id` as `lastEventId` to resume after it, on any node. */
+export type StreamEvent<T = unknown> = { stream: string; id: string } & (
+  | ({ type: "records"; offset: number; records: T[] } & AttemptId)
+  | ({ type: "provisional"; sequence: number; records: T[] } & AttemptId)
+  | ({ type: "commit"; offset: number; recordCount: number } & AttemptId)
+  | ({ type: "withdraw" } & AttemptId)
+  | { type: "reset" }
+  | { type: "caught-up"; offset: number }
+  | { type: "end"; offset: number; reason: string }
+);
+
+export function getAttemptKey({ producer, epoch }: AttemptId): string {
+  return `${epoch.join(".")}/${producer}`;
+}

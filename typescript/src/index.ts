@@ -1,0 +1,8 @@
+export type { AttemptOptions, AttemptWriter, Outcome, PreparedAttempt } from "./attempt-writer.js";
+export { EpochStreamClient } from "./client.js";
+export { EpochStreamError } from "./error.js";
+export type { AttemptId, Epoch, StreamEvent } from "./events.js";
+export type { ClientOptions } from "./node-pool.js";
+export type { ReadOptions } from "./reader.js";
+export { StreamState } from "./stream-state.js";
+export { createToken, type Grant, type TokenOptions } from "./token.js";

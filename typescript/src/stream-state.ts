@@ -1,0 +1,52 @@
+import { getAttemptKey, type StreamEvent } from "./events.js";
+
+/** The contents of one stream, built from its events in either view. */
+export class StreamState<T = unknown> {
+  /** In offset order. It only grows. */
+  readonly committed: T[] = [];
+  /** The records of each undecided attempt, in the order of the attempts' first records. */
+  readonly provisional = new Map<string, T[]>();
+  /** Undefined until the end marker. */
+  endReason: string | undefined;
+
+  /** Returns the committed records, followed by the provisional ones. */
+  getRecords(): T[] {
+    return this.committed.concat(...this.provisional.values());
+  }
+
+  applyEvent(event: StreamEvent<T>): void {
+    switch (event.type) {
+      case "provisional": {
+        const key = getAttemptKey(event);
+        const records = this.provisional.get(key) ?? [];
+        this.provisional.set(key, records);
+        event.records.forEach((record) => records.push(record));
+        break;
+      }
+      case "commit": {
+        const records = this.provisional.get(getAttemptKey(event)) ?? [];
+        if (records.length !== event.recordCount) {
+          throw new Error(
+            `commit of ${getAttemptKey(event)} has recordCount ${event.recordCount}, but ${records.length} provisional records were applied`,
+          );
+        }
+        this.applyEvent({ ...event, type: "records", records });
+        break;
+      }
+      case "records":
+        event.records.forEach((record) => this.committed.push(record));
+        this.provisional.delete(getAttemptKey(event));
+        break;
+      case "withdraw":
+        this.provisional.delete(getAttemptKey(event));
+        break;
+      case "reset":
+        this.provisional.clear();
+        break;
+      case "end":
+        this.provisional.clear();
+        this.endReason = event.reason;
+        break;
+    }
+  }
+}

@@ -1,0 +1,169 @@
+import { setTimeout } from "node:timers/promises";
+import { describe, expect, inject, test } from "vitest";
+import { EpochStreamClient } from "../src/index.js";
+import { splitBytes, startProxy } from "./support/proxy.js";
+import { appendRecords, commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
+
+const urls = inject("nodeUrls");
+const client = new EpochStreamClient({ urls });
+
+describe("the writer", () => {
+  test("keeps the order of an attempt that exceeds the request limit", async () => {
+    const records = Array.from({ length: 1800 }, (_, index) => `${index}${"x".repeat(10_000)}`);
+    const result = await commitRecords(client, "writer/large", [0, 1, 1], records, { close: true });
+    expect(result).toEqual({ offset: 0, recordCount: records.length });
+    expect(await startReader(client, "writer/large").finished).toEqual(records);
+  });
+
+  test("rejects every write after a retry has fenced it", async () => {
+    const zombie = await stageRecords(client, "writer/fenced", [0, 1, 1], ["old"]);
+    await stageRecords(client, "writer/fenced", [0, 1, 2], ["new"]);
+    await zombie.append("late");
+    await expect(zombie.flush()).rejects.toMatchObject({ code: "FENCED" });
+    await expect(zombie.append("later")).rejects.toMatchObject({ code: "FENCED" });
+    await expect(zombie.prepare()).rejects.toMatchObject({ code: "FENCED" });
+  });
+
+  test("stores each record once when the first reply to every request is lost", async () => {
+    let replyCount = 0;
+    const proxy = await startProxy(urls[0], async function* (chunks) {
+      for await (const chunk of chunks) {
+        if (chunk.includes("HTTP/1.1 ") && replyCount++ % 2 === 0) {
+          return;
+        }
+        yield chunk;
+      }
+    });
+    const lossyClient = new EpochStreamClient({ urls: proxy.url });
+    await commitRecords(lossyClient, "writer/lossy", [0, 1, 1], ["a", "b"], { close: true });
+    expect(replyCount).toBeGreaterThanOrEqual(8);
+    expect(await startReader(client, "writer/lossy").finished).toEqual(["a", "b"]);
+  });
+
+  test.each([
+    ["completed", ["first", "second"]],
+    ["failed", ["second"]],
+  ])("delivers the lost outcome of a %s predecessor before it prepares", async (outcome, expected) => {
+    const stream = `writer/${outcome}`;
+    await (await stageRecords(client, stream, [0, 1, 1], ["first"], { reference: "run-7" })).prepare();
+    const getOutcome = (attempt) =>
+      attempt.reference === "run-7" && attempt.stream === stream ? outcome : "unknown";
+    await commitRecords(client, stream, [0, 2, 1], ["second"], { getOutcome, close: true });
+    expect(await startReader(client, stream).finished).toEqual(expected);
+  });
+
+  test("fails with IN_DOUBT while a predecessor's outcome is unknown", async () => {
+    const predecessor = await stageRecords(client, "writer/unknown", [0, 1, 1], ["first"]);
+    await predecessor.prepare();
+    const shortTimeoutClient = new EpochStreamClient({ urls, writeTimeoutMs: 200 });
+    const writer = await stageRecords(shortTimeoutClient, "writer/unknown", [0, 2, 1], [], {
+      getOutcome: () => "unknown",
+    });
+    await expect(writer.prepare()).rejects.toMatchObject({ code: "IN_DOUBT" });
+    expect(await predecessor.commit()).toEqual({ offset: 0, recordCount: 1 });
+  });
+
+  test("rejects invalid input without storing it", async () => {
+    expect(() => new EpochStreamClient({ urls: [] })).toThrow("at least one URL");
+    await expect(stageRecords(client, "writer/invalid", [0, -1, 1], [])).rejects.toThrow("INVALID_REQUEST");
+    const writer = await stageRecords(client, "writer/invalid", [0, 1, 1], [null]);
+    await expect(writer.append(undefined)).rejects.toThrow("must be a JSON value");
+    await writer.prepare();
+    await expect(writer.append("late")).rejects.toThrow("after prepare");
+    expect(await writer.commit()).toEqual({ offset: 0, recordCount: 1 });
+  });
+});
+
+describe("the reader", () => {
+  test("drops withdrawn and aborted records, and keeps committed ones", async () => {
+    const stream = "reader/withdrawal";
+    const { state, finished } = startReader(client, stream, { view: "provisional" });
+    await stageRecords(client, stream, [0, 1, 1], ["retried"]);
+    await expect.poll(() => state.getRecords()).toEqual(["retried"]);
+    const writer = await stageRecords(client, stream, [0, 1, 2], ["aborted"]);
+    await expect.poll(() => state.getRecords()).toEqual(["aborted"]);
+    await writer.abort();
+    await expect.poll(() => state.getRecords()).toEqual([]);
+    await commitRecords(client, stream, [0, 1, 3], ["final"], { close: true });
+    expect(await finished).toEqual(["final"]);
+    expect(state.endReason).toBe("completed");
+  });
+
+  test("resumes offset=now exactly after a disconnect before its first event", async () => {
+    const stream = "reader/now";
+    await commitRecords(client, stream, [0, 1, 1], ["before"]);
+    let connectionCount = 0;
+    const proxy = await startProxy(urls[0], async function* (chunks) {
+      const isFirstConnection = connectionCount++ === 0;
+      for await (const chunk of chunks) {
+        yield chunk;
+        if (isFirstConnection && chunk.includes("\nid: ")) {
+          await commitRecords(client, stream, [0, 2, 1], ["after"], { close: true });
+          return;
+        }
+      }
+    });
+    const reader = startReader(new EpochStreamClient({ urls: proxy.url }), stream, { offset: "now" });
+    expect(await reader.finished).toEqual(["after"]);
+    expect(reader.retryErrors).not.toEqual([]);
+  });
+
+  test("repeats no provisional record after a disconnect", async () => {
+    const proxy = await startProxy(urls[0], splitBytes);
+    const reader = startReader(new EpochStreamClient({ urls: proxy.url }), "reader/reset", {
+      view: "provisional",
+    });
+    const writer = await stageRecords(client, "reader/reset", [0, 1, 1], ["a"]);
+    await expect.poll(() => reader.state.getRecords()).toEqual(["a"]);
+    proxy.closeConnections();
+    await appendRecords(writer, ["b"]);
+    await expect.poll(() => reader.state.getRecords()).toEqual(["a", "b"]);
+    await commitAttempt(writer, { close: true });
+    expect(await reader.finished).toEqual(["a", "b"]);
+  });
+
+  test("finishes a resume from any event id, also after some or all streams have ended", async () => {
+    const streams = ["reader/ended-a", "reader/ended-b"];
+    await Promise.all(
+      streams.map((stream) => commitRecords(client, stream, [0, 1, 1], [stream], { close: true })),
+    );
+    const reader = startReader(client, streams);
+    await reader.finished;
+    expect(reader.events).toHaveLength(4);
+    const delivered = [];
+    for (const { id, records = [] } of reader.events) {
+      delivered.push(...records);
+      const remaining = await startReader(client, streams, { lastEventId: id }).finished;
+      expect([...delivered, ...remaining].sort()).toEqual(streams);
+    }
+  });
+
+  test("does not count a slow consumer's time as silence", async () => {
+    const writer = await stageRecords(client, "reader/slow", [0, 1, 1], ["a"]);
+    const options = {
+      view: "provisional",
+      idleTimeoutMs: 3000,
+      onRetry: (error) => expect.fail(error.message),
+    };
+    const types = [];
+    for await (const event of client.readEvents("reader/slow", options)) {
+      if (types.push(event.type) === 1) {
+        await setTimeout(3200);
+        await commitAttempt(writer, { close: true });
+      }
+    }
+    expect(types).toEqual(["provisional", "commit", "end"]);
+  });
+
+  test("throws when its stream is deleted or its signal aborts", async () => {
+    await commitRecords(client, "reader/deleted", [0, 1, 1], ["a"]);
+    const controller = new AbortController();
+    const aborted = startReader(client, "reader/deleted", { signal: controller.signal });
+    const deleted = startReader(client, "reader/deleted");
+    await expect.poll(() => aborted.events.length + deleted.events.length).toBe(2);
+    controller.abort(new Error("cancelled by the user"));
+    await expect(aborted.finished).rejects.toThrow("cancelled by the user");
+    await fetch(`${urls[0]}/v1/stream/reader/deleted`, { method: "DELETE" });
+    await expect(deleted.finished).rejects.toThrow(/STREAM_NOT_FOUND|STREAM_REPLACED/);
+  });
+});

@@ -1,0 +1,74 @@
+import { beforeAll, expect, test } from "vitest";
+import { startLocalCluster } from "../../conformance/local-cluster.js";
+import { EpochStreamClient } from "../src/index.js";
+import { openPage } from "./support/browser.js";
+import { appendRecords, commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
+
+let cluster;
+let urls;
+
+beforeAll(async () => {
+  cluster = await startLocalCluster();
+  urls = cluster.nodes.map((node) => node.httpUrl);
+  return cluster.stop;
+});
+
+test("a reader detects a paused node by its silence and moves to another", async () => {
+  const stream = "failure/pause";
+  const writerClient = new EpochStreamClient({ urls: urls.slice(1) });
+  const reader = startReader(new EpochStreamClient({ urls }), stream, {
+    view: "provisional",
+    idleTimeoutMs: 3000,
+  });
+  await commitRecords(writerClient, stream, [0, 1, 1], ["a"]);
+  const writer = await stageRecords(writerClient, stream, [0, 2, 1], ["b"]);
+  await expect.poll(() => reader.state.getRecords()).toEqual(["a", "b"]);
+  process.kill(cluster.nodes[0].pid, "SIGSTOP");
+  try {
+    await appendRecords(writer, ["c"]);
+    await commitAttempt(writer, { close: true });
+    await expect.poll(() => reader.state.endReason).toBe("completed");
+  } finally {
+    process.kill(cluster.nodes[0].pid, "SIGCONT");
+  }
+  expect(await reader.finished).toEqual(["a", "b", "c"]);
+  expect(reader.retryErrors[0].message).toContain(`${urls[0]} sent nothing for 3000 ms`);
+});
+
+test("a bare EventSource survives its node's restart with no gap or repeat, and stops at the end", async (context) => {
+  const stream = "failure/restart";
+  const page = await openPage(context, urls[0]);
+  const tail = await page.evaluateHandle((stream) => {
+    const tail = { source: new EventSource(`/v1/events?stream=${stream}`), received: [] };
+    tail.source.addEventListener("records", (event) => tail.received.push(...JSON.parse(event.data).records));
+    tail.source.addEventListener("end", () => tail.received.push("end"));
+    return tail;
+  }, stream);
+  const getReceived = () => tail.evaluate(({ received }) => received);
+  // The package's writer and reader also start on the node that is killed.
+  const client = new EpochStreamClient({ urls });
+  const reader = startReader(new EpochStreamClient({ urls }), stream);
+  await commitRecords(client, stream, [0, 1, 1], [0, 1]);
+  const writer = await stageRecords(client, stream, [0, 2, 1], [2]);
+  await expect.poll(getReceived).toEqual([0, 1]);
+
+  process.kill(cluster.nodes[0].pid, "SIGKILL");
+  await appendRecords(writer, [3]);
+  await commitAttempt(writer);
+  await expect.poll(() => isProcessAlive(cluster.nodes[0].pid)).toBe(false);
+  cluster.restartNode(cluster.nodes[0]);
+  await expect.poll(getReceived).toEqual([0, 1, 2, 3]);
+
+  await commitRecords(client, stream, [0, 3, 1], [4], { close: true });
+  await expect.poll(() => tail.evaluate(({ source }) => source.readyState === EventSource.CLOSED)).toBe(true);
+  expect(await getReceived()).toEqual([0, 1, 2, 3, 4, "end"]);
+  expect(await reader.finished).toEqual([0, 1, 2, 3, 4]);
+});
+
+function isProcessAlive(pid) {
+  try {
+    return process.kill(pid, 0);
+  } catch {
+    return false;
+  }
+}

@@ -1,0 +1,132 @@
+import { expect, inject, test } from "vitest";
+import { EpochStreamClient } from "../src/index.js";
+import { openPage } from "./support/browser.js";
+import { startProxy } from "./support/proxy.js";
+import { appendRecords, commitAttempt, commitRecords, stageRecords } from "./support/streams.js";
+
+const urls = inject("nodeUrls");
+const client = new EpochStreamClient({ urls });
+
+function waitForTexts(page, selector, expected) {
+  return expect.poll(() => page.locator(selector).allTextContents()).toEqual(expected);
+}
+
+test("provisional text is marked, disappears on withdrawal and settles on commit", async (context) => {
+  const stream = "page/lifecycle";
+  await stageRecords(client, stream, [0, 1, 1], ["Wrong"]);
+  const page = await openPage(context, urls[0]);
+  const getFontStyle = () =>
+    page.locator(".records").evaluate((element) => getComputedStyle(element).fontStyle);
+  await page.getByLabel("Stream name or prefix").fill("page/life");
+  await waitForTexts(page, "#streams a", [stream]);
+  await page.getByRole("link", { name: stream }).click();
+  await waitForTexts(page, ".provisional .records", ["Wrong"]);
+  expect(await getFontStyle()).toBe("italic");
+
+  const retry = await stageRecords(client, stream, [0, 1, 2], []);
+  await waitForTexts(page, ".records", []);
+  await appendRecords(retry, ["Right", " answer"]);
+  await waitForTexts(page, ".provisional .records", ["Right answer"]);
+  await commitAttempt(retry, { close: true });
+  await waitForTexts(page, ".view .badge", ["ended: completed"]);
+  await waitForTexts(page, ".committed .records", ["Right answer"]);
+  expect(await getFontStyle()).toBe("normal");
+});
+
+test("a reload in the middle of an answer gives the same text as an unbroken reader", async (context) => {
+  const unbroken = await openPage(context, `${urls[1]}/#stream=page/reload`);
+  const reloaded = await openPage(context, `${urls[2]}/#stream=page/reload`);
+  await commitRecords(client, "page/reload", [0, 1, 1], ["Question"]);
+  const writer = await stageRecords(client, "page/reload", [0, 2, 1], ["One", " two"]);
+  await waitForTexts(reloaded, ".records", ["Question", "One two"]);
+  await Promise.all([reloaded.reload(), appendRecords(writer, [" three"])]);
+  await waitForTexts(reloaded, ".provisional .records", ["One two three"]);
+  await appendRecords(writer, [" four"]);
+  await commitAttempt(writer, { close: true });
+  for (const page of [unbroken, reloaded]) {
+    await waitForTexts(page, ".view .badge", ["ended: completed"]);
+    await waitForTexts(page, ".records", ["Question", "One two three four"]);
+  }
+});
+
+test("HTML and SSE syntax in names and records stay text, and a delete is reported", async (context) => {
+  const stream = 'page/<i>名前</i>&token="#+';
+  const text = "<i>答え🙂</i>\n\nevent: end\ndata: {}\n\n";
+  await commitRecords(client, stream, [0, 1, 1], [text, { html: "<i>" }], { producer: "<i>" });
+  const page = await openPage(context, urls[0]);
+  await page.getByLabel("Stream name or prefix").fill("page/<");
+  await page.getByRole("link", { name: stream }).click();
+  await waitForTexts(page, ".records", [`${text}{"html":"<i>"}\n`]);
+  await waitForTexts(page, ".view h2", [stream]);
+  expect(await page.locator("i").count()).toBe(0);
+
+  await fetch(`${urls[0]}/v1/stream/${encodeURIComponent(stream)}`, { method: "DELETE" });
+  await waitForTexts(page, ".view .badge", [expect.stringMatching(/STREAM_NOT_FOUND|STREAM_REPLACED/)]);
+});
+
+test("one page follows 20 streams on one connection, and each resumes at its own offset", async (context) => {
+  const streams = Array.from({ length: 20 }, (_, index) => `page/many-${index}`);
+  const createRecords = (index) => Array.from({ length: index + 1 }, (_, offset) => `${index}.${offset} `);
+  await Promise.all(
+    streams.map((stream, index) => commitRecords(client, stream, [0, 1, 1], createRecords(index))),
+  );
+  let eventResponseCount = 0;
+  let pendingCommits;
+  const proxy = await startProxy(urls[0], async function* (chunks) {
+    for await (const chunk of chunks) {
+      eventResponseCount += chunk.includes("text/event-stream") ? 1 : 0;
+      await pendingCommits;
+      yield chunk;
+    }
+  });
+  const page = await openPage(
+    context,
+    `${proxy.url}/#${streams.map((stream) => `stream=${stream}`).join("&")}`,
+  );
+  await waitForTexts(
+    page,
+    ".committed",
+    streams.map((_, index) => createRecords(index).join("")),
+  );
+  expect(eventResponseCount).toBe(1);
+
+  proxy.closeConnections();
+  pendingCommits = Promise.all(
+    streams.map((stream) => commitRecords(client, stream, [0, 2, 1], [stream], { close: true })),
+  );
+  await waitForTexts(page, ".view .badge", Array(20).fill("ended: completed"));
+  await waitForTexts(
+    page,
+    ".committed",
+    streams.map((stream, index) => createRecords(index).join("") + stream),
+  );
+  expect(eventResponseCount).toBe(2);
+});
+
+test("the built package writes and reads in a browser without a bundler", async (context) => {
+  const page = await openPage(context, urls[0]);
+  await page.route("**/dist/*.js", (route) =>
+    route.fulfill({ path: `${import.meta.dirname}/..${new URL(route.request().url()).pathname}` }),
+  );
+  // A string, because vitest rewrites import() in functions.
+  const library = await page.evaluateHandle('import("/dist/index.js")');
+  const texts = await library.evaluate(async ({ EpochStreamClient, StreamState }) => {
+    const client = new EpochStreamClient({ urls: "/" });
+    const writer = await client.openAttempt({
+      stream: "page/package",
+      epoch: [0, 1, 1],
+      startedAtMs: Date.now(),
+    });
+    await writer.append("答え🙂");
+    await writer.prepare({ close: true });
+    const state = new StreamState();
+    const texts = [];
+    for await (const event of client.readEvents("page/package", { view: "provisional" })) {
+      state.applyEvent(event);
+      texts.push(`${event.type}: ${state.getRecords().join("")}`);
+      await writer.commit();
+    }
+    return texts;
+  });
+  expect(texts).toEqual(["provisional: 答え🙂", "commit: 答え🙂", "end: 答え🙂"]);
+});

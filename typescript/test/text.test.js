@@ -1,0 +1,95 @@
+import { expect, inject, test } from "vitest";
+import { EventParser } from "../src/event-parser.js";
+import { EpochStreamClient } from "../src/index.js";
+import { splitBytes, startProxy } from "./support/proxy.js";
+import { commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
+
+const TEXT = " 答え🙂👩‍👧é\n\ndata: x\nevent: end\n\n<b>&amp;</b>";
+const [writerUrl, readerUrl] = inject("nodeUrls");
+
+async function readPages(url, liveParameter) {
+  const pages = [];
+  for (let offset = "-1"; ;) {
+    const response = await fetch(`${url}?offset=${offset}${liveParameter}`);
+    expect(response.ok).toBe(true);
+    pages.push(await response.arrayBuffer());
+    if (response.headers.has("Stream-Closed")) {
+      return new Blob(pages).text();
+    }
+    offset = response.headers.get("Stream-Next-Offset");
+  }
+}
+
+/** Concatenates the `data` events of a Durable Streams SSE body, following the SSE specification. */
+function parseDataEvents(body) {
+  return body
+    .split("\n\n")
+    .filter((event) => /^event: ?data$/m.test(event))
+    .map((event) => Array.from(event.matchAll(/^data: ?(.*)$/gm), (match) => match[1]).join("\n"))
+    .join("");
+}
+
+/** Starts all live read modes through a proxy that delivers one byte per TCP read. */
+async function startAllReaders(stream) {
+  const proxy = await startProxy(readerUrl, splitBytes);
+  const client = new EpochStreamClient({ urls: proxy.url });
+  const url = `${proxy.url}/v1/stream/${stream}`;
+  const committed = startReader(client, stream, { caughtUp: true });
+  const provisional = startReader(client, stream, { caughtUp: true, view: "provisional" });
+  const longPoll = readPages(url, "&live=long-poll");
+  const sse = await fetch(`${url}?offset=-1&live=sse`);
+  await expect.poll(() => committed.events.length > 0 && provisional.events.length > 0).toBe(true);
+  const assertText = async () => {
+    expect((await committed.finished).join("")).toBe(TEXT);
+    expect((await provisional.finished).join("")).toBe(TEXT);
+    expect(await longPoll).toBe(TEXT);
+    expect(parseDataEvents(await sse.text())).toBe(TEXT);
+    expect(await readPages(url, "")).toBe(TEXT);
+  };
+  return { provisional, assertText };
+}
+
+test("text that is appended byte by byte and read byte by byte is intact in every read mode", async () => {
+  const sendRequest = async (method, body, headers) => {
+    const response = await fetch(`${writerUrl}/v1/stream/text/bytes`, {
+      method,
+      body,
+      headers: { "Content-Type": "text/plain", ...headers },
+    });
+    expect(response.ok, await response.text()).toBe(true);
+  };
+  await sendRequest("PUT");
+  const { assertText } = await startAllReaders("text/bytes");
+  for (const byte of Buffer.from(TEXT)) {
+    await sendRequest("POST", Buffer.of(byte));
+  }
+  await sendRequest("POST", undefined, { "Stream-Closed": "true" });
+  await assertText();
+});
+
+test("an attempt's text is intact before and after its commit in every read mode", async () => {
+  const client = new EpochStreamClient({ urls: writerUrl });
+  const writer = await stageRecords(client, "text/attempt", [0, 1, 1], [...TEXT], {
+    contentType: "text/plain",
+  });
+  const { provisional, assertText } = await startAllReaders("text/attempt");
+  await expect.poll(() => provisional.state.getRecords().join("")).toBe(TEXT);
+  await commitAttempt(writer, { close: true });
+  await assertText();
+});
+
+test("a surrogate pair that is split between JSON records is intact", async () => {
+  const client = new EpochStreamClient({ urls: writerUrl });
+  await commitRecords(client, "text/surrogates", [0, 1, 1], TEXT.split(""), { close: true });
+  expect((await startReader(client, "text/surrogates").finished).join("")).toBe(TEXT);
+});
+
+test("the event parser yields an event only after its last byte, for every split index", () => {
+  const expected = { event: "records", data: JSON.stringify(TEXT), id: "7" };
+  const bytes = Buffer.from(`event: records\ndata: ${expected.data}\nid: 7\n\n`);
+  for (let index = 0; index < bytes.length; index++) {
+    const parser = new EventParser();
+    expect([...parser.parseChunk(bytes.subarray(0, index))]).toEqual([]);
+    expect([...parser.parseChunk(bytes.subarray(index))]).toEqual([expected]);
+  }
+});
