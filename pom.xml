@@ -14,6 +14,7 @@
     <module>core</module>
     <module>storage</module>
     <module>replication</module>
+    <module>controller</module>
     <module>client</module>
     <module>server</module>
     <module>testkit</module>
@@ -74,6 +75,11 @@
       <dependency>
         <groupId>io.epochstream</groupId>
         <artifactId>epochstream-replication</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-controller</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>
-      <artifactId>epochstream-replication</artifactId>
+      <artifactId>epochstream-controller</artifactId>
     </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>

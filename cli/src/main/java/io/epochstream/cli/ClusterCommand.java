@@ -1,10 +1,207 @@
 package io.epochstream.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochstream.controller.ClusterStatus;
+import io.epochstream.controller.ClusterStatus.NodeStatus;
+import io.epochstream.controller.metadata.NodeRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** Administers the cluster. */
 @Command(
     name = "cluster",
     description = "Create and administer a cluster.",
     subcommands = ClusterInitCommand.class)
-final class ClusterCommand {}
+final class ClusterCommand {
+  private static final long POLL_INTERVAL_MS = 500;
+
+  record Progress(List<Integer> nodeIds, int remainingReplicaCount, boolean complete) {}
+
+  @Command(
+      name = "status",
+      description = "Show the nodes, the shards' health and the changes in progress.")
+  void printStatus(@Mixin ClientOptions options) throws IOException, InterruptedException {
+    ClusterStatus status = new ClusterApi(options).fetchStatus();
+    options.printResult(
+        status,
+        "Cluster %s: %d nodes, %d shards, %s"
+            .formatted(
+                status.clusterId(),
+                status.nodes().size(),
+                status.shards().size(),
+                status.settled() ? "settled" : "not settled"));
+    if (options.json) {
+      return;
+    }
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Controller: nodes "
+            + status.controllerNodeIds()
+            + (status.controller() == null
+                ? ", no leader"
+                : ", led by node " + status.controller().nodeId())
+            + (status.repairSuspended()
+                ? "; repair is suspended because too many machines are down"
+                : ""));
+    lines.add(
+        "Shards: %d changing, %d under-replicated, %d unavailable"
+            .formatted(
+                status.pendingShardCount(),
+                status.underReplicatedShardCount(),
+                status.unavailableShardCount()));
+    lines.add(
+        formatRow(
+            "NODE",
+            "ADDRESS",
+            "MACHINE",
+            "ZONE",
+            "STATE",
+            "HEALTH",
+            "REPLICAS",
+            "PLANNED",
+            "LEADERS"));
+    for (NodeStatus node : status.nodes()) {
+      lines.add(
+          formatRow(
+              node.id(),
+              node.address(),
+              node.machine(),
+              node.zone(),
+              node.state(),
+              node.down() ? "down" : "up",
+              node.replicaCount(),
+              node.plannedReplicaCount(),
+              node.leaderCount()));
+    }
+    lines.forEach(line -> options.printResult(line, line));
+  }
+
+  private static String formatRow(Object... cells) {
+    return "%-5s %-22s %-16s %-10s %-9s %-6s %8s %7s %7s".formatted(cells);
+  }
+
+  @Command(name = "drain", description = "Move all replicas off nodes, which remain members.")
+  void drainNodes(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "NODE_ID", arity = "1..*") List<Integer> nodeIds,
+      @Option(names = "--cancel", description = "Let the nodes hold replicas again.")
+          boolean cancel,
+      @Option(names = "--no-wait", description = "Return once the request is accepted.")
+          boolean noWait)
+      throws IOException, InterruptedException {
+    requestChange(options, cancel ? "activate" : "drain", nodeIds);
+    if (!cancel && !noWait) {
+      waitForNodes(
+          options,
+          nodeIds,
+          node ->
+              node.state() == NodeRecord.State.DRAINING
+                  && node.replicaCount() + node.plannedReplicaCount() == 0);
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Drain nodes, running or dead, and remove them permanently.")
+  void removeNodes(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "NODE_ID", arity = "1..*") List<Integer> nodeIds,
+      @Option(names = "--no-wait", description = "Return once the request is accepted.")
+          boolean noWait)
+      throws IOException, InterruptedException {
+    requestChange(options, "remove", nodeIds);
+    if (!noWait) {
+      waitForNodes(options, nodeIds, node -> false);
+    }
+  }
+
+  @Command(
+      name = "recover",
+      description =
+          "List the replicas of the node at --url that wait for an unreachable member, and optionally start them without it.")
+  void recoverReplicas(
+      @Mixin ClientOptions options,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Start them. If this node's disk is old or empty, writes that only the unreachable members hold are lost.")
+          boolean acceptDataLoss)
+      throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    checkArgument(
+        api.listUrls().size() == 1,
+        "--url must name the one node to recover, but is %s",
+        options.url);
+    JsonNode result =
+        api.sendRequest("POST", "/v1/cluster/recover?acceptDataLoss=" + acceptDataLoss);
+    String replicas =
+        result
+            .path("replicas")
+            .valueStream()
+            .map(
+                replica ->
+                    "shard "
+                        + replica.path("shardId")
+                        + " waits for nodes "
+                        + replica.path("awaitedNodeIds"))
+            .collect(Collectors.joining(", "));
+    options.printResult(
+        result,
+        "Node "
+            + result.path("nodeId")
+            + ": "
+            + (replicas.isEmpty()
+                ? "no replica is blocked"
+                : replicas
+                    + (acceptDataLoss
+                        ? ". They now start without those nodes."
+                        : ". Start those nodes, or repeat with --accept-data-loss.")));
+  }
+
+  private static void requestChange(ClientOptions options, String action, List<Integer> nodeIds)
+      throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    for (int nodeId : nodeIds) {
+      JsonNode change = api.sendRequest("POST", "/v1/cluster/" + action + "?node=" + nodeId);
+      options.printResult(change, "Node " + nodeId + " is " + change.path("state").asText());
+    }
+  }
+
+  /**
+   * Prints the progress until each of {@code nodeIds} has left the cluster or meets {@code
+   * isComplete}.
+   */
+  private static void waitForNodes(
+      ClientOptions options, List<Integer> nodeIds, Predicate<NodeStatus> isComplete)
+      throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    Progress printed = null;
+    while (printed == null || !printed.complete()) {
+      Thread.sleep(POLL_INTERVAL_MS);
+      List<NodeStatus> nodes =
+          api.fetchStatus().nodes().stream().filter(node -> nodeIds.contains(node.id())).toList();
+      Progress progress =
+          new Progress(
+              nodeIds,
+              nodes.stream().mapToInt(NodeStatus::replicaCount).sum(),
+              nodes.stream().allMatch(isComplete));
+      if (!progress.equals(printed)) {
+        options.printResult(
+            progress,
+            progress.complete()
+                ? "Complete"
+                : progress.remainingReplicaCount() + " replicas remain");
+      }
+      printed = progress;
+    }
+  }
+}

@@ -1,84 +1,42 @@
 package io.epochstream.cli;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.base.Splitter;
-import com.google.common.net.HostAndPort;
-import io.epochstream.protocol.NodeInfo;
-import io.epochstream.protocol.RoutingTable;
-import io.epochstream.server.node.CommandLines;
-import io.epochstream.server.node.InitialPlacement;
-import io.epochstream.server.node.NodeIdentity;
+import io.epochstream.server.node.FoundingRequest;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Prepares the data directory of one founding node. */
+/** Marks one data directory as the founder of a new cluster. */
 @Command(
     name = "init",
     description =
-        "Prepare an empty data directory for a new cluster. Run it once for each node, with the same --cluster-id and --member list.")
+        "Prepare the empty data directory of a new cluster's first node. Run it on one node only; the others start with --join.")
 final class ClusterInitCommand implements Runnable {
   @Option(names = "--data-dir", description = "Directory for the node's data.")
   Path dataDirectory = Path.of("epochstream-data");
 
-  @Option(
-      names = "--cluster-id",
-      required = true,
-      description = "A name that no other cluster has.")
-  String clusterId = "";
-
-  @Option(
-      names = "--member",
-      required = true,
-      paramLabel = "HOST:PORT[,MACHINE[,ZONE]]",
-      description = "A node. MACHINE defaults to HOST.")
-  List<String> members = new ArrayList<>();
-
-  @Option(
-      names = "--node-id",
-      required = true,
-      description = "This node's position among the members, from 1.")
-  int nodeId;
-
-  @Option(names = "--replication-factor", description = "Replicas per shard.")
+  @Option(names = "--replication-factor", description = "Replicas per shard: 1, 3 or 5.")
   int replicationFactor = 3;
+
+  @Option(
+      names = "--nodes",
+      description = "Nodes to wait for before the cluster forms. Default: the replication factor.")
+  @Nullable Integer nodeCount;
 
   @Override
   public void run() {
-    checkArgument(
-        nodeId >= 1 && nodeId <= members.size(),
-        "--node-id is %s, but must be between 1 and %s",
-        nodeId,
-        members.size());
-    List<NodeInfo> nodes = new ArrayList<>();
-    for (String member : members) {
-      List<String> parts = Splitter.on(',').limit(3).splitToList(member);
-      HostAndPort address = CommandLines.parseAddress(parts.get(0));
-      nodes.add(
-          new NodeInfo(
-              nodes.size() + 1,
-              address,
-              parts.size() > 1 ? parts.get(1) : address.getHost(),
-              parts.size() > 2 ? parts.get(2) : ""));
-    }
-    RoutingTable table =
-        InitialPlacement.createRoutingTable(
-            clusterId,
-            nodes,
-            replicationFactor,
-            nodes.size() * InitialPlacement.DEFAULT_SHARDS_PER_NODE);
+    FoundingRequest request =
+        new FoundingRequest(nodeCount != null ? nodeCount : replicationFactor, replicationFactor);
     Disk disk = new FileDisk(dataDirectory);
     checkState(
         disk.listFiles().stream().allMatch("lock"::equals), "%s is not empty", dataDirectory);
-    new NodeIdentity(nodeId, table, true).writeTo(disk);
+    request.writeTo(disk);
     System.out.printf(
-        "Initialized node %d (%s) of cluster %s in %s%n",
-        nodeId, nodes.get(nodeId - 1).address(), clusterId, dataDirectory);
+        "Initialized %s. Start its server; the cluster forms once it has %d nodes on %d machines.%n",
+        dataDirectory, request.nodeCount(), replicationFactor);
   }
 }

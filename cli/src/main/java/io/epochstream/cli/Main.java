@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       StreamCommand.class,
       AttemptCommand.class,
       ClusterCommand.class,
+      SimulateScaleCommand.class,
     })
 public final class Main implements IVersionProvider {
   public static void main(String[] arguments) {

@@ -5,5 +5,7 @@ public enum Service {
   /** Requests and subscriptions from clients and gateways. */
   CLIENT,
   /** Replication traffic between nodes. */
-  PEER
+  PEER,
+  /** Joins, cluster metadata and controller requests between nodes. */
+  CONTROL
 }

@@ -50,8 +50,8 @@ class WorkloadRunTest {
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.failures()).isEmpty();
-    assertThat(report.unsupported()).containsExactly("server_add");
-    assertThat(report.events()).hasSize(workload.events().size() - 1);
+    assertThat(report.unsupported()).isEmpty();
+    assertThat(report.events()).hasSize(workload.events().size());
     for (String latency : List.of("commitVisibility", "withdraw", "catchUp", "readerFailover")) {
       assertThat(report.latencies().get(latency).sampleCount()).as(latency).isPositive();
     }

@@ -20,6 +20,7 @@ public final class Preamble {
         | switch (service) {
           case CLIENT -> 1;
           case PEER -> 2;
+          case CONTROL -> 3;
         };
   }
 

@@ -1,68 +1,125 @@
 package io.epochstream.server.node;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.datatype.guava.GuavaModule;
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.net.HostAndPort;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.net.InetAddresses;
+import io.epochstream.controller.ClusterFounder;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.controller.network.ControlSession;
+import io.epochstream.controller.network.JoinClient;
+import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.protocol.RoutingTable;
+import io.epochstream.runtime.Service;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.runtime.netty.NettyNetwork;
+import io.epochstream.runtime.netty.PortListener;
+import io.epochstream.runtime.netty.PortListener.Endpoint;
+import io.epochstream.storage.Disk;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URLConnection;
-import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the identity of a node that has lost its disk, by asking the other nodes. */
+/**
+ * Finds a starting node's identity: on its disk, by joining a cluster, or by founding one at an
+ * operator's request.
+ */
 final class ClusterDiscovery {
-  static final String ROUTING_PATH = "/v1/cluster/routing";
-  static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());
-
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
-  private static final int TIMEOUT_MS = 2000;
 
-  private ClusterDiscovery() {}
+  private final Disk disk;
+  private final ServerOptions options;
 
-  /**
-   * Blocks until one of {@code seeds} answers, and returns the identity of the node at {@code
-   * address}.
-   */
-  static NodeIdentity discoverIdentity(HostAndPort address, List<HostAndPort> seeds) {
-    LOG.info("The data directory is empty; asking {} for the cluster's membership", seeds);
-    while (true) {
-      for (HostAndPort seed : seeds) {
-        try {
-          RoutingTable table = fetchRoutingTable(seed);
-          NodeInfo node =
-              table.nodes().stream()
-                  .filter(member -> member.address().equals(address))
-                  .findAny()
-                  .orElseThrow(
-                      () ->
-                          new IllegalStateException(
-                              "no node of cluster "
-                                  + table.clusterId()
-                                  + " has the address "
-                                  + address));
-          return new NodeIdentity(node.id(), table, false);
-        } catch (IOException e) {
-          LOG.debug("Seed {} did not answer", seed, e);
-        }
-      }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+  ClusterDiscovery(Disk disk, ServerOptions options) {
+    this.disk = disk;
+    this.options = options;
+  }
+
+  /** Blocks until the node belongs to a cluster. */
+  NodeIdentity loadIdentity() throws IOException {
+    NodeIdentity identity = NodeIdentity.readFrom(disk);
+    if (identity == null) {
+      FoundingRequest request = FoundingRequest.readFrom(disk);
+      identity = request != null ? foundCluster(request) : joinCluster();
+    }
+    FoundingRequest.deleteFrom(disk);
+    NodeInfo node = identity.node();
+    checkState(
+        node.address().equals(options.getAdvertisedAddress())
+            && (options.machine == null || options.machine.equals(node.machine()))
+            && (options.zone.isEmpty() || options.zone.equals(node.zone())),
+        "%s belongs to the node with --advertise=%s --machine=%s --zone=%s",
+        options.dataDirectory,
+        node.address(),
+        node.machine(),
+        node.zone());
+    return identity;
+  }
+
+  private NodeIdentity joinCluster() {
+    checkState(
+        !options.seeds.isEmpty(),
+        "%s belongs to no cluster; create one with 'epochstream cluster init', or name its nodes with --join",
+        options.dataDirectory);
+    LOG.info("The data directory is empty; asking {} to join their cluster", options.seeds);
+    CompletableFuture<ControlMessage> reply = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("join", reply::completeExceptionally)) {
+      JoinClient.joinCluster(
+          loop, new NettyNetwork(loop), describeNode(), options.seeds, reply::complete);
+      return NodeIdentity.storeJoinReply(disk, reply.join());
     }
   }
 
-  private static RoutingTable fetchRoutingTable(HostAndPort seed) throws IOException {
-    URLConnection connection =
-        URI.create("http://" + seed + ROUTING_PATH).toURL().openConnection(Proxy.NO_PROXY);
-    connection.setConnectTimeout(TIMEOUT_MS);
-    connection.setReadTimeout(TIMEOUT_MS);
-    try (InputStream body = connection.getInputStream()) {
-      return MAPPER.readValue(body, RoutingTable.class);
+  private NodeIdentity foundCluster(FoundingRequest request) throws IOException {
+    LOG.info(
+        "Founding a cluster once it has {} nodes on {} machines; start the others with --join={}",
+        request.nodeCount(),
+        request.replicationFactor(),
+        options.getAdvertisedAddress());
+    List<NodeInfo> nodes = collectNodes(request);
+    ClusterMap map =
+        InitialPlacement.createClusterMap(
+            nodes, request.replicationFactor(), options.getInitialShardCount(nodes.size()));
+    return new NodeIdentity(UUID.randomUUID().toString(), nodes.get(0), true)
+        .initializeDisk(disk, map.listRecords());
+  }
+
+  private List<NodeInfo> collectNodes(FoundingRequest request) throws IOException {
+    CompletableFuture<List<NodeInfo>> nodes = new CompletableFuture<>();
+    ClusterFounder founder =
+        new ClusterFounder(
+            describeNode(), request.nodeCount(), request.replicationFactor(), nodes::complete);
+    try (NettyEventLoop loop = new NettyEventLoop("founder", nodes::completeExceptionally)) {
+      Endpoint control =
+          Endpoint.ofFramed(
+              loop, connection -> new ControlSession(loop, connection, "", founder, null));
+      Endpoint refusing = new Endpoint(loop, socket -> socket.close());
+      PortListener listener =
+          PortListener.bind(
+              loop,
+              HostAndPort.fromParts(options.host, options.port),
+              service -> service == Service.CONTROL ? control : refusing);
+      try {
+        return nodes.join();
+      } finally {
+        listener.close();
+      }
     }
+  }
+
+  private NodeInfo describeNode() {
+    HostAndPort address = options.getAdvertisedAddress();
+    checkArgument(
+        !InetAddresses.isInetAddress(address.getHost())
+            || !InetAddresses.forString(address.getHost()).isAnyLocalAddress(),
+        "other nodes cannot reach %s; set --advertise",
+        address);
+    return new NodeInfo(
+        0, address, options.machine != null ? options.machine : address.getHost(), options.zone);
   }
 }

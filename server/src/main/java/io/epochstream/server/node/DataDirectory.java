@@ -1,9 +1,6 @@
 package io.epochstream.server.node;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.google.common.net.HostAndPort;
-import io.epochstream.protocol.NodeInfo;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
@@ -42,43 +39,13 @@ final class DataDirectory implements AutoCloseable {
     return disk;
   }
 
-  /** Returns the stored identity, or discovers and stores it if the directory is empty. */
-  NodeIdentity loadIdentity(ServerOptions options) {
-    HostAndPort address = options.getAdvertisedAddress();
-    NodeIdentity identity = NodeIdentity.readFrom(disk);
-    if (identity == null) {
-      checkState(
-          !options.seeds.isEmpty(),
-          "%s belongs to no cluster; create one with 'epochstream cluster init', or name its nodes with --join",
-          path);
-      identity = ClusterDiscovery.discoverIdentity(address, options.seeds);
-      identity.writeTo(disk);
-    }
-    int nodeId = identity.nodeId();
-    NodeInfo node =
-        identity.routingTable().nodes().stream()
-            .filter(member -> member.id() == nodeId)
-            .findAny()
-            .orElseThrow();
-    checkState(
-        node.address().equals(address)
-            && (options.machine == null || options.machine.equals(node.machine()))
-            && (options.zone.isEmpty() || options.zone.equals(node.zone())),
-        "%s belongs to the node with --advertise=%s --machine=%s --zone=%s",
-        path,
-        node.address(),
-        node.machine(),
-        node.zone());
-    return identity;
-  }
-
   /** Opens the store. A corrupt one is discarded with the log, if peers hold other copies. */
-  KeyValueStore openStore(RocksDbStore.Settings settings, NodeIdentity identity) {
+  KeyValueStore openStore(RocksDbStore.Settings settings) {
     Path storePath = path.resolve("store");
     try {
       return RocksDbStore.open(storePath, settings);
     } catch (CorruptStorageException e) {
-      if (identity.holdsOnlyCopy()) {
+      if (ClusterMapFile.readMap(disk).getReplicationFactor() == 1) {
         throw e;
       }
       LOG.error("Discarding all replicas, to recover them from peers: {}", e.getMessage());

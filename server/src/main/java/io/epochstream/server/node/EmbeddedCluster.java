@@ -6,8 +6,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.protocol.RoutingTable;
 import io.epochstream.storage.FileDisk;
 import java.io.IOException;
 import java.net.URI;
@@ -43,18 +44,19 @@ public final class EmbeddedCluster implements AutoCloseable {
   public static EmbeddedCluster start(Path dataDirectory, int nodeCount, String... serverOptions)
       throws IOException {
     List<NodeInfo> nodes = LoopbackNodes.createNodes(nodeCount, nodeCount, 0);
-    RoutingTable table =
-        InitialPlacement.createRoutingTable(
-            UUID.randomUUID().toString(),
+    String clusterId = UUID.randomUUID().toString();
+    ClusterMap map =
+        InitialPlacement.createClusterMap(
             nodes,
             nodeCount < 3 ? 1 : 3,
-            nodeCount * InitialPlacement.DEFAULT_SHARDS_PER_NODE);
+            ServerOptions.parse(List.of(serverOptions)).getInitialShardCount(nodeCount));
     EmbeddedCluster cluster = new EmbeddedCluster();
     try {
       for (NodeInfo node : nodes) {
         Path nodeDirectory = dataDirectory.resolve("node-" + node.id());
         checkArgument(!Files.exists(nodeDirectory), "%s already exists", nodeDirectory);
-        new NodeIdentity(node.id(), table, true).writeTo(new FileDisk(nodeDirectory));
+        new NodeIdentity(clusterId, node, true)
+            .initializeDisk(new FileDisk(nodeDirectory), map.listRecords());
         List<String> arguments =
             new ArrayList<>(
                 List.of("--data-dir=" + nodeDirectory, "--port=" + node.address().getPort()));

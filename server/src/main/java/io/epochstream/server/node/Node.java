@@ -1,23 +1,18 @@
 package io.epochstream.server.node;
 
-import com.google.common.net.HostAndPort;
-import io.epochstream.protocol.RoutingTable;
-import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.network.ControlClient;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.session.ShardDirectory;
 import io.epochstream.server.shard.ShardContext;
-import io.epochstream.server.shard.ShardReplica;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import io.epochstream.storage.wal.WriteAheadLog;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -34,12 +29,12 @@ public final class Node {
   private final ShardContext shardContext;
   private final ReplicationService replication;
   private final LocalShardDirectory directory;
-  private final List<ShardReplica> replicas = new ArrayList<>();
+  private final ControlPlane controlPlane;
 
   public Node(NodeEnvironment environment, NodeSettings settings, NodeIdentity identity) {
-    RoutingTable table = identity.routingTable();
-    log = openLog(environment, settings, identity);
-    directory = new LocalShardDirectory(identity.nodeId(), table);
+    ClusterMap map = ClusterMapFile.readMap(environment.disk());
+    log = openLog(environment, settings, map.getReplicationFactor() == 1);
+    directory = new LocalShardDirectory(identity, environment.loop(), map);
     shardContext =
         new ShardContext(
             environment.loop(),
@@ -48,8 +43,7 @@ public final class Node {
             environment.readExecutor(),
             settings.replica(),
             environment.disk()::getFreeBytes);
-    Map<Integer, HostAndPort> addresses = new HashMap<>();
-    table.nodes().forEach(node -> addresses.put(node.id(), node.address()));
+
     replication =
         new ReplicationService(
             environment.loop(),
@@ -57,38 +51,37 @@ public final class Node {
             log,
             callback ->
                 runBlocking(environment.storeFlushExecutor(), environment.store()::flush, callback),
-            table.clusterId(),
+            identity.clusterId(),
             identity.nodeId(),
-            addresses::get,
+            map::findAddress,
             settings.replication(),
             directory::setLeader);
-    for (ShardRoute route : table.shards()) {
-      if (route.replicaNodeIds().contains(identity.nodeId())) {
-        startReplica(route, identity.createsShards());
-      }
-    }
+    ControlContext context =
+        new ControlContext(
+            identity.nodeId(),
+            environment.loop(),
+            map,
+            new ControlClient(environment.loop(), environment.network(), identity.clusterId()),
+            replication,
+            settings.controller());
+    LocalReplicas replicas = new LocalReplicas(context, environment, log, shardContext, directory);
+    replicas.startStoredReplicas(identity.createsShards());
+    controlPlane = new ControlPlane(context, environment, identity, replicas);
     if (identity.createsShards()) {
-      NodeIdentity initialized = new NodeIdentity(identity.nodeId(), table, false);
+      NodeIdentity initialized = new NodeIdentity(identity.clusterId(), identity.node(), false);
       log.whenDurable(
           log.getAppendedPosition(),
           () ->
               runBlocking(
                   environment.logExecutor(),
                   () -> initialized.writeTo(environment.disk()),
-                  () -> LOG.debug("Created {} replicas", replicas.size())));
+                  () -> LOG.debug("Created the founding replicas")));
     }
-  }
-
-  private void startReplica(ShardRoute route, boolean create) {
-    ShardReplica replica = ShardReplica.open(shardContext, route);
-    replica.attach(replication.startGroup(route.id(), route.replicaNodeIds(), replica, create));
-    replicas.add(replica);
-    directory.addReplica(route.id(), replica);
   }
 
   /** Opens the log. A node with a corrupt log discards its state and recovers from its peers. */
   private static WriteAheadLog openLog(
-      NodeEnvironment environment, NodeSettings settings, NodeIdentity identity) {
+      NodeEnvironment environment, NodeSettings settings, boolean holdsOnlyCopy) {
     Supplier<WriteAheadLog> opener =
         () ->
             WriteAheadLog.open(
@@ -100,7 +93,7 @@ public final class Node {
     try {
       return opener.get();
     } catch (CorruptStorageException e) {
-      if (identity.holdsOnlyCopy()) {
+      if (holdsOnlyCopy) {
         throw e;
       }
       LOG.error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
@@ -132,23 +125,29 @@ public final class Node {
     return replication;
   }
 
+  public ControlPlane getControlPlane() {
+    return controlPlane;
+  }
+
   public ShardContext getShardContext() {
     return shardContext;
   }
 
-  /** Returns whether every local replica has recovered and knows its leader. */
+  /**
+   * Returns whether the node is a member, and each of its voting replicas has recovered and knows
+   * its leader.
+   */
   public boolean isReady() {
-    return replication.getGroupStatuses().stream()
-        .allMatch(status -> status.role() != GroupStatus.Role.RECOVERING && status.leaderId() != 0);
+    return controlPlane.isReady();
   }
 
   /** Hands over leadership and writes a checkpoint, then runs {@code callback}. */
   public void shutDown(Runnable callback) {
+    controlPlane.stopReconciling();
     replication.shutdown(
         () -> {
-          replicas.forEach(ShardReplica::close);
           shardContext.close();
-          callback.run();
+          controlPlane.close(callback);
         });
   }
 

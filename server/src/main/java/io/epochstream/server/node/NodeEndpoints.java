@@ -1,7 +1,5 @@
 package io.epochstream.server.node;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.http.Access;
@@ -62,11 +60,7 @@ final class NodeEndpoints {
                     .getCount(ShardCounters.Counter.RECEIVED_APPENDS),
                 node.getReplication().getGroupStatuses()),
         (exchange, status) -> exchange.sendJson(200, status));
-    addRoute(
-        gateway,
-        ClusterDiscovery.ROUTING_PATH,
-        () -> requireNonNull(node.getDirectory().getRoutingTable()),
-        (exchange, table) -> exchange.sendJson(200, ClusterDiscovery.MAPPER.valueToTree(table)));
+    new ClusterEndpoints(node, shardLoop).addRoutes(gateway);
   }
 
   /**

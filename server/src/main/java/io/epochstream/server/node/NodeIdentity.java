@@ -7,7 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.datatype.guava.GuavaModule;
 import com.google.common.hash.Hashing;
-import io.epochstream.protocol.RoutingTable;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.controller.network.JoinClient;
+import io.epochstream.protocol.NodeInfo;
 import io.epochstream.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's membership of a cluster, stored in its data directory.
  *
- * @param createsShards true only until the first start after the cluster was initialized. A replica
+ * @param createsShards true only until the first start after the cluster was founded. A replica
  *     that is missing later is recovered from its peers, never created.
  */
-public record NodeIdentity(int nodeId, RoutingTable routingTable, boolean createsShards) {
+public record NodeIdentity(String clusterId, NodeInfo node, boolean createsShards) {
   private static final String FILE_NAME = "node.json";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());
 
   /** Returns the identity stored on {@code disk}, or null if there is none. */
@@ -51,13 +55,29 @@ public record NodeIdentity(int nodeId, RoutingTable routingTable, boolean create
     }
   }
 
-  /** Returns whether this node has a replica that no peer could restore. */
-  boolean holdsOnlyCopy() {
-    return routingTable.shards().stream()
-        .anyMatch(shard -> shard.replicaNodeIds().equals(List.of(nodeId)));
+  /** Stores the result of a {@link JoinClient}, and throws if it is a refusal. Blocks. */
+  public static NodeIdentity storeJoinReply(Disk disk, ControlMessage reply) {
+    if (!(reply instanceof ControlMessage.Joined joined)) {
+      throw new IllegalStateException(
+          "the cluster refused this node: "
+              + (reply instanceof ControlMessage.Refused refused ? refused.reason() : reply));
+    }
+    return new NodeIdentity(joined.clusterId(), joined.node(), false)
+        .initializeDisk(disk, joined.records());
   }
 
-  public void writeTo(Disk disk) {
+  public int nodeId() {
+    return node.id();
+  }
+
+  /** Writes the first cluster map and then this identity, which it returns. Blocks. */
+  public NodeIdentity initializeDisk(Disk disk, List<MetadataRecord> records) {
+    ClusterMapFile.writeRecords(disk, records);
+    writeTo(disk);
+    return this;
+  }
+
+  void writeTo(Disk disk) {
     JsonNode identity = MAPPER.valueToTree(this);
     JsonNode file =
         MAPPER

@@ -9,7 +9,6 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.runtime.Service;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener;
@@ -83,10 +82,10 @@ public final class NodeServer implements AutoCloseable {
     NodeSettings settings = options.createNodeSettings();
     DataDirectory dataDirectory = new DataDirectory(options.dataDirectory);
     resources.register(dataDirectory::close);
-    NodeIdentity identity = dataDirectory.loadIdentity(options);
+    NodeIdentity identity = new ClusterDiscovery(dataDirectory.getDisk(), options).loadIdentity();
     KeyValueStore store =
         dataDirectory.openStore(
-            new RocksDbStore.Settings(options.storeMemoryBytes, options.compression), identity);
+            new RocksDbStore.Settings(options.storeMemoryBytes, options.compression));
     resources.register(store::close);
     resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));
 
@@ -111,7 +110,7 @@ public final class NodeServer implements AutoCloseable {
     LOG.info(
         "Node {} of cluster {} listens on {}",
         identity.nodeId(),
-        identity.routingTable().clusterId(),
+        identity.clusterId(),
         options.getAdvertisedAddress());
   }
 
@@ -132,6 +131,8 @@ public final class NodeServer implements AutoCloseable {
       workers.add(worker);
     }
     Endpoint peerEndpoint = Endpoint.ofFramed(shardLoop, startedNode.getReplication()::acceptPeer);
+    Endpoint controlEndpoint =
+        Endpoint.ofFramed(shardLoop, startedNode.getControlPlane()::acceptConnection);
     Iterator<IoWorker> httpWorkers = Iterators.cycle(workers);
     Iterator<IoWorker> clientWorkers = Iterators.cycle(workers);
     PortListener listener =
@@ -142,9 +143,11 @@ public final class NodeServer implements AutoCloseable {
               if (service == null) {
                 return httpWorkers.next().getHttpEndpoint();
               }
-              return service == Service.PEER
-                  ? peerEndpoint
-                  : clientWorkers.next().getClientEndpoint();
+              return switch (service) {
+                case CLIENT -> clientWorkers.next().getClientEndpoint();
+                case PEER -> peerEndpoint;
+                case CONTROL -> controlEndpoint;
+              };
             });
     resources.register(listener::close);
   }

@@ -32,8 +32,7 @@ public final class ServerOptions {
       names = "--join",
       split = ",",
       paramLabel = "ADDRESS",
-      description =
-          "Nodes of the cluster, asked for its membership if the data directory is empty.")
+      description = "Nodes of the cluster to join if the data directory is empty.")
   List<HostAndPort> seeds = new ArrayList<>();
 
   @Option(
@@ -67,6 +66,8 @@ public final class ServerOptions {
       description = "Log growth between checkpoints. Four times this much log is retained.")
   long checkpointBytes = ReplicationSettings.DEFAULTS.checkpointBytes();
 
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+
   @Mixin StreamOptions streams = new StreamOptions();
 
   /**
@@ -82,6 +83,10 @@ public final class ServerOptions {
     return advertisedAddress != null ? advertisedAddress : HostAndPort.fromParts(host, port);
   }
 
+  public int getInitialShardCount(int nodeCount) {
+    return Math.max(1, nodeCount * cluster.shardsPerNode);
+  }
+
   NodeSettings createNodeSettings() {
     ReplicationSettings defaults = ReplicationSettings.DEFAULTS;
     return new NodeSettings(
@@ -92,6 +97,7 @@ public final class ServerOptions {
             checkpointBytes,
             4 * checkpointBytes,
             Math.min(checkpointBytes, defaults.logCacheBytes())),
+        cluster.createSettings(seeds),
         Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES));
   }
 }

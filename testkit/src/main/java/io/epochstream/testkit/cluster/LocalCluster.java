@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.server.node.LoopbackNodes;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -15,7 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /**
  * A cluster on the loopback interface, with one process per node. It reuses the data in its
@@ -28,17 +33,17 @@ public final class LocalCluster implements AutoCloseable {
   private final Path descriptionFile;
   private final List<NodeProcess> nodes;
 
-  private LocalCluster(Path descriptionFile, List<NodeProcess> nodes) {
-    this.descriptionFile = descriptionFile;
-    this.nodes = nodes;
+  private final LocalClusterSettings settings;
+
+  private LocalCluster(LocalClusterSettings settings) {
+    this.settings = settings;
+    descriptionFile = settings.dataDirectory().resolve("cluster.json");
+    nodes = new CopyOnWriteArrayList<>(NodeProvisioner.provisionNodes(settings));
   }
 
   /** Starts the nodes, waits until they serve, and writes {@code cluster.json}. */
   public static LocalCluster start(LocalClusterSettings settings) throws IOException {
-    LocalCluster cluster =
-        new LocalCluster(
-            settings.dataDirectory().resolve("cluster.json"),
-            NodeProvisioner.provisionNodes(settings));
+    LocalCluster cluster = new LocalCluster(settings);
     Files.deleteIfExists(cluster.descriptionFile);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-local-cluster"));
     try {
@@ -52,8 +57,33 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /**
+   * Starts a node with an empty disk on {@code machine}, and waits until it has joined. Shards move
+   * onto it afterwards.
+   */
+  public synchronized NodeProcess addNode(String machine) throws IOException {
+    // The controller assigns ids in the order of joining, and joins here do not overlap.
+    NodeInfo info =
+        new NodeInfo(
+            nodes.get(nodes.size() - 1).getInfo().id() + 1,
+            LoopbackNodes.createNodes(1, 1, 0).get(0).address(),
+            machine,
+            "");
+    NodeProcess node =
+        NodeProvisioner.createProcess(
+            settings,
+            Stream.concat(nodes.stream().map(NodeProcess::getInfo), Stream.of(info)).toList(),
+            info);
+    node.start();
+    nodes.add(node);
+    waitUntilReady(node);
+    writeDescription();
+    return node;
+  }
+
+  /** Returns a view that includes nodes added later. */
   public List<NodeProcess> getNodes() {
-    return nodes;
+    return Collections.unmodifiableList(nodes);
   }
 
   public List<URI> getUrls() {

@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.protocol.RoutingTable;
-import io.epochstream.server.node.InitialPlacement;
 import io.epochstream.server.node.LoopbackNodes;
 import io.epochstream.server.node.NodeIdentity;
+import io.epochstream.server.node.ServerOptions;
 import io.epochstream.storage.FileDisk;
 import java.io.File;
 import java.nio.file.Path;
@@ -32,26 +35,25 @@ final class NodeProvisioner {
   private NodeProvisioner() {}
 
   static List<NodeProcess> provisionNodes(LocalClusterSettings settings) {
-    RoutingTable table = readRoutingTable(settings);
-    if (table == null) {
-      table = initializeCluster(settings);
-    }
-    int firstPort = table.nodes().get(0).address().getPort();
+    List<NodeInfo> stored = readMembers(settings);
+    List<NodeInfo> members = stored != null ? stored : initializeCluster(settings);
+    int firstPort = members.get(0).address().getPort();
     checkArgument(
-        table.nodes().size() == settings.nodeCount()
+        members.size() == settings.nodeCount()
             && (settings.firstPort() == 0 || settings.firstPort() == firstPort),
         "%s holds a cluster of %s nodes from port %s; use those values or another data directory",
         settings.dataDirectory(),
-        table.nodes().size(),
+        members.size(),
         firstPort);
-    requireFreePorts(table.nodes());
-    List<NodeProcess> nodes = new ArrayList<>();
-    for (NodeInfo node : table.nodes()) {
-      nodes.add(
-          new NodeProcess(
-              node, getNodeDirectory(settings, node.id()), createCommand(settings, table, node)));
-    }
-    return List.copyOf(nodes);
+    requireFreePorts(members);
+    return members.stream().map(node -> createProcess(settings, members, node)).toList();
+  }
+
+  /** {@code members} lists the whole cluster, including {@code node}. */
+  static NodeProcess createProcess(
+      LocalClusterSettings settings, List<NodeInfo> members, NodeInfo node) {
+    return new NodeProcess(
+        node, getNodeDirectory(settings, node.id()), createCommand(settings, members, node));
   }
 
   private static void requireFreePorts(List<NodeInfo> nodes) {
@@ -63,33 +65,32 @@ final class NodeProvisioner {
     }
   }
 
-  private static @Nullable RoutingTable readRoutingTable(LocalClusterSettings settings) {
+  private static @Nullable List<NodeInfo> readMembers(LocalClusterSettings settings) {
     for (int nodeId = 1; nodeId <= settings.nodeCount(); nodeId++) {
-      NodeIdentity identity =
-          NodeIdentity.readFrom(new FileDisk(getNodeDirectory(settings, nodeId)));
-      if (identity != null) {
-        return identity.routingTable();
+      FileDisk disk = new FileDisk(getNodeDirectory(settings, nodeId));
+      if (NodeIdentity.readFrom(disk) != null) {
+        return ClusterMapFile.readMap(disk).streamMembers().map(NodeRecord::info).toList();
       }
     }
     return null;
   }
 
-  private static RoutingTable initializeCluster(LocalClusterSettings settings) {
+  private static List<NodeInfo> initializeCluster(LocalClusterSettings settings) {
     List<NodeInfo> nodes =
         LoopbackNodes.createNodes(
             settings.nodeCount(), settings.machineCount(), settings.firstPort());
     requireFreePorts(nodes);
-    RoutingTable table =
-        InitialPlacement.createRoutingTable(
-            UUID.randomUUID().toString(),
+    String clusterId = UUID.randomUUID().toString();
+    ClusterMap map =
+        InitialPlacement.createClusterMap(
             nodes,
             settings.replicationFactor(),
-            nodes.size() * InitialPlacement.DEFAULT_SHARDS_PER_NODE);
+            ServerOptions.parse(settings.serverOptions()).getInitialShardCount(nodes.size()));
     for (NodeInfo node : nodes) {
-      new NodeIdentity(node.id(), table, true)
-          .writeTo(new FileDisk(getNodeDirectory(settings, node.id())));
+      new NodeIdentity(clusterId, node, true)
+          .initializeDisk(new FileDisk(getNodeDirectory(settings, node.id())), map.listRecords());
     }
-    return table;
+    return nodes;
   }
 
   private static Path getNodeDirectory(LocalClusterSettings settings, int nodeId) {
@@ -97,7 +98,7 @@ final class NodeProvisioner {
   }
 
   private static List<String> createCommand(
-      LocalClusterSettings settings, RoutingTable table, NodeInfo node) {
+      LocalClusterSettings settings, List<NodeInfo> members, NodeInfo node) {
     String classPath =
         Splitter.on(File.pathSeparator)
             .omitEmptyStrings()
@@ -105,12 +106,20 @@ final class NodeProvisioner {
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator));
     String seeds =
-        table.nodes().stream()
+        members.stream()
             .limit(5)
             .map(seed -> seed.address().toString())
             .collect(Collectors.joining(","));
     List<String> command =
-        new ArrayList<>(settings.commandPrefix().apply((node.id() - 1) % settings.machineCount()));
+        new ArrayList<>(
+            settings
+                .commandPrefix()
+                .apply(
+                    members.stream()
+                        .map(NodeInfo::machine)
+                        .distinct()
+                        .toList()
+                        .indexOf(node.machine())));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
     command.add("-XX:MaxRAMPercentage=" + 50.0 / Math.max(2, settings.nodeCount()));

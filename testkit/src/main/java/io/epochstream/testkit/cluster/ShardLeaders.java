@@ -31,7 +31,7 @@ public final class ShardLeaders {
 
   private static boolean isLeader(NodeProcess node, long hash) throws IOException {
     JsonNode shardId =
-        fetchJson(node, "/v1/cluster/routing")
+        fetchJson(node, "/v1/cluster")
             .path("shards")
             .valueStream()
             .filter(shard -> hash < shard.path("endHash").asLong())

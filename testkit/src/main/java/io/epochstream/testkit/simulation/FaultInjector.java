@@ -1,7 +1,5 @@
 package io.epochstream.testkit.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.storage.MemoryDisk;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
@@ -191,7 +189,7 @@ final class FaultInjector {
   }
 
   private NodeStorage drawOldStorage(SimulatedNode node) {
-    NodeStorage old = requireNonNull(backups.get(node.getId()));
+    NodeStorage old = backups.getOrDefault(node.getId(), NodeStorage.createEmpty());
     NodeStorage mixed =
         switch (random.nextInt(6)) {
           case 0 -> new NodeStorage(old.disk(), node.getStorage().store());

@@ -47,7 +47,8 @@ final class ReplicaAudit {
     cluster.pollCondition(
         "the shutdown",
         () -> cluster.nodes.stream().noneMatch(node -> node.getProcess().isAlive()));
-    for (ShardRoute route : cluster.routingTable.shards()) {
+    for (ShardRoute route :
+        cluster.placement.map.createRoutingTable(SimulatedCluster.CLUSTER_ID).shards()) {
       checkShard(route, requireNonNull(commitIndexes.get(route.id())));
     }
     cluster.checkHistory();
@@ -61,7 +62,12 @@ final class ReplicaAudit {
     Map<Integer, Long> lastIndexes = new HashMap<>();
     List<GroupStatus> statuses = listStatuses();
     statuses.forEach(status -> lastIndexes.merge(status.shardId(), status.lastIndex(), Math::max));
-    return cluster.nodes.stream().allMatch(SimulatedNode::isReady)
+    return cluster
+            .placement
+            .map
+            .streamMembers()
+            .allMatch(member -> cluster.getNode(member.id()).isReady())
+        && cluster.placement.isSettled()
         && statuses.stream()
             .allMatch(
                 status ->

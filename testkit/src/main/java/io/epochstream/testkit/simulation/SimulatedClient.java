@@ -4,7 +4,6 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
-import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
@@ -21,7 +20,7 @@ final class SimulatedClient {
     SimulatedProcess process = new SimulatedProcess(cluster.scheduler, host, 0);
     loop = process.createLoop();
     network = cluster.network.createEndpoint(process, loop);
-    seedAddresses = cluster.routingTable.nodes().stream().map(NodeInfo::address).toList();
+    seedAddresses = cluster.seeds;
   }
 
   /** Opens a production channel. Some get timeouts that are shorter than a fault. */

@@ -1,11 +1,14 @@
 package io.epochstream.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
+import io.epochstream.controller.ClusterStatus;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.protocol.RoutingTable;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.server.node.InitialPlacement;
 import io.epochstream.testkit.history.History;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedNetwork;
@@ -22,6 +25,9 @@ final class SimulatedCluster {
   /** The virtual time within which a cluster without faults must finish any one task. */
   static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
+  static final String CLUSTER_ID = "simulation";
+
+  private static final int MAX_SEED_COUNT = 9;
   private static final int PORT = 4437;
   private static final long POLL_INTERVAL_NANOS = 10_000_000;
 
@@ -30,7 +36,9 @@ final class SimulatedCluster {
   final SimulationSettings settings;
   final SimulatedNetwork network;
   final History history;
-  final RoutingTable routingTable;
+  final List<MetadataRecord> foundingRecords;
+  final List<HostAndPort> seeds;
+  final PlacementObserver placement;
   final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<String> clientHosts = new ArrayList<>();
 
@@ -45,17 +53,46 @@ final class SimulatedCluster {
     List<NodeInfo> members =
         IntStream.rangeClosed(1, settings.nodeCount())
             .mapToObj(
-                id ->
-                    new NodeInfo(id, HostAndPort.fromParts("node" + id, PORT), "machine" + id, ""))
+                id -> createNodeInfo(id, "machine" + ((id - 1) / settings.nodesPerMachine() + 1)))
             .toList();
-    routingTable =
-        InitialPlacement.createRoutingTable(
-            "simulation", members, settings.replicationFactor(), settings.shardCount());
-    members.forEach(member -> nodes.add(new SimulatedNode(this, member)));
+    foundingRecords =
+        InitialPlacement.createClusterMap(
+                members, settings.replicationFactor(), settings.shardCount())
+            .listRecords();
+    seeds = members.stream().limit(MAX_SEED_COUNT).map(NodeInfo::address).toList();
+    placement = new PlacementObserver(this, foundingRecords);
+    members.forEach(member -> nodes.add(new SimulatedNode(this, member, /* founding= */ true)));
   }
 
+  private static NodeInfo createNodeInfo(int id, String machine) {
+    return new NodeInfo(id, HostAndPort.fromParts("node" + id, PORT), machine, "");
+  }
+
+  /**
+   * Finds a node by the id that the cluster gave it, which for an added node may differ from its
+   * host's number.
+   */
   SimulatedNode getNode(int nodeId) {
-    return nodes.get(nodeId - 1);
+    String host = requireNonNull(placement.map.findAddress(nodeId)).getHost();
+    return nodes.stream().filter(node -> node.getHost().equals(host)).findFirst().orElseThrow();
+  }
+
+  /** Starts a node with an empty disk, which joins the cluster. */
+  void addNode(String machine) {
+    nodes.add(
+        new SimulatedNode(this, createNodeInfo(nodes.size() + 1, machine), /* founding= */ false));
+  }
+
+  /** Returns the status that the first running node reports. */
+  ClusterStatus fetchStatus() {
+    List<ClusterStatus> results = new ArrayList<>();
+    nodes.stream()
+        .filter(node -> node.getProcess().isAlive())
+        .findFirst()
+        .orElseThrow()
+        .runOnControlPlane(control -> control.fetchStatus(results::add));
+    awaitCondition("the cluster's status", () -> !results.isEmpty());
+    return results.get(0);
   }
 
   SimulatedClient addClient(String host) {
@@ -131,6 +168,9 @@ final class SimulatedCluster {
         text.append(node.getHost()).append(' ').append(status).append('\n');
       }
     }
+    placement
+        .listOutstandingWork()
+        .forEach(line -> text.append("Placement: ").append(line).append('\n'));
     return text.toString();
   }
 }

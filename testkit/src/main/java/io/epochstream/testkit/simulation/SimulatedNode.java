@@ -1,10 +1,13 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.network.JoinClient;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Service;
+import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
@@ -12,7 +15,9 @@ import io.epochstream.server.session.SessionGroup;
 import io.epochstream.testkit.simulation.runtime.ProcessKilledException;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One machine, which runs the production {@link Node} and keeps its storage across restarts. */
@@ -28,12 +33,15 @@ final class SimulatedNode {
   private @Nullable Node node;
   private boolean stateLost;
 
-  /** Initializes the storage as a member of a new cluster, and starts the node. */
-  SimulatedNode(SimulatedCluster cluster, NodeInfo info) {
+  /** Starts a founding member of the cluster, or a node that joins it. */
+  SimulatedNode(SimulatedCluster cluster, NodeInfo info, boolean founding) {
     this.cluster = cluster;
     this.scheduler = cluster.scheduler;
     this.info = info;
-    new NodeIdentity(info.id(), cluster.routingTable, true).writeTo(storage.disk());
+    if (founding) {
+      new NodeIdentity(SimulatedCluster.CLUSTER_ID, info, true)
+          .initializeDisk(storage.disk(), cluster.foundingRecords);
+    }
     process = createProcess();
     launchNode();
   }
@@ -69,8 +77,29 @@ final class SimulatedNode {
 
   /** Returns whether the storage was replaced and some replica has not recovered since. */
   boolean hasLostState() {
-    stateLost &= node == null || hasRole(GroupStatus.Role.RECOVERING);
+    stateLost &= node == null || hasRole(GroupStatus.Role.RECOVERING) || lacksReplica(node);
     return stateLost;
+  }
+
+  private boolean lacksReplica(Node running) {
+    return cluster.placement.map.getShards().stream()
+        .anyMatch(
+            shard ->
+                shard.membership().contains(running.getDirectory().getLocalNodeId())
+                    && running.getReplication().getGroupStatus(shard.id()) == null);
+  }
+
+  boolean hasMap(ClusterMap expected) {
+    return node != null
+        && Arrays.equals(node.getControlPlane().getMap().getDigest(), expected.getDigest());
+  }
+
+  /** Queues {@code action} on the shard loop, or drops it if the node does not run. */
+  void runOnControlPlane(Consumer<ControlPlane> action) {
+    Node running = node;
+    if (running != null && shardLoop != null) {
+      shardLoop.execute(() -> action.accept(running.getControlPlane()));
+    }
   }
 
   /** Starts the node unless it is running. */
@@ -150,20 +179,31 @@ final class SimulatedNode {
             process.createExecutor(loop, 1, latencyNanos),
             process.createExecutor(loop, 1, 10 * latencyNanos),
             process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2));
-    loop.execute(
-        () -> {
-          Node started = new Node(environment, cluster.settings.node(), loadIdentity());
+    Consumer<NodeIdentity> starter =
+        identity -> {
+          Node started = new Node(environment, cluster.settings.node(), identity);
           node = started;
           SessionGroup sessions =
               new SessionGroup(ioLoop, loop, started.getDirectory(), Limits.DEFAULT);
           cluster.network.listen(process, Service.PEER, loop, started.getReplication()::acceptPeer);
           cluster.network.listen(process, Service.CLIENT, ioLoop, sessions::acceptConnection);
+          cluster.network.listen(
+              process, Service.CONTROL, loop, started.getControlPlane()::acceptConnection);
+          started.getControlPlane().getMap().addListener(cluster.placement::observeRecord);
+        };
+    loop.execute(
+        () -> {
+          NodeIdentity stored = NodeIdentity.readFrom(storage.disk());
+          if (stored != null) {
+            starter.accept(stored);
+          } else {
+            JoinClient.joinCluster(
+                loop,
+                environment.network(),
+                info,
+                cluster.seeds,
+                reply -> starter.accept(NodeIdentity.storeJoinReply(storage.disk(), reply)));
+          }
         });
-  }
-
-  /** A node with an empty disk gets the identity that joining the cluster would give it. */
-  private NodeIdentity loadIdentity() {
-    NodeIdentity stored = NodeIdentity.readFrom(storage.disk());
-    return stored != null ? stored : new NodeIdentity(info.id(), cluster.routingTable, false);
   }
 }

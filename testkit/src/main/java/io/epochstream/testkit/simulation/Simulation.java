@@ -100,7 +100,12 @@ public final class Simulation {
     PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader);
     FaultInjector injector = new FaultInjector(cluster);
     injector.scheduleFaults();
+    TopologyChanger topology = new TopologyChanger(cluster);
+    if (cluster.settings.changesPlacement()) {
+      topology.startChanges();
+    }
     cluster.runFor(FAULT_PHASE);
+    topology.stopChanges();
     injector.healCluster();
 
     plainStreams.requestStop();

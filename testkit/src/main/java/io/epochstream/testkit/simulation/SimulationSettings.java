@@ -1,9 +1,13 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.placement.PlannerSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -12,20 +16,43 @@ import java.util.random.RandomGenerator;
  */
 record SimulationSettings(
     int nodeCount,
+    int nodesPerMachine,
     int replicationFactor,
     int shardCount,
     long networkDelayNanos,
     long diskLatencyNanos,
     NodeSettings node) {
+  private static final ControllerSettings FIXED_PLACEMENT =
+      new ControllerSettings(
+          new PlannerSettings(0, Duration.ofDays(1), Duration.ZERO),
+          Duration.ofSeconds(1),
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          List.of());
+
   static SimulationSettings drawSettings(Scheduler scheduler) {
     RandomGenerator random = scheduler.getRandom();
     int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
     int nodeCount = replicationFactor + (random.nextInt(5) == 0 ? 1 : 0);
-    return drawSettings(scheduler, nodeCount, replicationFactor, random.nextInt(1, 4));
+    return drawSettings(
+        scheduler,
+        nodeCount,
+        replicationFactor,
+        random.nextInt(1, 4),
+        random.nextBoolean() ? drawControllerSettings(scheduler) : FIXED_PLACEMENT);
   }
 
   static SimulationSettings drawSettings(
       Scheduler scheduler, int nodeCount, int replicationFactor, int shardCount) {
+    return drawSettings(scheduler, nodeCount, replicationFactor, shardCount, FIXED_PLACEMENT);
+  }
+
+  private static SimulationSettings drawSettings(
+      Scheduler scheduler,
+      int nodeCount,
+      int replicationFactor,
+      int shardCount,
+      ControllerSettings controller) {
     long checkpointBytes = scheduler.drawLogUniform(1 << 10, 256 << 10);
     ReplicationSettings replication =
         ReplicationSettings.DEFAULTS.withLogLimits(
@@ -39,10 +66,34 @@ record SimulationSettings(
                 scheduler.drawLogUniform(256, 256 << 10), scheduler.drawLogUniform(20, 5_000));
     return new SimulationSettings(
         nodeCount,
+        1,
         replicationFactor,
         shardCount,
         scheduler.drawLogUniform(50_000, 5_000_000),
         scheduler.drawLogUniform(200_000, 20_000_000),
-        new NodeSettings(replica, replication, scheduler.drawLogUniform(1 << 10, 32 << 10)));
+        new NodeSettings(
+            replica, replication, controller, scheduler.drawLogUniform(1 << 10, 32 << 10)));
+  }
+
+  /**
+   * The delays are so short that most faults start a repair, and the thresholds so low that load
+   * splits shards.
+   */
+  private static ControllerSettings drawControllerSettings(Scheduler scheduler) {
+    PlannerSettings planner =
+        new PlannerSettings(
+            scheduler.getRandom().nextInt(3),
+            Duration.ofMillis(scheduler.drawLogUniform(50, 5_000)),
+            Duration.ofMillis(scheduler.drawLogUniform(10, 1_000)));
+    return new ControllerSettings(
+        planner,
+        Duration.ofMillis(scheduler.drawLogUniform(50, 500)),
+        scheduler.drawLogUniform(20, 20_000),
+        scheduler.drawLogUniform(32 << 10, 32 << 20),
+        List.of());
+  }
+
+  boolean changesPlacement() {
+    return !node.controller().equals(FIXED_PLACEMENT);
   }
 }

@@ -11,6 +11,7 @@ import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -20,11 +21,13 @@ import java.util.stream.Collectors;
 
 /** Translates a workload's server events into faults of a local cluster. Thread-safe. */
 final class ServerEvents implements AutoCloseable {
+  private final LocalCluster cluster;
   private final FaultInjector injector;
   private final MachineChooser chooser;
   private final ScheduledExecutorService loadSampler = Executors.newSingleThreadScheduledExecutor();
 
   ServerEvents(Workload workload, LocalCluster cluster, FaultInjector injector, NodeApi api) {
+    this.cluster = cluster;
     this.injector = injector;
     chooser = new MachineChooser(workload, cluster.getNodes(), injector.getMachines(), api);
     if (workload.getMeasuredEvents().stream()
@@ -34,15 +37,16 @@ final class ServerEvents implements AutoCloseable {
   }
 
   boolean supportsEvent(TimedEvent.Kind kind) {
-    return kind == TimedEvent.Kind.SERVER_COLD_CACHE
-        ? injector.canEvictPageCache()
-        : kind != TimedEvent.Kind.SERVER_ADD;
+    return kind != TimedEvent.Kind.SERVER_COLD_CACHE || injector.canEvictPageCache();
   }
 
   List<String> runEvent(TimedEvent event, Deployment.OutageListener listener)
       throws IOException, InterruptedException {
     long durationNanos = Timeline.secondsToNanos(event.forSeconds());
     switch (event.kind()) {
+      case SERVER_ADD -> {
+        return addMachines(event.share());
+      }
       case SERVER_COLD_CACHE -> injector.evictPageCache();
       case SERVER_ROLLING_RESTART -> restartMachines(durationNanos);
       default -> {
@@ -59,6 +63,21 @@ final class ServerEvents implements AutoCloseable {
   @Override
   public void close() {
     loadSampler.shutdownNow();
+  }
+
+  /** Each new machine gets as many nodes and cores as an existing one. */
+  private List<String> addMachines(double share) throws IOException {
+    int machineCount = injector.getMachines().size();
+    int nodesPerMachine = cluster.getNodes().size() / machineCount;
+    List<String> added = new ArrayList<>();
+    while (added.size() < share * machineCount) {
+      String machine = "machine-" + (machineCount + added.size() + 1);
+      for (int i = 0; i < nodesPerMachine; i++) {
+        cluster.addNode(machine);
+      }
+      added.add(machine);
+    }
+    return added;
   }
 
   private Fault injectFault(

@@ -1,0 +1,63 @@
+package io.epochstream.cli;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import io.epochstream.controller.ClusterStatus;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Calls the cluster's administrative HTTP routes, on the first node of {@code --url} that answers.
+ */
+final class ClusterApi {
+  private final ClientOptions options;
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(Duration.ofSeconds(3))
+          .build();
+
+  ClusterApi(ClientOptions options) {
+    this.options = options;
+  }
+
+  List<String> listUrls() {
+    return Splitter.on(',').trimResults().splitToList(options.url);
+  }
+
+  ClusterStatus fetchStatus() throws IOException, InterruptedException {
+    return ClientOptions.MAPPER.treeToValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
+  }
+
+  JsonNode sendRequest(String method, String path) throws IOException, InterruptedException {
+    List<String> failures = new ArrayList<>();
+    for (String url : listUrls()) {
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(URI.create(url).resolve(path))
+              .timeout(Duration.ofSeconds(15))
+              .method(method, HttpRequest.BodyPublishers.noBody());
+      try {
+        HttpResponse<String> response =
+            client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        JsonNode body = ClientOptions.MAPPER.readTree(response.body());
+        checkState(
+            response.statusCode() == 200,
+            "%s (HTTP %s)",
+            body.path("detail").asText(),
+            response.statusCode());
+        return body;
+      } catch (IOException e) {
+        failures.add(url + ": " + e);
+      }
+    }
+    throw new IOException("no node answered: " + String.join("; ", failures));
+  }
+}

@@ -1,0 +1,56 @@
+package io.epochstream.cli;
+
+import io.epochstream.testkit.simulation.ScaleSimulation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Prints the phases of a {@link ScaleSimulation} as a table. */
+@Command(
+    name = "simulate-scale",
+    description =
+        "Simulate a large cluster that grows and loses machines, and report the controller's work.")
+final class SimulateScaleCommand implements Runnable {
+  private static final String ROW_FORMAT = "%-7s %8s %7s %12s %9s %15s %12s %8s%n";
+
+  @Option(
+      names = "--machines",
+      description =
+          "Machines at the start. The heap needed grows with the square of the node count.")
+  int machineCount = 100;
+
+  @Option(names = "--nodes-per-machine", description = "Nodes on each machine.")
+  int nodesPerMachine = 3;
+
+  @Option(names = "--seed", description = "Determines the load, the lost machines and all timing.")
+  long seed = 1;
+
+  @Override
+  public void run() {
+    System.out.printf(
+        ROW_FORMAT,
+        "PHASE",
+        "SECONDS",
+        "SHARDS",
+        "UNAVAILABLE",
+        "REQUESTS",
+        "PLANNING_STEPS",
+        "LOG_ENTRIES",
+        "RECORDS");
+    ScaleSimulation.runPhases(
+        seed,
+        machineCount,
+        nodesPerMachine,
+        phase ->
+            System.out.printf(
+                ROW_FORMAT,
+                phase.name(),
+                "%.1f".formatted(phase.virtualSeconds()),
+                phase.shardCount(),
+                phase.unavailableShardCount(),
+                phase.requestCount(),
+                phase.planningStepCount(),
+                phase.logEntryCount(),
+                phase.recordCount()));
+    System.out.println("Every promise held.");
+  }
+}

@@ -1,0 +1,123 @@
+package io.epochstream.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.epochstream.controller.ClusterStatus;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.server.node.CommandLines;
+import io.epochstream.server.node.LoopbackNodes;
+import io.epochstream.server.node.NodeServer;
+import io.epochstream.server.node.RuntimeDecorator;
+import io.epochstream.server.node.ServerOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Forms and changes a cluster on real sockets and files, as an operator does. */
+final class ClusterCommandsTest {
+  private final List<NodeInfo> nodes = LoopbackNodes.createNodes(4, 4, 0);
+  private final Map<Integer, CompletableFuture<NodeServer>> servers = new TreeMap<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopNodes() {
+    servers.values().forEach(server -> server.thenAccept(NodeServer::close));
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  @Timeout(300)
+  void clusterFormsGrowsShrinksAndRecovers(@TempDir Path directory) throws IOException {
+    runCommand(0, "init", "--data-dir=" + directory.resolve("0"));
+    IntStream.range(0, 3).forEach(index -> startNode(directory, index));
+    servers.values().forEach(CompletableFuture::join);
+    await().atMost(Duration.ofMinutes(1)).until(() -> fetchStatus().controller() != null);
+    assertThat(runCommand(1, "init", "--data-dir=" + directory.resolve("0")))
+        .contains("is not empty");
+    assertThat(runCommand(1, "drain", getUrlOption(), "2"))
+        .contains("2 machines remain for 3 replicas");
+
+    startNode(directory, 3);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(this::fetchStatus, status -> status.nodes().size() == 4 && status.settled());
+    assertThat(fetchStatus().shards()).hasSize(8);
+    assertThat(fetchStatus().nodes()).allMatch(node -> node.leaderCount() > 0);
+
+    assertThat(runCommand(0, "drain", getUrlOption(), "4")).contains("replicas remain", "Complete");
+    assertThat(runCommand(0, "status", getUrlOption())).containsPattern("DRAINING +up +0 +0 +0");
+    stopNode(3);
+    runCommand(0, "remove", getUrlOption(), "4");
+    assertThat(fetchStatus().nodes()).hasSize(3);
+
+    stopNode(1);
+    stopNode(0);
+    NodeServer restarted = startNode(directory, 0).join();
+    assertThat(runCommand(0, "recover", getUrlOption()))
+        .contains("waits for nodes", "--accept-data-loss");
+    assertThat(restarted.isReady()).isFalse();
+    runCommand(0, "recover", getUrlOption(), "--accept-data-loss");
+    await().atMost(Duration.ofMinutes(1)).until(restarted::isReady);
+  }
+
+  private CompletableFuture<NodeServer> startNode(Path directory, int index) {
+    ServerOptions options =
+        ServerOptions.parse(
+            List.of(
+                "--data-dir=" + directory.resolve(Integer.toString(index)),
+                "--port=" + nodes.get(index).address().getPort(),
+                "--machine=" + nodes.get(index).machine(),
+                "--join=" + nodes.get(0).address()));
+    CompletableFuture<NodeServer> server =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return NodeServer.start(options, RuntimeDecorator.NONE, failures::add);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            },
+            task -> new Thread(task).start());
+    servers.put(index, server);
+    return server;
+  }
+
+  private void stopNode(int index) {
+    requireNonNull(servers.remove(index)).join().close();
+  }
+
+  private String getUrlOption() {
+    return "--url=http://" + nodes.get(0).address();
+  }
+
+  private ClusterStatus fetchStatus() throws IOException {
+    return ClientOptions.MAPPER.readValue(
+        runCommand(0, "status", getUrlOption(), "--json"), ClusterStatus.class);
+  }
+
+  private static String runCommand(int expectedExitCode, String... arguments) {
+    StringWriter output = new StringWriter();
+    int exitCode =
+        CommandLines.createCommandLine(new ClusterCommand())
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(output))
+            .execute(arguments);
+    assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}

@@ -1,0 +1,165 @@
+package io.epochstream.controller;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.controller.metadata.MetadataCodec;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.controller.network.ControlMessage.Accepted;
+import io.epochstream.controller.network.ControlMessage.AddNode;
+import io.epochstream.controller.network.ControlMessage.CheckNode;
+import io.epochstream.controller.network.ControlMessage.ControllerRequest;
+import io.epochstream.controller.network.ControlMessage.GetStatistics;
+import io.epochstream.controller.network.ControlMessage.Ping;
+import io.epochstream.controller.network.ControlMessage.Refused;
+import io.epochstream.controller.network.ControlMessage.RequestSplit;
+import io.epochstream.controller.network.ControlMessage.SetNodeState;
+import io.epochstream.controller.network.ControlMessage.Statistics;
+import io.epochstream.controller.placement.Planner;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the controller's requests for one term, and commits the {@link Planner}'s decisions one
+ * log entry at a time.
+ */
+final class ControllerLeader {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
+  private static final long TICK_NANOS = 100_000_000;
+
+  // Planning shares the shard loop, so it runs in short tasks with pauses between them.
+  private static final int STEPS_PER_TASK = 16;
+  private static final long TASK_PAUSE_NANOS = 1_000_000;
+
+  private final ControlContext context;
+  private final ReplicaGroup group;
+  private final long term;
+  private final Planner planner;
+  private final Cancellable mapSubscription;
+  private final Set<Integer> pingedNodeIds = new HashSet<>();
+
+  /** Replies that wait for the next log entry, and for the one in flight. */
+  private final List<Runnable> unproposedReplies = new ArrayList<>();
+
+  private final List<Runnable> proposedReplies = new ArrayList<>();
+  private Cancellable timer;
+  private boolean proposing;
+  private long requestCount;
+  private long logEntryCount;
+  private long recordCount;
+
+  ControllerLeader(ControlContext context, ReplicaGroup group, long term) {
+    this.context = context;
+    this.group = group;
+    this.term = term;
+    planner =
+        new Planner(context.map(), context.settings().planner(), term, context.loop().nanoTime());
+    mapSubscription = context.map().addListener(record -> planner.onMapChanged());
+    timer = context.loop().schedule(TICK_NANOS, this::runPlanner);
+  }
+
+  /** Drops the waiting replies, whose senders time out and repeat their requests. */
+  void close() {
+    timer.cancel();
+    mapSubscription.cancel();
+  }
+
+  void handleRequest(ControllerRequest request, Consumer<ControlMessage> callback) {
+    if (request instanceof GetStatistics) {
+      callback.accept(
+          new Statistics(
+              context.nodeId(),
+              term,
+              requestCount,
+              planner.getStepCount(),
+              logEntryCount,
+              recordCount));
+      return;
+    }
+    requestCount++;
+    String refusal = null;
+    if (request instanceof AddNode addition) {
+      refusal = planner.addNode(addition.node());
+    } else if (request instanceof SetNodeState change) {
+      refusal = planner.setNodeState(change.nodeId(), change.state());
+    } else if (request instanceof RequestSplit split) {
+      planner.requestSplit(split.shardId(), split.endHash(), split.cause());
+    } else if (request instanceof CheckNode check) {
+      pingNode(check.nodeId());
+    }
+    if (refusal == null && request instanceof SetNodeState) {
+      // The other requests are repeated until their effect shows in the map.
+      unproposedReplies.add(() -> callback.accept(new Accepted()));
+    } else {
+      callback.accept(refusal == null ? new Accepted() : new Refused(refusal));
+    }
+  }
+
+  void onProposalApplied() {
+    proposing = false;
+    proposedReplies.forEach(Runnable::run);
+    proposedReplies.clear();
+  }
+
+  /**
+   * A report only triggers this check, so a node with a broken network cannot mark others as down.
+   */
+  private void pingNode(int nodeId) {
+    HostAndPort address = context.map().findAddress(nodeId);
+    if (address != null && pingedNodeIds.add(nodeId)) {
+      context
+          .client()
+          .sendRequest(
+              address,
+              new Ping(nodeId),
+              reply -> {
+                pingedNodeIds.remove(nodeId);
+                planner.setNodeDown(nodeId, !(reply instanceof Accepted));
+              });
+    }
+  }
+
+  private void runPlanner() {
+    boolean hasMoreSteps = planner.runSteps(context.loop().nanoTime(), STEPS_PER_TASK);
+    timer = context.loop().schedule(hasMoreSteps ? TASK_PAUSE_NANOS : TICK_NANOS, this::runPlanner);
+    if (proposing) {
+      return;
+    }
+    List<MetadataRecord> records = planner.collectChanges();
+    if (!records.isEmpty() || !unproposedReplies.isEmpty()) {
+      proposing = true;
+      proposedReplies.addAll(unproposedReplies);
+      unproposedReplies.clear();
+      logEntryCount++;
+      recordCount += records.size();
+      logRecords(records);
+      group.propose(MetadataCodec.encodeRecords(records));
+    }
+  }
+
+  private static void logRecords(List<MetadataRecord> records) {
+    int planCount = 0;
+    for (MetadataRecord record : records) {
+      if (record instanceof NodeRecord node) {
+        LOG.info(
+            "Node {} at {} is {} and {}",
+            node.id(),
+            node.info().address(),
+            node.state(),
+            node.down() ? "down" : "up");
+      } else {
+        planCount++;
+      }
+    }
+    if (planCount > 0) {
+      LOG.info("Planned changes to {} shards", planCount);
+    }
+  }
+}

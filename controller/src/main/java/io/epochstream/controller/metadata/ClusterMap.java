@@ -1,0 +1,203 @@
+package io.epochstream.controller.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's copy of the cluster's metadata. Copies that have merged the same records are equal, in
+ * any order of merging. A copy may be arbitrarily old, so no decision that affects safety rests on
+ * it. Owned by the shard loop.
+ */
+public final class ClusterMap {
+  /** The controller's Raft group has a plan and a descriptor like a shard, with an empty range. */
+  public static final int CONTROLLER_GROUP_ID = 0;
+
+  public static final int DIGEST_BUCKET_COUNT = 128;
+
+  private static final int SEQUENCE_BITS = 20;
+
+  private final NavigableMap<Integer, NodeRecord> nodes = new TreeMap<>();
+  private final Map<Integer, ShardDescriptor> shards = new HashMap<>();
+  private final Map<Integer, ShardPlan> plans = new HashMap<>();
+  private final long[] digest = new long[DIGEST_BUCKET_COUNT];
+  private final Set<Consumer<MetadataRecord>> listeners = new LinkedHashSet<>();
+  private long routingVersion = 1;
+
+  /**
+   * Stores {@code record} unless the map has that version or a later one, and returns whether it
+   * did.
+   */
+  public boolean mergeRecord(MetadataRecord record) {
+    if (record instanceof NodeRecord node) {
+      return mergeInto(nodes, node);
+    }
+    return record instanceof ShardPlan plan
+        ? mergeInto(plans, plan)
+        : mergeInto(shards, (ShardDescriptor) record);
+  }
+
+  private <T extends MetadataRecord> boolean mergeInto(Map<Integer, T> records, T record) {
+    T previous = records.get(record.id());
+    if (previous != null) {
+      if (!record.version().isAfter(previous.version())) {
+        return false;
+      }
+      addToSummaries(previous, -1);
+    }
+    records.put(record.id(), record);
+    addToSummaries(record, 1);
+    listeners.forEach(listener -> listener.accept(record));
+    return true;
+  }
+
+  private void addToSummaries(MetadataRecord record, int sign) {
+    long rank = (record.version().term() << SEQUENCE_BITS) + record.version().sequence();
+    long type = record instanceof NodeRecord ? 1 : record instanceof ShardPlan ? 2 : 3;
+    long keyHash = Hashing.murmur3_128().hashLong(type << Integer.SIZE | record.id()).asLong();
+    digest[getBucket(record)] += sign * Hashing.murmur3_128().hashLong(keyHash + rank).asLong();
+    if (!(record instanceof ShardPlan)) {
+      routingVersion += sign * rank;
+    }
+  }
+
+  private static int getBucket(MetadataRecord record) {
+    return Math.floorMod(record.id(), DIGEST_BUCKET_COUNT);
+  }
+
+  /** Adds a receiver of each stored record. It must not change the map or its listeners inline. */
+  public Cancellable addListener(Consumer<MetadataRecord> listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  public @Nullable NodeRecord findNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** Returns the node at {@code address} that is not removed, or null. */
+  public @Nullable NodeRecord findNodeAt(HostAndPort address) {
+    return streamMembers()
+        .filter(node -> node.info().address().equals(address))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public @Nullable HostAndPort findAddress(int nodeId) {
+    NodeRecord node = nodes.get(nodeId);
+    return node == null ? null : node.info().address();
+  }
+
+  /**
+   * Returns the next node after {@code nodeId}, in cyclic id order, that is neither down nor
+   * removed.
+   */
+  public @Nullable NodeRecord findLiveSuccessor(int nodeId) {
+    for (NodeRecord node :
+        Iterables.concat(nodes.tailMap(nodeId, false).values(), nodes.headMap(nodeId).values())) {
+      if (!node.down() && node.state() != NodeRecord.State.REMOVED) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable ShardDescriptor findShard(int shardId) {
+    return shards.get(shardId);
+  }
+
+  public @Nullable ShardPlan findPlan(int shardId) {
+    return plans.get(shardId);
+  }
+
+  /** Returns all nodes, including removed ones, by ascending id. */
+  public Collection<NodeRecord> getNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  /** Returns the nodes that are not removed, by ascending id. */
+  public Stream<NodeRecord> streamMembers() {
+    return nodes.values().stream().filter(node -> node.state() != NodeRecord.State.REMOVED);
+  }
+
+  public Collection<ShardDescriptor> getShards() {
+    return Collections.unmodifiableCollection(shards.values());
+  }
+
+  public Collection<ShardPlan> getPlans() {
+    return Collections.unmodifiableCollection(plans.values());
+  }
+
+  public int getReplicationFactor() {
+    return requireNonNull(plans.get(CONTROLLER_GROUP_ID)).voters().size();
+  }
+
+  public int getRecordCount() {
+    return nodes.size() + shards.size() + plans.size();
+  }
+
+  public List<MetadataRecord> listRecords() {
+    List<MetadataRecord> records = new ArrayList<>(nodes.values());
+    records.addAll(shards.values());
+    records.addAll(plans.values());
+    return records;
+  }
+
+  /** Returns a hash of the keys and versions in each bucket. */
+  public long[] getDigest() {
+    return digest.clone();
+  }
+
+  /** Returns the records of the buckets in which {@code otherDigest} differs. */
+  public List<MetadataRecord> listDifferences(long[] otherDigest) {
+    if (Arrays.equals(digest, otherDigest)) {
+      return List.of();
+    }
+    return listRecords().stream()
+        .filter(record -> digest[getBucket(record)] != otherDigest[getBucket(record)])
+        .toList();
+  }
+
+  /**
+   * Builds the table for clients. Each shard extends to the start of the next known one, so the
+   * table has no gap while only one half of a split is known. Its version is a sum of record
+   * versions, and so rises with each merge without a central counter.
+   */
+  public RoutingTable createRoutingTable(String clusterId) {
+    List<ShardDescriptor> ordered =
+        shards.values().stream()
+            .filter(shard -> shard.id() != CONTROLLER_GROUP_ID)
+            .sorted(Comparator.comparingLong(ShardDescriptor::startHash))
+            .toList();
+    List<ShardRoute> routes = new ArrayList<>(ordered.size());
+    for (int i = 0; i < ordered.size(); i++) {
+      ShardDescriptor shard = ordered.get(i);
+      long endHash = i + 1 < ordered.size() ? ordered.get(i + 1).startHash() : StreamHash.END;
+      routes.add(
+          new ShardRoute(shard.id(), shard.startHash(), endHash, shard.membership().voters()));
+    }
+    return new RoutingTable(
+        clusterId, routingVersion, streamMembers().map(NodeRecord::info).toList(), routes);
+  }
+}

@@ -1,0 +1,18 @@
+package io.epochstream.controller.metadata;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** One entry of the {@link ClusterMap}. The highest version of each key wins. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = NodeRecord.class, name = "node"),
+  @JsonSubTypes.Type(value = ShardPlan.class, name = "plan"),
+  @JsonSubTypes.Type(value = ShardDescriptor.class, name = "shard")
+})
+public sealed interface MetadataRecord permits NodeRecord, ShardPlan, ShardDescriptor {
+  /** Returns the node id or the shard id. With the record's type, it forms the key. */
+  int id();
+
+  Version version();
+}

@@ -1,0 +1,28 @@
+package io.epochstream.controller.metadata;
+
+import io.epochstream.protocol.NodeInfo;
+
+/**
+ * A node's membership of the cluster. Written by the controller.
+ *
+ * @param ringSlot numbers the node's machine within its zone, which fixes its placement neighbors
+ * @param down whether the controller has found the node unreachable
+ */
+public record NodeRecord(Version version, NodeInfo info, int ringSlot, State state, boolean down)
+    implements MetadataRecord {
+  /** What the operator has requested for a node. */
+  public enum State {
+    ACTIVE,
+    /** The node gives up its replicas, and remains a gateway. */
+    DRAINING,
+    /** The node drains, and then becomes {@link #REMOVED}. */
+    REMOVING,
+    /** The node is no member. It becomes one again only by joining with an empty disk. */
+    REMOVED
+  }
+
+  @Override
+  public int id() {
+    return info.id();
+  }
+}

@@ -1,0 +1,118 @@
+package io.epochstream.controller.network;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.MetadataCodec;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.placement.SplitCause;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.Service;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.List;
+
+/**
+ * One frame of {@link Service#CONTROL}. A connection carries either one request and its reply, or a
+ * relay link that starts with {@link Synchronize}. The type names are part of the wire format.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+@JsonSubTypes({
+  @JsonSubTypes.Type(ControlMessage.Synchronize.class),
+  @JsonSubTypes.Type(ControlMessage.Delta.class),
+  @JsonSubTypes.Type(ControlMessage.Join.class),
+  @JsonSubTypes.Type(ControlMessage.Ping.class),
+  @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
+  @JsonSubTypes.Type(ControlMessage.AddNode.class),
+  @JsonSubTypes.Type(ControlMessage.CheckNode.class),
+  @JsonSubTypes.Type(ControlMessage.SetNodeState.class),
+  @JsonSubTypes.Type(ControlMessage.RequestSplit.class),
+  @JsonSubTypes.Type(ControlMessage.GetStatistics.class),
+  @JsonSubTypes.Type(ControlMessage.Accepted.class),
+  @JsonSubTypes.Type(ControlMessage.Unavailable.class),
+  @JsonSubTypes.Type(ControlMessage.Refused.class),
+  @JsonSubTypes.Type(ControlMessage.Joined.class),
+  @JsonSubTypes.Type(ControlMessage.Statistics.class)
+})
+public sealed interface ControlMessage {
+  /** Opens a relay link, in each direction, with the sender's {@link ClusterMap#getDigest}. */
+  record Synchronize(long[] digest) implements ControlMessage {
+    public Synchronize {
+      checkArgument(
+          digest.length == ClusterMap.DIGEST_BUCKET_COUNT,
+          "the digest has %s buckets, expected %s",
+          digest.length,
+          ClusterMap.DIGEST_BUCKET_COUNT);
+    }
+  }
+
+  /** Records that the other end of a relay link may lack. An empty delta is a heartbeat. */
+  record Delta(List<MetadataRecord> records) implements ControlMessage {}
+
+  /**
+   * Asks any node for an identity. The id of {@code node} is ignored. Answered by {@link Joined}.
+   */
+  record Join(NodeInfo node) implements ControlMessage {}
+
+  /** Accepted only by the node {@code nodeId}. */
+  record Ping(int nodeId) implements ControlMessage {}
+
+  /** Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member. */
+  record ConfirmRemoval(int groupId, int nodeId) implements ControlMessage {}
+
+  /** A request that only the controller's leader serves. */
+  sealed interface ControllerRequest extends ControlMessage {}
+
+  /** A forwarded {@link Join} for an unknown address. */
+  record AddNode(NodeInfo node) implements ControllerRequest {}
+
+  /** Reports that a node's health seems to differ from its record. The controller then pings it. */
+  record CheckNode(int nodeId) implements ControllerRequest {}
+
+  /** Drains, removes or reactivates a node. */
+  record SetNodeState(int nodeId, NodeRecord.State state) implements ControllerRequest {}
+
+  /** Reports a hot or large shard, whose range ends at {@code endHash}. */
+  record RequestSplit(int shardId, long endHash, SplitCause cause) implements ControllerRequest {}
+
+  /** Answered by {@link Statistics}. */
+  record GetStatistics() implements ControllerRequest {}
+
+  /** The request succeeded. */
+  record Accepted() implements ControlMessage {}
+
+  /** The request may succeed later or on another node. Also stands for a missing reply. */
+  record Unavailable(String reason) implements ControlMessage {}
+
+  /** Repeating the request is pointless. */
+  record Refused(String reason) implements ControlMessage {}
+
+  /** The identity of a joining node, and the answering node's whole map. */
+  record Joined(String clusterId, NodeInfo node, List<MetadataRecord> records)
+      implements ControlMessage {}
+
+  /** The work of the controller's leader, {@code nodeId}, in its current term. */
+  record Statistics(
+      int nodeId,
+      long term,
+      long requestCount,
+      long planningStepCount,
+      long logEntryCount,
+      long recordCount)
+      implements ControlMessage {}
+
+  /** A message with the id of the sender's cluster, which is empty until the sender has joined. */
+  record Envelope(String clusterId, ControlMessage message) {
+    public static Envelope decodeFrame(ByteBuf frame) {
+      return MetadataCodec.decodeValue(ByteBufUtil.getBytes(frame), Envelope.class);
+    }
+
+    public void sendTo(Connection connection) {
+      connection.send(connection.allocateFrame().writeBytes(MetadataCodec.encodeValue(this)));
+    }
+  }
+}

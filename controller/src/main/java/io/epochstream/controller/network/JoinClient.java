@@ -1,0 +1,75 @@
+package io.epochstream.controller.network;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains an identity for a node with an empty disk. It never creates a cluster. Owned by one loop.
+ */
+public final class JoinClient {
+  private static final Logger LOG = LoggerFactory.getLogger(JoinClient.class);
+  private static final long MIN_RETRY_NANOS = 100_000_000;
+  private static final long MAX_RETRY_NANOS = 2_000_000_000L;
+  private static final int ATTEMPTS_PER_LOG_LINE = 15;
+
+  private final EventLoop loop;
+  private final ControlClient client;
+  private final NodeInfo node;
+  private final List<HostAndPort> seeds;
+  private final Consumer<ControlMessage> callback;
+  private int attemptCount;
+
+  private JoinClient(
+      EventLoop loop,
+      Network network,
+      NodeInfo node,
+      List<HostAndPort> seeds,
+      Consumer<ControlMessage> callback) {
+    this.loop = loop;
+    this.node = node;
+    this.seeds = seeds.stream().filter(seed -> !seed.equals(node.address())).toList();
+    this.callback = callback;
+    client = new ControlClient(loop, network, "");
+    checkArgument(!this.seeds.isEmpty(), "--join must name a node other than %s", node.address());
+  }
+
+  /**
+   * Asks {@code seeds} in turn, until it can pass {@link ControlMessage.Joined} or {@link
+   * ControlMessage.Refused} to {@code callback}.
+   */
+  public static void joinCluster(
+      EventLoop loop,
+      Network network,
+      NodeInfo node,
+      List<HostAndPort> seeds,
+      Consumer<ControlMessage> callback) {
+    loop.execute(new JoinClient(loop, network, node, seeds, callback)::sendRequest);
+  }
+
+  private void sendRequest() {
+    client.sendRequest(
+        seeds.get(attemptCount++ % seeds.size()),
+        new ControlMessage.Join(node),
+        reply -> {
+          if (!(reply instanceof ControlMessage.Unavailable unavailable)) {
+            callback.accept(reply);
+            return;
+          }
+          if (attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
+            LOG.info("Still waiting to join: {}", unavailable.reason());
+          }
+          long delayNanos =
+              Math.min(MAX_RETRY_NANOS, MIN_RETRY_NANOS * (1 + attemptCount / seeds.size()))
+                  / seeds.size();
+          loop.schedule(loop.getRandom().nextLong(delayNanos / 2, delayNanos), this::sendRequest);
+        });
+  }
+}

@@ -1,0 +1,204 @@
+package io.epochstream.controller.network;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import io.epochstream.runtime.Service;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads each change of the {@link ClusterMap} to all nodes, from whichever node made it.
+ *
+ * <p>The nodes form a tree by id. Each keeps one link to an upstream node, and forwards new records
+ * to its other links, so a record crosses each edge once. A node whose parent is unreachable
+ * attaches to an ancestor or another node, and returns later. The controller has no special role in
+ * the tree. Owned by the shard loop.
+ */
+public final class MetadataRelay {
+  private static final int FAN_OUT = 8;
+  private static final int RANDOM_CANDIDATE_COUNT = 3;
+  private static final long TICK_NANOS = 1_000_000_000;
+  private static final long FLUSH_INTERVAL_NANOS = 20_000_000;
+  private static final int TICKS_PER_UPSTREAM_SEARCH = 5;
+
+  final ClusterMap map;
+  final String clusterId;
+  private final EventLoop loop;
+  private final Network network;
+  private final NodeInfo localNode;
+  private final List<HostAndPort> seeds;
+  private final Set<RelayLink> links = new LinkedHashSet<>();
+
+  /** The addresses that the current search has yet to try, best first. */
+  private final ArrayDeque<HostAndPort> candidates = new ArrayDeque<>();
+
+  private @Nullable Upstream upstream;
+  private @Nullable Upstream attempt;
+  private @Nullable RelayLink mergingLink;
+  private long nextFlushNanos;
+  private int tickCount;
+  private boolean flushScheduled;
+  private boolean closed;
+
+  private record Upstream(HostAndPort address, RelayLink link) {}
+
+  /** Starts the relay. {@code seeds} are tried last, in case every node in an old map is gone. */
+  public MetadataRelay(
+      EventLoop loop,
+      Network network,
+      ClusterMap map,
+      String clusterId,
+      NodeInfo localNode,
+      List<HostAndPort> seeds) {
+    this.loop = loop;
+    this.network = network;
+    this.map = map;
+    this.clusterId = clusterId;
+    this.localNode = localNode;
+    this.seeds = seeds;
+    nextFlushNanos = loop.nanoTime();
+    map.addListener(this::forwardRecord);
+    loop.execute(this::runTick);
+  }
+
+  public void close() {
+    closed = true;
+    candidates.clear();
+    List.copyOf(links).forEach(RelayLink::onClose);
+  }
+
+  RelayLink acceptLink(Connection connection) {
+    RelayLink link = new RelayLink(this);
+    links.add(link);
+    link.start(connection);
+    return link;
+  }
+
+  void mergeDelta(RelayLink source, List<MetadataRecord> records) {
+    mergingLink = source;
+    records.forEach(map::mergeRecord);
+    mergingLink = null;
+  }
+
+  void onEstablished(RelayLink link) {
+    if (attempt != null && attempt.link().equals(link)) {
+      Upstream previous = upstream;
+      upstream = attempt;
+      attempt = null;
+      candidates.clear();
+      if (previous != null) {
+        previous.link().onClose();
+      }
+    }
+  }
+
+  void onClosed(RelayLink link) {
+    links.remove(link);
+    if (attempt != null && attempt.link().equals(link)) {
+      attempt = null;
+      connectNextCandidate();
+    } else if (upstream != null && upstream.link().equals(link)) {
+      upstream = null;
+      loop.schedule(FLUSH_INTERVAL_NANOS, this::searchUpstream);
+    }
+  }
+
+  private void forwardRecord(MetadataRecord record) {
+    for (RelayLink link : links) {
+      if (!link.equals(mergingLink)) {
+        link.enqueueRecord(record);
+      }
+    }
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.schedule(
+          Math.max(0, nextFlushNanos - loop.nanoTime()),
+          () -> {
+            flushScheduled = false;
+            nextFlushNanos = loop.nanoTime() + FLUSH_INTERVAL_NANOS;
+            List.copyOf(links).forEach(RelayLink::flushRecords);
+          });
+    }
+  }
+
+  private void runTick() {
+    if (closed) {
+      return;
+    }
+    loop.schedule(TICK_NANOS, this::runTick);
+    List.copyOf(links).forEach(RelayLink::runTick);
+    if (tickCount++ % TICKS_PER_UPSTREAM_SEARCH == 0 || upstream == null) {
+      searchUpstream();
+    }
+  }
+
+  /** Tries the candidates that are better than the current upstream, which stays open meanwhile. */
+  private void searchUpstream() {
+    HostAndPort current = upstream == null ? null : upstream.address();
+    if (!closed
+        && attempt == null
+        && (current == null || !current.equals(map.findAddress(getParentId(localNode.id()))))) {
+      listCandidates().stream()
+          .takeWhile(address -> !address.equals(current))
+          .forEach(candidates::add);
+      connectNextCandidate();
+    }
+  }
+
+  private void connectNextCandidate() {
+    HostAndPort address = candidates.poll();
+    if (address != null) {
+      RelayLink link = new RelayLink(this);
+      attempt = new Upstream(address, link);
+      links.add(link);
+      link.start(network.connect(address, Service.CONTROL, link));
+    }
+  }
+
+  /**
+   * Lower ids come first, so that all paths lead to one root. A node that reaches none of them
+   * attaches anywhere: the resulting cycle is harmless, because only new records are forwarded.
+   */
+  private Set<HostAndPort> listCandidates() {
+    Set<HostAndPort> addresses = new LinkedHashSet<>();
+    for (int nodeId = getParentId(localNode.id()); nodeId > 0; nodeId = getParentId(nodeId)) {
+      NodeRecord ancestor = map.findNode(nodeId);
+      if (ancestor != null && ancestor.state() != NodeRecord.State.REMOVED && !ancestor.down()) {
+        addresses.add(ancestor.info().address());
+      }
+    }
+    List<HostAndPort> lower =
+        map.streamMembers()
+            .filter(node -> node.id() < localNode.id() && !node.down())
+            .map(node -> node.info().address())
+            .toList();
+    if (!lower.isEmpty()) {
+      addresses.add(lower.get((lower.size() - 1) / FAN_OUT));
+    }
+    lower.stream().limit(FAN_OUT).forEach(addresses::add);
+    if (upstream != null) {
+      addresses.add(upstream.address());
+    }
+    List<NodeRecord> members = map.streamMembers().toList();
+    for (int i = 0; i < RANDOM_CANDIDATE_COUNT; i++) {
+      addresses.add(members.get(loop.getRandom().nextInt(members.size())).info().address());
+    }
+    addresses.addAll(seeds);
+    addresses.remove(localNode.address());
+    return addresses;
+  }
+
+  /** Returns 0 for node 1. */
+  private static int getParentId(int nodeId) {
+    return (nodeId + FAN_OUT - 2) / FAN_OUT;
+  }
+}

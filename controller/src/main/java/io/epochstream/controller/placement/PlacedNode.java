@@ -1,0 +1,47 @@
+package io.epochstream.controller.placement;
+
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.NodeInfo;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** A node, with the replicas that the plans assign to it. */
+final class PlacedNode {
+  final NodeInfo info;
+  final Machine machine;
+  final Set<PlacedShard> shards = new LinkedHashSet<>();
+  Version version;
+  NodeRecord.State state;
+  boolean down;
+
+  /** Whether the node has been down for longer than the repair delay. */
+  boolean expired;
+
+  long replicaLoad;
+  long leaderLoad;
+
+  PlacedNode(NodeRecord record, Machine machine) {
+    this.machine = machine;
+    info = record.info();
+    version = record.version();
+    state = record.state();
+    down = record.down();
+  }
+
+  int getId() {
+    return info.id();
+  }
+
+  boolean keepsReplicas() {
+    return state == NodeRecord.State.ACTIVE && !expired;
+  }
+
+  boolean acceptsReplicas() {
+    return state == NodeRecord.State.ACTIVE && !down;
+  }
+
+  NodeRecord toRecord() {
+    return new NodeRecord(version, info, machine.ringSlot, state, down);
+  }
+}

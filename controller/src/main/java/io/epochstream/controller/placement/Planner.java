@@ -1,0 +1,305 @@
+package io.epochstream.controller.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.NodeInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's decisions for one term of leadership. It is deterministic, and has no I/O or
+ * clock.
+ *
+ * <p>It declares only the final placement. Shard leaders find the steps toward it, and receiving
+ * nodes limit the concurrent copies. Its searches start from the nodes that changed and stay within
+ * their ring neighbors, so its work follows the changes and not the cluster's size.
+ */
+public final class Planner {
+  /** Nodes that keep changing postpone planning by at most this many batch delays. */
+  private static final int MAX_BATCH_DELAYS = 10;
+
+  private final ClusterMap map;
+  private final PlannerSettings settings;
+  private final long term;
+  private final Placement placement;
+  private final LeaderBalancer leaderBalancer;
+  private final ReplicaBalancer replicaBalancer;
+  private final Repairer repairer;
+  private final Splitter splitter;
+  private final Set<HostAndPort> addresses = new HashSet<>();
+  private final Map<HostAndPort, NodeRecord> removedNodes = new HashMap<>();
+  private final Set<PlacedNode> unissuedNodes = new LinkedHashSet<>();
+  private final Set<PlacedNode> unplannedNodes = new LinkedHashSet<>();
+  private final Set<PlacedNode> removingNodes = new LinkedHashSet<>();
+
+  /** The nodes that are down but not expired, oldest first. A new leader restarts their delays. */
+  private final Map<PlacedNode, Long> downSinceNanos = new LinkedHashMap<>();
+
+  private int lastNodeId;
+  private long nowNanos;
+  private long firstChangeNanos;
+  private long lastChangeNanos;
+  private long stepCount;
+  private boolean mapChanged = true;
+  private boolean mayHaveSplits;
+  private boolean brakeEngaged;
+  private boolean converged;
+
+  /** {@code map} must hold every record that the controller has committed. */
+  public Planner(ClusterMap map, PlannerSettings settings, long term, long nowNanos) {
+    this.map = map;
+    this.settings = settings;
+    this.term = term;
+    this.nowNanos = nowNanos;
+    placement = new Placement(map.getReplicationFactor());
+    leaderBalancer = new LeaderBalancer(placement);
+    replicaBalancer = new ReplicaBalancer(placement, leaderBalancer);
+    repairer = new Repairer(placement, map, this::enqueueForBalance);
+    splitter = new Splitter(placement, map, settings.shardsPerNode(), this::enqueueForBalance);
+    lastNodeId = map.getNodes().stream().mapToInt(NodeRecord::id).max().orElse(0);
+    for (NodeRecord record : map.getNodes()) {
+      if (record.state() == NodeRecord.State.REMOVED) {
+        removedNodes.put(record.info().address(), record);
+      } else {
+        trackNode(placement.addNode(record));
+      }
+    }
+    unissuedNodes.clear();
+    for (ShardPlan plan : map.getPlans()) {
+      PlacedShard shard =
+          new PlacedShard(plan.id(), plan.startHash(), plan.endHash(), plan.weight());
+      shard.issuedPlan = plan;
+      placement.addShard(
+          shard,
+          plan.voters().stream()
+              .map(nodeId -> requireNonNull(placement.nodes.get(nodeId)))
+              .toList());
+    }
+    placement.changedShards.clear();
+  }
+
+  /**
+   * Adds a node, unless its address is a member. An address keeps its id across a removal, so that
+   * any disk it ever had is valid for it. Returns the reason for a refusal, or null.
+   */
+  public @Nullable String addNode(NodeInfo candidate) {
+    Machine machine = placement.ring.findMachine(candidate.machine());
+    if (machine != null && !machine.zone.equals(candidate.zone())) {
+      return "machine %s is in zone '%s', but the node has --zone='%s'"
+          .formatted(machine.name, machine.zone, candidate.zone());
+    }
+    if (!addresses.contains(candidate.address())) {
+      NodeRecord former = removedNodes.remove(candidate.address());
+      PlacedNode node =
+          placement.addNewNode(
+              new NodeInfo(
+                  former == null ? ++lastNodeId : former.id(),
+                  candidate.address(),
+                  candidate.machine(),
+                  candidate.zone()));
+      node.version = former == null ? Version.INITIAL : former.version();
+      trackNode(node);
+    }
+    return null;
+  }
+
+  /** Applies an operator's request. Returns the reason for a refusal, or null. */
+  public @Nullable String setNodeState(int nodeId, NodeRecord.State state) {
+    PlacedNode node = placement.nodes.get(nodeId);
+    if (node == null) {
+      return state == NodeRecord.State.REMOVING && nodeId >= 1 && nodeId <= lastNodeId
+          ? null
+          : "node " + nodeId + " is not a member of the cluster";
+    } else if (state == NodeRecord.State.REMOVED) {
+      return "node " + nodeId + " becomes REMOVED only through REMOVING";
+    } else if (node.state == state) {
+      return null;
+    }
+    long machineCount =
+        placement.nodes.values().stream()
+            .filter(other -> !other.equals(node) && other.state == NodeRecord.State.ACTIVE)
+            .map(other -> other.machine.name)
+            .distinct()
+            .limit(placement.replicationFactor)
+            .count();
+    if (node.state == NodeRecord.State.ACTIVE && machineCount < placement.replicationFactor) {
+      return "without node %d, %d machines remain for %d replicas; add a node first"
+          .formatted(nodeId, machineCount, placement.replicationFactor);
+    }
+    node.state = state;
+    trackNode(node);
+    return null;
+  }
+
+  public void setNodeDown(int nodeId, boolean down) {
+    PlacedNode node = placement.nodes.get(nodeId);
+    if (node != null && node.down != down) {
+      node.down = down;
+      node.expired = false;
+      trackNode(node);
+    }
+  }
+
+  public void requestSplit(int shardId, long endHash, SplitCause cause) {
+    if (!brakeEngaged) {
+      splitter.requestSplit(shardId, endHash, cause);
+    }
+  }
+
+  /** Must follow each change of the map. */
+  public void onMapChanged() {
+    mapChanged = true;
+  }
+
+  /** Runs up to {@code maxStepCount} searches, and returns whether more are due at once. */
+  public boolean runSteps(long timeNanos, int maxStepCount) {
+    nowNanos = timeNanos;
+    if (mapChanged) {
+      mapChanged = false;
+      mayHaveSplits = true;
+      brakeEngaged = (brakeEngaged || !downSinceNanos.isEmpty()) && OutageBrake.isEngaged(map);
+      finishRemovals();
+    }
+    expireNodes();
+    if (nowNanos - lastChangeNanos >= settings.batchDelay().toNanos()
+        || nowNanos - firstChangeNanos >= MAX_BATCH_DELAYS * settings.batchDelay().toNanos()) {
+      enqueueNeighbors();
+    }
+    converged = false;
+    for (int i = 0; i < maxStepCount && !converged; i++) {
+      converged = !runStep();
+      stepCount += converged ? 0 : 1;
+    }
+    return !converged;
+  }
+
+  /**
+   * Returns the records to commit. Plans are withheld until the search has converged, so no
+   * intermediate move copies data.
+   */
+  public List<MetadataRecord> collectChanges() {
+    List<MetadataRecord> records = new ArrayList<>();
+    for (PlacedNode node : unissuedNodes) {
+      node.version = node.version.createSuccessor(term);
+      records.add(node.toRecord());
+      if (node.state == NodeRecord.State.REMOVED) {
+        addresses.remove(node.info.address());
+        removedNodes.put(node.info.address(), node.toRecord());
+      }
+    }
+    unissuedNodes.clear();
+    if (converged) {
+      for (PlacedShard shard : placement.changedShards) {
+        Version version = shard.issuedPlan == null ? Version.INITIAL : shard.issuedPlan.version();
+        if (!shard.toPlan(version).equals(shard.issuedPlan)) {
+          shard.issuedPlan = shard.toPlan(version.createSuccessor(term));
+          records.add(shard.issuedPlan);
+        }
+      }
+      placement.changedShards.clear();
+    }
+    return records;
+  }
+
+  /** Returns the number of nodes and shards examined so far. */
+  public long getStepCount() {
+    return stepCount;
+  }
+
+  private boolean runStep() {
+    if (repairer.runStep()) {
+      return true;
+    }
+    if (brakeEngaged) {
+      return false;
+    }
+    if (replicaBalancer.runStep() || leaderBalancer.runStep()) {
+      return true;
+    }
+    if (!mayHaveSplits || !unplannedNodes.isEmpty()) {
+      return false;
+    }
+    mayHaveSplits = false;
+    return splitter.splitForGrowth();
+  }
+
+  private void trackNode(PlacedNode node) {
+    placement.refreshNode(node);
+    addresses.add(node.info.address());
+    unissuedNodes.add(node);
+    if (unplannedNodes.isEmpty()) {
+      firstChangeNanos = nowNanos;
+    }
+    lastChangeNanos = nowNanos;
+    unplannedNodes.add(node);
+    if (node.down && !node.expired) {
+      downSinceNanos.putIfAbsent(node, nowNanos);
+    } else {
+      downSinceNanos.remove(node);
+    }
+    if (node.state == NodeRecord.State.REMOVING) {
+      removingNodes.add(node);
+    } else {
+      removingNodes.remove(node);
+    }
+  }
+
+  private void expireNodes() {
+    while (!brakeEngaged && !downSinceNanos.isEmpty()) {
+      Map.Entry<PlacedNode, Long> oldest = downSinceNanos.entrySet().iterator().next();
+      if (nowNanos - oldest.getValue() < settings.repairDelay().toNanos()) {
+        return;
+      }
+      oldest.getKey().expired = true;
+      trackNode(oldest.getKey());
+    }
+  }
+
+  private void enqueueNeighbors() {
+    Set<PlacedNode> affected = new LinkedHashSet<>(unplannedNodes);
+    unplannedNodes.forEach(node -> affected.addAll(placement.ring.listNeighbors(node.machine)));
+    unplannedNodes.clear();
+    for (PlacedNode node : affected) {
+      repairer.enqueueShards(node);
+      enqueueForBalance(node);
+    }
+  }
+
+  private void enqueueForBalance(PlacedNode node) {
+    replicaBalancer.enqueueNode(node);
+    leaderBalancer.enqueueNode(node);
+  }
+
+  private void finishRemovals() {
+    // A plan that is not issued yet may replace a committed one that still names the node.
+    if (removingNodes.isEmpty() || !placement.changedShards.isEmpty()) {
+      mapChanged = !removingNodes.isEmpty();
+      return;
+    }
+    Set<Integer> memberIds = new HashSet<>();
+    map.getShards().forEach(shard -> memberIds.addAll(shard.membership().getMembers()));
+    for (PlacedNode node : List.copyOf(removingNodes)) {
+      if (node.shards.isEmpty() && !memberIds.contains(node.getId())) {
+        node.state = NodeRecord.State.REMOVED;
+        unissuedNodes.add(node);
+        removingNodes.remove(node);
+        downSinceNanos.remove(node);
+
+        placement.removeNode(node);
+      }
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.epochstream.controller.placement;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * The policy of the {@link Planner}. No value affects safety.
+ *
+ * @param shardsPerNode shards split until there are this many for each node
+ * @param repairDelay how long a node is down before its replicas are rebuilt elsewhere
+ * @param batchDelay how long planning waits after a node changes, so that one plan covers nodes
+ *     that join or drain together
+ */
+public record PlannerSettings(int shardsPerNode, Duration repairDelay, Duration batchDelay) {
+  public static final PlannerSettings DEFAULTS =
+      new PlannerSettings(2, Duration.ofSeconds(60), Duration.ofSeconds(2));
+
+  public PlannerSettings {
+    checkArgument(
+        shardsPerNode >= 0 && shardsPerNode <= 16,
+        "shardsPerNode is %s, but must be between 0 and 16",
+        shardsPerNode);
+    checkArgument(!repairDelay.isNegative(), "repairDelay %s is negative", repairDelay);
+    checkArgument(!batchDelay.isNegative(), "batchDelay %s is negative", batchDelay);
+  }
+}

@@ -1,0 +1,89 @@
+package io.epochstream.controller.placement;
+
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.Version;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Chooses the shards to split. A shard splits only once it has fulfilled its plan, so growth
+ * alternates splits with moves.
+ */
+final class Splitter {
+  /** Shards never merge, so requested splits stop at this many shards per node. */
+  private static final int MAX_SHARDS_PER_NODE = 16;
+
+  /**
+   * One hot stream cannot be divided, so a range stops splitting for its rate at this weight per
+   * hash value.
+   */
+  private static final int MAX_WEIGHT_FACTOR = 3;
+
+  private final Placement placement;
+  private final ClusterMap map;
+  private final int shardsPerNode;
+  private final Consumer<PlacedNode> loadListener;
+
+  Splitter(
+      Placement placement, ClusterMap map, int shardsPerNode, Consumer<PlacedNode> loadListener) {
+    this.placement = placement;
+    this.map = map;
+    this.shardsPerNode = shardsPerNode;
+    this.loadListener = loadListener;
+  }
+
+  /**
+   * Splits the heaviest shards while there are too few for the nodes, and returns whether it split
+   * any.
+   */
+  boolean splitForGrowth() {
+    int missingCount =
+        shardsPerNode * placement.nodesByReplicaLoad.size()
+            - placement.shardsByDescendingWeight.size();
+    List<PlacedShard> heaviest =
+        placement.shardsByDescendingWeight.stream()
+            .filter(PlacedShard::isMovable)
+            .limit(Math.max(0, missingCount))
+            .toList();
+    // The halves of a much heavier shard must split first.
+    List<PlacedShard> due =
+        heaviest.stream()
+            .filter(shard -> 3 * shard.weight > 2 * heaviest.get(0).weight && canSplit(shard))
+            .toList();
+    due.forEach(shard -> splitShard(shard, Math.max(1, shard.weight / 2)));
+    return !due.isEmpty();
+  }
+
+  /**
+   * Splits a shard at its leader's request, unless it no longer ends at {@code endHash} or a limit
+   * applies.
+   */
+  void requestSplit(int shardId, long endHash, SplitCause cause) {
+    PlacedShard shard = placement.shards.get(shardId);
+    int nodeCount = placement.nodesByReplicaLoad.size();
+    if (shard == null
+        || shard.endHash != endHash
+        || !shard.isMovable()
+        || !canSplit(shard)
+        || placement.shardsByDescendingWeight.size() >= MAX_SHARDS_PER_NODE * nodeCount) {
+      return;
+    }
+    if (cause == SplitCause.STORED_BYTES) {
+      splitShard(shard, Math.max(1, shard.weight / 2));
+    } else if (nodeCount > placement.replicationFactor
+        && shard.weight < MAX_WEIGHT_FACTOR * (shard.endHash - shard.startHash)) {
+      // Each half keeps the whole weight, which makes the balancers move other load away.
+      splitShard(shard, shard.weight);
+    }
+  }
+
+  private boolean canSplit(PlacedShard shard) {
+    return shard.endHash - shard.startHash > 1
+        && shard.toPlan(Version.INITIAL).isFulfilledBy(map.findShard(shard.id));
+  }
+
+  private void splitShard(PlacedShard shard, long halfWeight) {
+    placement.splitShard(shard, halfWeight);
+    shard.voters.forEach(loadListener);
+  }
+}

@@ -1,0 +1,144 @@
+package io.epochstream.controller.placement;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.NodeRecord.State;
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.StreamHash;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlannerTest {
+  @ParameterizedTest
+  @CsvSource({"3,1,1", "4,1,1", "3,3,3", "7,2,2", "30,3,3", "100,3,1"})
+  void foundedClusterIsBalancedAndNeedsNoChange(
+      int machineCount, int nodesPerMachine, int zoneCount) {
+    PlannerFixture cluster = new PlannerFixture(machineCount, nodesPerMachine, zoneCount);
+    cluster.runForSeconds(10);
+    cluster.checkRules();
+    assertThat(cluster.map.listRecords())
+        .allMatch(record -> record.version().equals(Version.INITIAL));
+    assertThat(cluster.computeImbalance(3)).isEqualTo(1);
+    assertThat(cluster.computeImbalance(1)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "3,1", "2,3"})
+  void growthByOneMachineKeepsTheRulesAndTheBalance(int nodesPerMachine, int zoneCount) {
+    PlannerFixture cluster = new PlannerFixture(3, nodesPerMachine, zoneCount);
+    for (int machineCount = 4; machineCount <= 48; machineCount++) {
+      cluster.addMachines(1);
+      cluster.checkRules();
+      assertThat(cluster.map.getPlans()).hasSize(2 * machineCount * nodesPerMachine + 1);
+      if (machineCount % zoneCount == 0) {
+        assertThat(cluster.computeImbalance(3)).isLessThan(1.2);
+        assertThat(cluster.computeImbalance(1)).isLessThan(1.51);
+      }
+    }
+  }
+
+  @Test
+  void workForOneNewMachineDoesNotGrowWithTheCluster() {
+    for (int machineCount : List.of(50, 1000)) {
+      PlannerFixture cluster = new PlannerFixture(machineCount, 3, 1);
+      cluster.runForSeconds(10);
+      long initialStepCount = cluster.planner.getStepCount();
+      cluster.runForSeconds(100);
+      assertThat(cluster.planner.getStepCount()).isEqualTo(initialStepCount);
+      cluster.addMachines(1);
+      assertThat(cluster.planner.getStepCount() - initialStepCount).isLessThan(500);
+      assertThat(cluster.copiedReplicaCount).isBetween(12, 60);
+    }
+  }
+
+  @Test
+  void repairWaitsForTheDelayAndIncludesTheController() {
+    PlannerFixture cluster = new PlannerFixture(12, 1, 3);
+    cluster.planner.setNodeDown(1, true);
+    cluster.runForSeconds(59);
+    assertThat(cluster.copiedReplicaCount).isZero();
+    assertThat(requireNonNull(cluster.map.findPlan(0)).voters()).contains(1);
+    cluster.runForSeconds(5);
+    assertThat(cluster.countReplicas(1)).isZero();
+    cluster.checkRules();
+
+    cluster.planner.setNodeDown(1, false);
+    cluster.runForSeconds(5);
+    assertThat(cluster.countReplicas(1)).isEqualTo(6);
+  }
+
+  @Test
+  void nodeThatReturnsWithinTheDelayCausesNoCopy() {
+    PlannerFixture cluster = new PlannerFixture(12, 1, 1);
+    cluster.planner.setNodeDown(5, true);
+    cluster.runForSeconds(50);
+    cluster.planner.setNodeDown(5, false);
+    cluster.runForSeconds(100);
+    assertThat(cluster.copiedReplicaCount).isZero();
+  }
+
+  @Test
+  void massOutageSuspendsRepairUntilEnoughMachinesReturn() {
+    PlannerFixture cluster = new PlannerFixture(30, 1, 1);
+    IntStream.rangeClosed(1, 10).forEach(nodeId -> cluster.planner.setNodeDown(nodeId, true));
+    cluster.runForSeconds(300);
+    cluster.planner = cluster.createPlanner();
+    cluster.runForSeconds(300);
+    assertThat(cluster.copiedReplicaCount).isZero();
+
+    IntStream.rangeClosed(1, 8).forEach(nodeId -> cluster.planner.setNodeDown(nodeId, false));
+    cluster.runForSeconds(10);
+    assertThat(cluster.countReplicas(9) + cluster.countReplicas(10)).isZero();
+    cluster.checkRules();
+  }
+
+  @Test
+  void removalSurvivesFailoverAndTheAddressKeepsItsId() {
+    PlannerFixture cluster = new PlannerFixture(4, 1, 1);
+    NodeInfo removed = requireNonNull(cluster.map.findNode(4)).info();
+    assertThat(cluster.planner.setNodeState(4, State.REMOVING)).isNull();
+    cluster.runForSeconds(1);
+    cluster.planner = cluster.createPlanner();
+    cluster.runForSeconds(10);
+    assertThat(cluster.countReplicas(4)).isZero();
+    assertThat(cluster.map.findNodeAt(removed.address())).isNull();
+
+    cluster.planner.addNode(cluster.createNode());
+    cluster.planner.addNode(removed);
+    cluster.planner.addNode(removed);
+    cluster.runForSeconds(10);
+    assertThat(cluster.map.streamMembers().map(NodeRecord::id)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void invalidRequestsAreRefused() {
+    Planner planner = new PlannerFixture(3, 1, 1).planner;
+    assertThat(planner.setNodeState(3, State.DRAINING))
+        .contains("2 machines remain for 3 replicas");
+    assertThat(planner.setNodeState(9, State.REMOVING)).contains("node 9 is not a member");
+    assertThat(
+            planner.addNode(new NodeInfo(0, HostAndPort.fromParts("new", 1), "machine0", "other")))
+        .contains("is in zone 'zone0'");
+    assertThat(planner.collectChanges()).isEmpty();
+  }
+
+  @Test
+  void hotShardSplitsALimitedNumberOfTimes() {
+    PlannerFixture cluster = new PlannerFixture(12, 1, 1);
+    for (int i = 0; i < 10; i++) {
+      cluster.planner.requestSplit(
+          1, requireNonNull(cluster.map.findPlan(1)).endHash(), SplitCause.REQUEST_RATE);
+      cluster.runForSeconds(5);
+    }
+    assertThat(requireNonNull(cluster.map.findPlan(1)).endHash())
+        .isEqualTo(StreamHash.END / 24 / 4);
+    cluster.checkRules();
+  }
+}

@@ -1,0 +1,109 @@
+package io.epochstream.server.node;
+
+import com.google.common.primitives.Ints;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.http.Access;
+import io.epochstream.server.http.HttpExchange;
+import io.epochstream.server.http.HttpGateway;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+
+/** The HTTP routes that report on and change the cluster's membership. */
+final class ClusterEndpoints {
+  private final Node node;
+  private final EventLoop shardLoop;
+
+  ClusterEndpoints(Node node, EventLoop shardLoop) {
+    this.node = node;
+    this.shardLoop = shardLoop;
+  }
+
+  record StateChange(int nodeId, NodeRecord.State state) {}
+
+  record BlockedReplica(int shardId, List<Integer> awaitedNodeIds) {}
+
+  record RecoveryResult(int nodeId, boolean forced, List<BlockedReplica> replicas) {}
+
+  void addRoutes(HttpGateway gateway) {
+    gateway.addRoute(
+        HttpMethod.GET,
+        "/v1/cluster",
+        Access.Action.ADMIN,
+        exchange ->
+            shardLoop.execute(
+                () -> node.getControlPlane().fetchStatus(status -> sendResult(exchange, status))));
+    gateway.addRoute(
+        HttpMethod.POST,
+        "/v1/cluster/drain",
+        Access.Action.ADMIN,
+        exchange -> setNodeState(exchange, NodeRecord.State.DRAINING));
+    gateway.addRoute(
+        HttpMethod.POST,
+        "/v1/cluster/activate",
+        Access.Action.ADMIN,
+        exchange -> setNodeState(exchange, NodeRecord.State.ACTIVE));
+    gateway.addRoute(
+        HttpMethod.POST,
+        "/v1/cluster/remove",
+        Access.Action.ADMIN,
+        exchange -> setNodeState(exchange, NodeRecord.State.REMOVING));
+    gateway.addRoute(
+        HttpMethod.POST, "/v1/cluster/recover", Access.Action.ADMIN, this::recoverReplicas);
+  }
+
+  private void setNodeState(HttpExchange exchange, NodeRecord.State state) {
+    String parameter = exchange.getRequest().getParameter("node");
+    Integer nodeId = parameter == null ? null : Ints.tryParse(parameter);
+    if (nodeId == null) {
+      sendRefusal(exchange, ErrorCode.INVALID_REQUEST, "the parameter 'node' must be a node id");
+      return;
+    }
+    shardLoop.execute(
+        () ->
+            node.getControlPlane()
+                .setNodeState(
+                    nodeId,
+                    state,
+                    reply -> {
+                      if (reply instanceof ControlMessage.Refused refused) {
+                        sendRefusal(exchange, ErrorCode.INVALID_REQUEST, refused.reason());
+                      } else if (reply instanceof ControlMessage.Unavailable unavailable) {
+                        sendRefusal(
+                            exchange,
+                            ErrorCode.UNAVAILABLE,
+                            "the controller is unavailable: " + unavailable.reason());
+                      } else {
+                        sendResult(exchange, new StateChange(nodeId, state));
+                      }
+                    }));
+  }
+
+  /** Only lists the blocked replicas, unless the caller accepts the risk. */
+  private void recoverReplicas(HttpExchange exchange) {
+    boolean forced = "true".equals(exchange.getRequest().getParameter("acceptDataLoss"));
+    shardLoop.execute(
+        () -> {
+          List<BlockedReplica> replicas =
+              node.getControlPlane().listBlockedReplicas().stream()
+                  .map(status -> new BlockedReplica(status.shardId(), status.awaitedNodeIds()))
+                  .toList();
+          if (forced) {
+            replicas.forEach(replica -> node.getReplication().forceRecovery(replica.shardId()));
+          }
+          sendResult(
+              exchange, new RecoveryResult(node.getDirectory().getLocalNodeId(), forced, replicas));
+        });
+  }
+
+  private static void sendResult(HttpExchange exchange, Object result) {
+    exchange.getLoop().execute(() -> exchange.sendJson(200, result));
+  }
+
+  private static void sendRefusal(HttpExchange exchange, ErrorCode code, String detail) {
+    exchange.getLoop().execute(() -> exchange.sendRefusal(new Response.Refused(code, detail)));
+  }
+}

@@ -1,0 +1,196 @@
+package io.epochstream.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.controller.ClusterStatus;
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.ControllerReplica;
+import io.epochstream.controller.FailureReporter;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.controller.network.ControlMessage.Accepted;
+import io.epochstream.controller.network.ControlMessage.Refused;
+import io.epochstream.controller.network.ControlMessage.Unavailable;
+import io.epochstream.controller.network.ControlSession;
+import io.epochstream.controller.network.MetadataRelay;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.Membership;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in running the cluster: it serves control connections and operators' requests.
+ * Owned by the shard loop.
+ */
+public final class ControlPlane {
+  private final ControlContext context;
+  private final String clusterId;
+  private final LocalReplicas replicas;
+  private final MetadataRelay relay;
+  private final ClusterMapFile mapFile;
+  private final ReplicaReconciler reconciler;
+  private final FailureReporter failureReporter;
+  private final LoadMonitor loadMonitor;
+
+  ControlPlane(
+      ControlContext context,
+      NodeEnvironment environment,
+      NodeIdentity identity,
+      LocalReplicas replicas) {
+    this.context = context;
+    this.replicas = replicas;
+    clusterId = identity.clusterId();
+    relay =
+        new MetadataRelay(
+            context.loop(),
+            environment.network(),
+            context.map(),
+            clusterId,
+            identity.node(),
+            context.settings().seeds());
+    mapFile =
+        new ClusterMapFile(
+            context.map(), environment.disk(), context.loop(), environment.storeFlushExecutor());
+    reconciler = new ReplicaReconciler(context, replicas);
+    failureReporter = new FailureReporter(context);
+    loadMonitor = new LoadMonitor(context, replicas);
+  }
+
+  /** Takes over an inbound control connection. */
+  public ConnectionHandler acceptConnection(Connection connection) {
+    return new ControlSession(context.loop(), connection, clusterId, this::handleRequest, relay);
+  }
+
+  public ClusterMap getMap() {
+    return context.map();
+  }
+
+  /** Returns this node's view of the cluster, without contacting the controller. */
+  public ClusterStatus getLocalStatus() {
+    return createStatus(null);
+  }
+
+  /**
+   * Passes this node's view of the cluster to {@code callback}, with the controller's statistics if
+   * it answers.
+   */
+  public void fetchStatus(Consumer<ClusterStatus> callback) {
+    context.sendToController(
+        new ControlMessage.GetStatistics(),
+        reply ->
+            callback.accept(
+                createStatus(
+                    reply instanceof ControlMessage.Statistics statistics ? statistics : null)));
+  }
+
+  /** Passes {@link Accepted} to {@code callback} once the controller has committed the state. */
+  public void setNodeState(int nodeId, NodeRecord.State state, Consumer<ControlMessage> callback) {
+    context.sendToController(new ControlMessage.SetNodeState(nodeId, state), callback);
+  }
+
+  /** Returns the local replicas that cannot recover because a member does not answer. */
+  public List<GroupStatus> listBlockedReplicas() {
+    return context.replication().getGroupStatuses().stream()
+        .filter(
+            status ->
+                status.awaitedNodeIds().stream()
+                    .anyMatch(nodeId -> !context.replication().isPeerAlive(nodeId)))
+        .toList();
+  }
+
+  boolean isReady() {
+    return requireNonNull(context.map().findNode(context.nodeId())).state()
+            != NodeRecord.State.REMOVED
+        && reconciler.isReady();
+  }
+
+  /** Stops changing replicas. The relay continues, so that clients still learn of new routes. */
+  void stopReconciling() {
+    reconciler.close();
+    failureReporter.close();
+    loadMonitor.close();
+  }
+
+  void close(Runnable callback) {
+    relay.close();
+    mapFile.saveChanges(callback);
+  }
+
+  private ClusterStatus createStatus(ControlMessage.@Nullable Statistics statistics) {
+    return ClusterStatus.fromMap(
+        clusterId, context.map(), context.settings().planner().shardsPerNode(), statistics);
+  }
+
+  private void handleRequest(ControlMessage request, Consumer<ControlMessage> callback) {
+    ControllerReplica controller = replicas.getController();
+    if (request instanceof ControlMessage.Join join) {
+      callback.accept(answerJoin(join.node()));
+    } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
+      callback.accept(new Accepted());
+    } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
+      confirmRemoval(removal, callback);
+    } else if (request instanceof ControlMessage.ControllerRequest controllerRequest
+        && controller != null) {
+      controller.handleRequest(controllerRequest, callback);
+    } else {
+      callback.accept(new Unavailable("node " + context.nodeId() + " does not serve the request"));
+    }
+  }
+
+  /**
+   * A known address regains its id without the controller, which may itself be waiting for that
+   * node.
+   */
+  private ControlMessage answerJoin(NodeInfo candidate) {
+    NodeRecord member = context.map().findNodeAt(candidate.address());
+    if (member != null) {
+      NodeInfo node = member.info();
+      return node.machine().equals(candidate.machine()) && node.zone().equals(candidate.zone())
+          ? new ControlMessage.Joined(clusterId, node, context.map().listRecords())
+          : new Refused(
+              "%s is node %d, with --machine=%s --zone='%s'; use those values, or remove that node first"
+                  .formatted(node.address(), node.id(), node.machine(), node.zone()));
+    }
+    if (context
+        .map()
+        .streamMembers()
+        .map(NodeRecord::info)
+        .anyMatch(
+            node ->
+                node.machine().equals(candidate.machine())
+                    && !node.zone().equals(candidate.zone()))) {
+      return new Refused(
+          "machine %s is not in zone '%s'".formatted(candidate.machine(), candidate.zone()));
+    }
+    context.sendToController(new ControlMessage.AddNode(candidate), reply -> {});
+    return new Unavailable("the controller has not assigned a node id yet");
+  }
+
+  private void confirmRemoval(
+      ControlMessage.ConfirmRemoval request, Consumer<ControlMessage> callback) {
+    GroupStatus status = context.replication().getGroupStatus(request.groupId());
+    if (status == null || status.leaderId() != context.nodeId()) {
+      callback.accept(
+          new Unavailable(
+              "node " + context.nodeId() + " does not lead shard " + request.groupId()));
+      return;
+    }
+    requireNonNull(replicas.findGroup(request.groupId()))
+        .confirmLeadership(
+            () -> {
+              Membership membership =
+                  requireNonNull(context.replication().getGroupStatus(request.groupId()))
+                      .membership();
+              callback.accept(
+                  membership.contains(request.nodeId())
+                      ? new Refused("node " + request.nodeId() + " is a member")
+                      : new Accepted());
+            });
+  }
+}

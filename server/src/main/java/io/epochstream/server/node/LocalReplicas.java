@@ -1,0 +1,229 @@
+package io.epochstream.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.ControllerReplica;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.Membership;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.ReplicatedStateMachine;
+import io.epochstream.server.shard.RangeListener;
+import io.epochstream.server.shard.ShardContext;
+import io.epochstream.server.shard.ShardReplica;
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts, splits and deletes the replicas of one node. Owned by the shard loop.
+ *
+ * <p>All shards share one store, so the ranges of local replicas must never overlap. A replica's
+ * range only narrows, a new replica waits until no local one covers its range, and a deleted
+ * replica keeps its range until its rows are gone.
+ */
+final class LocalReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+  private final ControlContext context;
+  private final NodeEnvironment environment;
+  private final WriteAheadLog log;
+  private final ShardContext shardContext;
+  private final LocalShardDirectory directory;
+  private final Map<Integer, ShardReplica> shards = new TreeMap<>();
+  private final Map<Integer, ReplicaGroup> groups = new TreeMap<>();
+  private final Set<Integer> deletingGroupIds = new HashSet<>();
+  private @Nullable ControllerReplica controller;
+
+  LocalReplicas(
+      ControlContext context,
+      NodeEnvironment environment,
+      WriteAheadLog log,
+      ShardContext shardContext,
+      LocalShardDirectory directory) {
+    this.context = context;
+    this.environment = environment;
+    this.log = log;
+    this.shardContext = shardContext;
+    this.directory = directory;
+  }
+
+  /**
+   * Starts the replicas that the store holds, and on a founding node the cluster's first ones.
+   * Blocks.
+   */
+  void startStoredReplicas(boolean founding) {
+    Map<Integer, ShardReplica> stored = new TreeMap<>();
+    ShardReplica.openStored(shardContext)
+        .forEach(replica -> stored.put(replica.getRoute().id(), replica));
+    Set<Integer> createdIds = new HashSet<>();
+    for (ShardDescriptor shard : context.map().getShards()) {
+      if (founding
+          && shard.version().equals(Version.INITIAL)
+          && shard.rangeIndex() == 0
+          && shard.membership().contains(context.nodeId())) {
+        createdIds.add(shard.id());
+        if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
+          stored.computeIfAbsent(
+              shard.id(), unused -> ShardReplica.open(shardContext, shard.toRoute()));
+        }
+      }
+    }
+    if (founding) {
+      environment.store().flush();
+    }
+    stored.forEach(
+        (shardId, replica) ->
+            attachShard(replica, startGroup(shardId, replica, createdIds.contains(shardId))));
+
+    boolean createsController = createdIds.contains(ClusterMap.CONTROLLER_GROUP_ID);
+    if (createsController
+        || context.replication().getStoredGroupIds().contains(ClusterMap.CONTROLLER_GROUP_ID)) {
+      startController(createsController).loadState();
+    }
+  }
+
+  /**
+   * Starts a replica that copies its state from the group. Returns false if its range is not free
+   * yet.
+   */
+  boolean startEmptyReplica(ShardDescriptor shard) {
+    if (deletingGroupIds.contains(shard.id()) || directory.overlapsReplica(shard.toRoute())) {
+      return false;
+    }
+    LOG.info("Adding a replica of shard {}", shard.id());
+    if (shard.id() == ClusterMap.CONTROLLER_GROUP_ID) {
+      startController(false);
+    } else {
+      ShardReplica replica =
+          ShardReplica.createEmpty(shardContext, shard.toRoute(), shard.rangeIndex());
+      attachShard(replica, startGroup(shard.id(), replica, false));
+    }
+    return true;
+  }
+
+  /**
+   * Deletes the log and the rows of a group that has removed this node. Does nothing during a
+   * split.
+   */
+  void deleteReplica(int groupId) {
+    ShardReplica shard = shards.get(groupId);
+    if ((shard != null && shard.isSplitting()) || !deletingGroupIds.add(groupId)) {
+      return;
+    }
+    LOG.info("Deleting the replica of shard {}", groupId);
+    shards.remove(groupId);
+    groups.remove(groupId);
+    context
+        .replication()
+        .deleteReplica(
+            groupId,
+            () -> {
+              if (shard != null) {
+                shard.delete(
+                    () -> {
+                      directory.removeReplica(shard);
+                      deletingGroupIds.remove(groupId);
+                    });
+              } else if (groupId == ClusterMap.CONTROLLER_GROUP_ID && controller != null) {
+                controller.delete(() -> deletingGroupIds.remove(groupId));
+                controller = null;
+              } else {
+                deletingGroupIds.remove(groupId);
+              }
+            });
+    if (shard != null) {
+      // Its queue may still hold a split, which must not start a child of a deleted group.
+      shard.close();
+    }
+  }
+
+  @Nullable ShardReplica findShard(int shardId) {
+    return shards.get(shardId);
+  }
+
+  @Nullable ReplicaGroup findGroup(int groupId) {
+    return groups.get(groupId);
+  }
+
+  @Nullable ControllerReplica getController() {
+    return controller;
+  }
+
+  private ControllerReplica startController(boolean create) {
+    ControllerReplica replica =
+        new ControllerReplica(context, environment.store(), environment.storeWriteExecutor());
+    replica.attach(startGroup(ClusterMap.CONTROLLER_GROUP_ID, replica, create));
+    controller = replica;
+    return replica;
+  }
+
+  private ReplicaGroup startGroup(
+      int groupId, ReplicatedStateMachine stateMachine, boolean create) {
+    ShardDescriptor known = context.map().findShard(groupId);
+    ReplicaGroup group =
+        context
+            .replication()
+            .startGroup(
+                groupId,
+                known == null ? List.of(context.nodeId()) : known.membership().voters(),
+                stateMachine,
+                create);
+    groups.put(groupId, group);
+    return group;
+  }
+
+  private void attachShard(ShardReplica replica, ReplicaGroup group) {
+    int shardId = replica.getRoute().id();
+    shards.put(shardId, replica);
+    directory.addReplica(replica);
+    replica.setRangeListener(
+        new RangeListener() {
+          @Override
+          public void onSplit(long index, ShardReplica child, Runnable proceed) {
+            startChild(shardId, index, child);
+            // A store that held the split without the child's log would never replay the entry.
+            log.whenDurable(log.getAppendedPosition(), proceed);
+          }
+
+          @Override
+          public void onRangeChanged() {
+            directory.announceLeader(shardId);
+          }
+        });
+    replica.attach(group);
+  }
+
+  private void startChild(int parentId, long splitIndex, ShardReplica child) {
+    ShardRoute route = child.getRoute();
+    LOG.info("Shard {} splits off shard {} at hash {}", parentId, route.id(), route.startHash());
+    ReplicaGroup group =
+        context.replication().startChildGroup(parentId, splitIndex, route.id(), child);
+    groups.put(route.id(), group);
+    attachShard(child, group);
+    // Clients can route to the child before its first leader publishes a later version.
+    Membership membership =
+        requireNonNull(context.replication().getGroupStatus(route.id())).membership();
+    if (!membership.voters().isEmpty()) {
+      context
+          .map()
+          .mergeRecord(
+              new ShardDescriptor(
+                  Version.INITIAL,
+                  route.id(),
+                  route.startHash(),
+                  route.endHash(),
+                  splitIndex,
+                  membership));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.epochstream.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.MembershipSteps;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.server.shard.ShardReplica;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's part in placement: it publishes its group's descriptor, and carries out the planned
+ * splits and moves.
+ */
+final class PlanExecutor {
+  private final ControlContext context;
+  private final LocalReplicas replicas;
+
+  PlanExecutor(ControlContext context, LocalReplicas replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  /**
+   * Takes one step for a group that this node leads, and returns whether the group still differs
+   * from its plan.
+   */
+  boolean advanceGroup(GroupStatus status) {
+    ShardReplica shard = replicas.findShard(status.shardId());
+    ShardDescriptor actual = publishDescriptor(status, shard);
+    ShardPlan plan = context.map().findPlan(status.shardId());
+    if (plan == null || plan.isFulfilledBy(actual) || plan.endHash() > actual.endHash()) {
+      return false;
+    }
+    // Splitting first halves the data that a move copies. The child must not inherit a move in
+    // progress.
+    if (shard != null
+        && plan.endHash() < actual.endHash()
+        && status.membership().learners().isEmpty()
+        && status.membership().voters().size() == plan.voters().size()) {
+      context.map().getPlans().stream()
+          .filter(
+              child ->
+                  child.startHash() > actual.startHash() && child.startHash() < actual.endHash())
+          .min(Comparator.comparingInt(ShardPlan::id))
+          .ifPresent(child -> shard.proposeSplit(child.id(), child.startHash()));
+    } else if (Stream.concat(plan.voters().stream(), status.membership().voters().stream())
+        .allMatch(nodeId -> context.map().findNode(nodeId) != null)) {
+      context
+          .replication()
+          .changeMembership(
+              status.shardId(),
+              MembershipSteps.computeNextStep(
+                  status.membership(),
+                  plan.voters(),
+                  nodeId -> requireNonNull(context.map().findNode(nodeId)).info().machine(),
+                  nodeId -> nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId),
+                  nodeId ->
+                      context.replication().isPeerAlive(nodeId)
+                          && status.followerLag().getOrDefault(nodeId, Long.MAX_VALUE)
+                              < Math.min(
+                                  status.lastIndex(), ReplicaGroup.MAX_UNAPPLIED_PROPOSALS)));
+    }
+    return true;
+  }
+
+  /**
+   * Returns the group's actual descriptor, and puts it in the map unless the map has it or a later
+   * one.
+   */
+  private ShardDescriptor publishDescriptor(GroupStatus status, @Nullable ShardReplica shard) {
+    ShardDescriptor known = context.map().findShard(status.shardId());
+    Version version = known == null ? Version.INITIAL : known.version();
+    ShardDescriptor actual = createDescriptor(version, status, shard);
+    boolean provisional = version.equals(Version.INITIAL) && actual.rangeIndex() > 0;
+    boolean superseded =
+        known != null
+            && (version.term() > status.term() || known.rangeIndex() > actual.rangeIndex());
+    if (!superseded && (provisional || !actual.equals(known))) {
+      context
+          .map()
+          .mergeRecord(createDescriptor(version.createSuccessor(status.term()), status, shard));
+    }
+    return actual;
+  }
+
+  private static ShardDescriptor createDescriptor(
+      Version version, GroupStatus status, @Nullable ShardReplica shard) {
+    return shard == null
+        ? new ShardDescriptor(version, status.shardId(), 0, 0, 0, status.membership())
+        : new ShardDescriptor(
+            version,
+            status.shardId(),
+            shard.getRoute().startHash(),
+            shard.getRoute().endHash(),
+            shard.getRangeIndex(),
+            status.membership());
+  }
+}

@@ -1,0 +1,183 @@
+package io.epochstream.server.node;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.runtime.Cancellable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Makes the set of local replicas follow the groups' memberships, and runs the {@link
+ * PlanExecutor}. Each pass starts from the current state, so a crash or a lost message only delays
+ * it. Owned by the shard loop.
+ */
+final class ReplicaReconciler {
+  private static final long IDLE_INTERVAL_NANOS = 1_000_000_000;
+  private static final long BUSY_INTERVAL_NANOS = 50_000_000;
+  private static final int MAX_CONCURRENT_COPIES = 2;
+
+  /**
+   * A copy stops counting after this long, so that groups without a quorum cannot block the others.
+   */
+  private static final long COPY_SLOT_TIMEOUT_NANOS = 30_000_000_000L;
+
+  private final ControlContext context;
+  private final LocalReplicas replicas;
+  private final PlanExecutor planExecutor;
+
+  /** The groups that name this node in the map. */
+  private final Map<Integer, ShardDescriptor> assignedGroups = new TreeMap<>();
+
+  private final Map<Integer, Long> copyStartNanos = new HashMap<>();
+  private final Set<Integer> confirmingGroupIds = new HashSet<>();
+  private Cancellable timer = () -> {};
+  private boolean passRequested;
+  private boolean closed;
+
+  ReplicaReconciler(ControlContext context, LocalReplicas replicas) {
+    this.context = context;
+    this.replicas = replicas;
+    planExecutor = new PlanExecutor(context, replicas);
+    context.map().getShards().forEach(this::onRecordChanged);
+    context.map().addListener(this::onRecordChanged);
+    context.replication().setMembershipListener((groupId, membership) -> requestPass());
+    requestPass();
+  }
+
+  /**
+   * Returns whether each replica for which this node votes has recovered, and each such shard knows
+   * its leader.
+   */
+  boolean isReady() {
+    return assignedGroups.values().stream()
+        .filter(this::isVoter)
+        .allMatch(
+            group -> {
+              GroupStatus status = context.replication().getGroupStatus(group.id());
+              return status != null
+                  && status.role() != GroupStatus.Role.RECOVERING
+                  && (status.leaderId() != 0 || group.id() == ClusterMap.CONTROLLER_GROUP_ID);
+            });
+  }
+
+  void close() {
+    closed = true;
+    timer.cancel();
+  }
+
+  private boolean isVoter(ShardDescriptor group) {
+    return group.membership().voters().contains(context.nodeId());
+  }
+
+  private void onRecordChanged(MetadataRecord record) {
+    if (record instanceof ShardDescriptor group) {
+      if (group.membership().contains(context.nodeId())) {
+        assignedGroups.put(group.id(), group);
+      } else {
+        assignedGroups.remove(group.id());
+      }
+      context.replication().suggestMembers(group.id(), group.membership().voters());
+    }
+    if (!(record instanceof NodeRecord)
+        && (assignedGroups.containsKey(record.id()) || replicas.findGroup(record.id()) != null)) {
+      requestPass();
+    }
+  }
+
+  private void requestPass() {
+    if (!passRequested && !closed) {
+      passRequested = true;
+      timer.cancel();
+      timer = context.loop().schedule(0, this::runPass);
+    }
+  }
+
+  private void runPass() {
+    boolean busy = startMissingReplicas();
+    for (int groupId : context.replication().getStoredGroupIds()) {
+      deleteIfRemoved(groupId);
+    }
+    for (GroupStatus status : context.replication().getGroupStatuses()) {
+      if (status.leaderId() == context.nodeId()) {
+        busy |= planExecutor.advanceGroup(status);
+      } else {
+        deleteIfRemoved(status.shardId());
+      }
+    }
+    passRequested = false;
+    timer.cancel();
+    timer =
+        context.loop().schedule(busy ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS, this::runPass);
+  }
+
+  /**
+   * Returns whether a replica is still missing. A voter starts at once, and a learner when a copy
+   * slot is free.
+   */
+  private boolean startMissingReplicas() {
+    long nowNanos = context.loop().nanoTime();
+    copyStartNanos
+        .entrySet()
+        .removeIf(
+            copy -> {
+              GroupStatus status = context.replication().getGroupStatus(copy.getKey());
+              return status == null
+                  || status.role() != GroupStatus.Role.RECOVERING
+                  || nowNanos - copy.getValue() > COPY_SLOT_TIMEOUT_NANOS;
+            });
+    boolean missing = false;
+    for (ShardDescriptor group : List.copyOf(assignedGroups.values())) {
+      if (replicas.findGroup(group.id()) == null) {
+        if ((isVoter(group) || copyStartNanos.size() < MAX_CONCURRENT_COPIES)
+            && replicas.startEmptyReplica(group)) {
+          copyStartNanos.put(group.id(), nowNanos);
+        } else {
+          missing = true;
+        }
+      }
+    }
+    return missing;
+  }
+
+  /**
+   * The map may be old, so only the group's confirmed leader can permit a deletion. If the local
+   * log grows while the reply is in flight, the node may have been added again, and it asks anew.
+   */
+  private void deleteIfRemoved(int groupId) {
+    if (assignedGroups.containsKey(groupId) || !confirmingGroupIds.add(groupId)) {
+      return;
+    }
+    long lastIndex = getLastIndex(groupId);
+    context
+        .client()
+        .sendToLeader(
+            context.map(),
+            groupId,
+            new ControlMessage.ConfirmRemoval(groupId, context.nodeId()),
+            reply -> {
+              context
+                  .loop()
+                  .schedule(IDLE_INTERVAL_NANOS, () -> confirmingGroupIds.remove(groupId));
+              if (!closed
+                  && reply instanceof ControlMessage.Accepted
+                  && !assignedGroups.containsKey(groupId)
+                  && getLastIndex(groupId) == lastIndex) {
+                replicas.deleteReplica(groupId);
+              }
+            });
+  }
+
+  private long getLastIndex(int groupId) {
+    GroupStatus status = context.replication().getGroupStatus(groupId);
+    return status == null ? -1 : status.lastIndex();
+  }
+}
