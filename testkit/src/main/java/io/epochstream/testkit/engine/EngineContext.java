@@ -40,6 +40,9 @@ final class EngineContext {
 
   double attemptFailureRate;
 
+  /** From then on no attempt may start, because the read-back would not cover it. */
+  boolean readBackStarted;
+
   private final ArrayDeque<EndedAttempt> endedAttempts = new ArrayDeque<>();
   private final List<Runnable> idleCallbacks = new ArrayList<>();
   private long unfinishedStepCount;

@@ -83,7 +83,8 @@ final class ExtraWrites {
 
   /** Writes as a producer that has no fence, so that only the close can refuse it. */
   void maybeWriteAfterClose(Workflow workflow) {
-    if (context.history.isCloseAcknowledged(workflow.getStream())
+    if (!context.readBackStarted
+        && context.history.isCloseAcknowledged(workflow.getStream())
         && context.drawBoolean(context.options.faults().lateWriteRate())) {
       context.counters.increment(EngineCounter.LATE_WRITES);
       writeAsNewWriter(workflow.getStream(), "orphan", new Epoch(1, 2, 1), List.of(), LATE_RECORDS);

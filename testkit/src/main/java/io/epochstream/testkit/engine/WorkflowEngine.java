@@ -213,6 +213,7 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
    *     total time
    */
   public void readBack(long timeoutNanos, Runnable onDone) {
+    context.readBackStarted = true;
     new ReadBack(
             context,
             resolverClient.getChannel(),

@@ -15,12 +15,15 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * Checks the operations that workflows do not use: create, plain append, trim and delete. One
  * command is outstanding at a time, so each response has exactly one correct value. A reader on
- * another host checks that reads are linearizable, also when it reaches a deposed leader.
+ * another host checks that reads are linearizable. A channel leaves a deposed leader too quickly to
+ * see a stale read, so each node is also read directly.
  */
 final class PlainStreamWorkload {
   private static final String CONTENT_TYPE = ContentKind.DEFAULT_CONTENT_TYPE;
@@ -55,13 +58,14 @@ final class PlainStreamWorkload {
     }
   }
 
-  PlainStreamWorkload(SimulatedClient writer, SimulatedClient reader) {
+  PlainStreamWorkload(SimulatedClient writer, SimulatedClient reader, List<SimulatedNode> nodes) {
     this.writer = writer;
     this.reader = reader;
     writeChannel = writer.openChannel();
     readChannel = reader.openChannel();
     writer.loop.execute(this::createStream);
-    reader.loop.execute(this::readTail);
+    reader.loop.execute(this::readThroughChannel);
+    reader.loop.execute(() -> readEachNode(nodes));
   }
 
   /** Stops once the outstanding command has succeeded. */
@@ -142,16 +146,27 @@ final class PlainStreamWorkload {
         });
   }
 
-  private void readTail() {
+  private void readThroughChannel() {
     if (stopping) {
       readChannel.close();
       return;
     }
+    checkTail(readChannel::send, () -> scheduleStep(reader, this::readThroughChannel));
+  }
+
+  private void readEachNode(List<SimulatedNode> nodes) {
+    if (!stopping) {
+      nodes.forEach(node -> checkTail(node::submitQuery, () -> {}));
+      scheduleStep(reader, () -> readEachNode(nodes));
+    }
+  }
+
+  private void checkTail(BiConsumer<Query, Consumer<Response>> sender, Runnable nextStep) {
     StreamModel target = stream;
     long minTailOffset = target.acknowledgedCount;
     Query.Read query =
         new Query.Read(target.getName(), 0, Math.max(0, minTailOffset - READ_WINDOW), 1 << 10);
-    readChannel.send(
+    sender.accept(
         query,
         response -> {
           checkState(
@@ -160,7 +175,7 @@ final class PlainStreamWorkload {
               query,
               minTailOffset,
               response);
-          scheduleStep(reader, this::readTail);
+          nextStep.run();
         });
   }
 
@@ -168,6 +183,7 @@ final class PlainStreamWorkload {
       StreamModel target, long fromOffset, long minTailOffset, Response response) {
     if (!(response instanceof Response.Records page)) {
       return isTransient(response)
+          || response instanceof Response.NotLeader
           || (isRefusal(response, ErrorCode.STREAM_NOT_FOUND)
               && (minTailOffset == 0 || target.deleteSent))
           || (isRefusal(response, ErrorCode.OFFSET_TRIMMED)

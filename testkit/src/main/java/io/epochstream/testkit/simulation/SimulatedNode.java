@@ -4,6 +4,8 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Service;
@@ -12,6 +14,7 @@ import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.session.SessionGroup;
+import io.epochstream.server.shard.ShardService;
 import io.epochstream.testkit.simulation.runtime.ProcessKilledException;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
@@ -99,6 +102,22 @@ final class SimulatedNode {
     Node running = node;
     if (running != null && shardLoop != null) {
       shardLoop.execute(() -> action.accept(running.getControlPlane()));
+    }
+  }
+
+  /**
+   * Submits {@code query} to the local replica, if any, as a client that ignores redirects would.
+   */
+  void submitQuery(Query query, Consumer<Response> callback) {
+    Node running = node;
+    if (running != null && shardLoop != null) {
+      shardLoop.execute(
+          () -> {
+            ShardService replica = running.getDirectory().findReplica(query.getRoutingHash());
+            if (replica != null) {
+              replica.submit(query, callback);
+            }
+          });
     }
   }
 

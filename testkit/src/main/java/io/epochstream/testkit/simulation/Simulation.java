@@ -97,7 +97,7 @@ public final class Simulation {
     int agentCount = cluster.scheduler.getRandom().nextInt(MAX_AGENT_COUNT) + 1;
     AgentScenario scenario =
         AgentScenario.start(workers.loop, workers::openChannel, cluster.history, seed, agentCount);
-    PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader);
+    PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader, cluster.nodes);
     FaultInjector injector = new FaultInjector(cluster);
     injector.scheduleFaults();
     TopologyChanger topology = new TopologyChanger(cluster);

@@ -90,6 +90,10 @@ public final class SimulatedProcess {
     this.clockOffsetMillis = clockOffsetMillis;
   }
 
+  boolean isPaused() {
+    return alive && paused;
+  }
+
   String getHost() {
     return host;
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedSocket implements Connection {
   private static final long MIN_RETRANSMISSION_NANOS = 200_000_000;
   private static final long MAX_RETRANSMISSION_NANOS = 3_200_000_000L;
+  private static final long MAX_RESUME_DELAY_NANOS = 10_000_000;
 
   private final SimulatedNetwork network;
   private final SimulatedProcess process;
@@ -173,6 +174,11 @@ final class SimulatedSocket implements Connection {
 
   private void deliverPackets() {
     deliveryScheduled = false;
+    if (peer != null && peer.process.isPaused()) {
+      // A process that resumes reads its sockets in any order, not in the order of arrival.
+      scheduleDelivery(scheduler.getRandom().nextLong(MAX_RESUME_DELAY_NANOS));
+      return;
+    }
     if (network.drawPacketLoss(link, remoteHost)) {
       scheduleDelivery(retransmissionNanos);
       retransmissionNanos = Math.min(2 * retransmissionNanos, MAX_RETRANSMISSION_NANOS);
