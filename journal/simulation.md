@@ -1,0 +1,44 @@
+# Deterministic simulation of whole clusters
+
+## Problem
+
+A fault test on real processes takes seconds, explores one interleaving and cannot be repeated. The bugs that matter need
+two or three faults within milliseconds of each other.
+
+## Choices
+
+The alternatives were rejected by reasoning, not built.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Network model | TCP: loss is a retransmission delay, and a reset drops a suffix | Dropping and duplicating single frames, which no connection of the product can do |
+| Fault mix | A random subset per seed, with log-uniform durations and limits | All faults in every seed, which rarely repeats any one |
+| Planted bugs | Bytecode patches in test scope | Flags in production classes |
+| Replica comparison | Read each stopped store through a replica that leads alone | Comparing rows, whose chunk boundaries depend on each node's write timing |
+| Logged exceptions | Fail the seed | Ignoring them, which hides what a library swallows |
+
+## What it found
+
+| Finding | Frequency | Cause |
+| --- | --- | --- |
+| A resumed reader skipped committed records | At least 11 of the first 19 seeds | A cancelled cursor still advanced its position when a page in flight arrived. The scenario on real processes found this too |
+| A swallowed `NullPointerException` in a MicroRaft leader | Once in the first 30 seeds | Not diagnosed: the built-in Raft core replaced the library |
+| A stream stayed unverified | 1 in 98,000 | The simulated engine started a write after the close while its read-back was already running |
+| Nodes never agreed on the cluster map | About 1 in 1,000 | A node kept a removed but running parent as its relay upstream, while the others avoided it, so the tree fell apart |
+| A node crashed at start with overlapping replicas | 5 in 6,000 | An old log directory still marked the node as founding, so it recreated a deleted first shard over that shard's split child in the newer store |
+
+With fixed placement, before the controller existed, 98,000 seeds (202 hours of virtual time) took 816 s on 8 threads.
+The engine's error above was their only failure.
+
+## Where the simulation itself was too weak
+
+Few failures prove little, so bugs were planted.
+
+- **Reads without confirmed leadership passed all 300 seeds.** The guess that a reader on its own host would reach a
+  deposed leader was wrong, probably because its channel moves to the new leader first. Reading each node directly gave
+  a violation in 8 of 300. The same change made a resumed process read its sockets in random order; the two were not
+  measured separately. The 98,000 seeds above predate it.
+- **Removing the recovery rule fails 194 of 300 seeds, but only 7 with a wrong answer.** The rest stall or hit an
+  assertion. The test therefore counts violations only, and `OldDiskTest` scripts the data loss.
+- **A recovering replica that does not adopt the highest term passes 300 seeds.** It needs a rollback in the middle of an
+  election. Faults aimed at candidates and fresh votes are the next thing to try.
