@@ -18,7 +18,10 @@ import java.util.List;
 final class AttemptOperation {
   static final List<String> NAMES = List.of("open", "append", "prepare", "commit", "abort");
 
-  /** An operation ignores the fields of the others, so that a client can reuse one base object. */
+  /**
+   * An operation ignores the fields of the others, so that a client can reuse one base object. The
+   * exceptions are in {@link #checkIgnoredFields}.
+   */
   static final List<String> FIELD_NAMES =
       List.of(
           "op",
@@ -43,6 +46,7 @@ final class AttemptOperation {
 
   /** Returns the command. An append's records are JSON text until {@link #decodeRecords}. */
   static Command.AttemptCommand parseCommand(String operation, JsonFields fields) {
+    checkIgnoredFields(operation, fields);
     AttemptId attempt =
         new AttemptId(
             fields.getString("stream"),
@@ -70,6 +74,18 @@ final class AttemptOperation {
           throw RefusalException.invalidRequest(
               "op is \"%s\", expected one of %s", operation, NAMES);
     };
+  }
+
+  /** Refuses a field that a success would appear to acknowledge, although it had no effect. */
+  private static void checkIgnoredFields(String operation, JsonFields fields) {
+    if (!operation.equals("append") && fields.hasRecords()) {
+      throw RefusalException.invalidRequest(
+          "records is valid only in append, but op is \"%s\"", operation);
+    }
+    if (!operation.equals("prepare") && fields.getFlag("close")) {
+      throw RefusalException.invalidRequest(
+          "close is valid only in prepare, but op is \"%s\"", operation);
+    }
   }
 
   private static Epoch parseEpoch(JsonFields fields) {

@@ -58,6 +58,10 @@ final class JsonFields {
   }
 
   /** Returns the JSON text of each element of {@code records}. */
+  boolean hasRecords() {
+    return records != null;
+  }
+
   RecordBatch getRecords() {
     if (records == null) {
       throw createTypeRefusal("records", "an array");
