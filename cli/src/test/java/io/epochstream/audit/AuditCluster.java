@@ -1,0 +1,171 @@
+package io.epochstream.audit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.epochstream.testkit.cluster.LocalCluster;
+import io.epochstream.testkit.cluster.LocalClusterSettings;
+import io.epochstream.testkit.cluster.NodeProcess;
+import io.epochstream.testkit.cluster.ShardLeaders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Production node processes without compression, and the faults that the audit applies to them. */
+final class AuditCluster implements AutoCloseable {
+  /** Matches the payloads that no node may store. */
+  static final Pattern REFUSED_PAYLOAD = Pattern.compile("refused-payload-[0-9a-f-]{36}");
+
+  private final LocalCluster cluster;
+  private final HttpApi api;
+
+  AuditCluster(Path directory, int nodeCount, String... serverOptions) throws IOException {
+    List<String> options = new ArrayList<>(List.of(serverOptions));
+    options.add("--compression=false");
+    cluster =
+        LocalCluster.start(
+            LocalClusterSettings.of(directory)
+                .withTopology(nodeCount, nodeCount, nodeCount)
+                .withOptions(List.of("-Xmx384m", "-XX:TieredStopAtLevel=1"), options));
+    api = new HttpApi(cluster.getUrls());
+  }
+
+  /** Returns a unique payload that matches {@link #REFUSED_PAYLOAD}. */
+  static String createRefusedPayload() {
+    return "refused-payload-" + UUID.randomUUID();
+  }
+
+  HttpApi getApi() {
+    return api;
+  }
+
+  List<NodeProcess> getNodes() {
+    return cluster.getNodes();
+  }
+
+  /** Returns a client for an attempt of the default producer in run 0 that starts now. */
+  AttemptClient createAttempt(String stream, int task, int number) {
+    return new AttemptClient(
+        api,
+        new Transcript(),
+        new Attempt(stream, "workflow", 0, task, number, UUID.randomUUID().toString()));
+  }
+
+  NodeProcess findLeader(String stream) {
+    return await()
+        .atMost(HttpApi.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(() -> ShardLeaders.findLeader(cluster, stream), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Starts the dead nodes, and waits until all nodes are ready. */
+  void startDeadNodes() {
+    getNodes().stream().filter(node -> !node.isAlive()).forEach(NodeProcess::start);
+    getNodes().forEach(LocalCluster::waitUntilReady);
+  }
+
+  void killAllNodes() {
+    getNodes().forEach(node -> node.getProcess().destroyForcibly());
+    getNodes().forEach(NodeProcess::kill);
+  }
+
+  static void pauseNode(NodeProcess node) {
+    sendSignal(node, "STOP");
+  }
+
+  static void resumeNode(NodeProcess node) {
+    sendSignal(node, "CONT");
+  }
+
+  private static void sendSignal(NodeProcess node, String signal) {
+    String command = "kill -" + signal + " " + node.getProcess().pid();
+    try {
+      assertThat(new ProcessBuilder("sh", "-c", command).start().onExit().join().exitValue())
+          .as(command)
+          .isZero();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Copies the data directory of a running node during a pause, like a volume snapshot. */
+  static void backUpDisk(NodeProcess node) throws IOException {
+    pauseNode(node);
+    copyDirectory(node.getDataDirectory(), getBackupDirectory(node));
+    resumeNode(node);
+  }
+
+  /** Kills {@code node} and empties its data directory. */
+  static void wipeDisk(NodeProcess node) throws IOException {
+    node.kill();
+    MoreFiles.deleteDirectoryContents(
+        node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Kills {@code node} and restores the copy that {@link #backUpDisk} made. */
+  static void rollBackDisk(NodeProcess node) throws IOException {
+    wipeDisk(node);
+    Files.delete(node.getDataDirectory());
+    Files.move(getBackupDirectory(node), node.getDataDirectory());
+  }
+
+  private static Path getBackupDirectory(NodeProcess node) {
+    return Path.of(node.getDataDirectory() + ".backup");
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    for (Path path : listPaths(source)) {
+      Files.copy(path, target.resolve(source.relativize(path)));
+    }
+  }
+
+  private static List<Path> listPaths(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.toList();
+    }
+  }
+
+  /**
+   * Returns each match of {@code pattern}, once per node whose data directory contains it. All
+   * nodes must be running; they are paused meanwhile so that no data moves between files.
+   */
+  Multiset<String> searchDisks(Pattern pattern) throws IOException {
+    Multiset<String> matches = HashMultiset.create();
+    getNodes().forEach(AuditCluster::pauseNode);
+    for (NodeProcess node : getNodes()) {
+      Set<String> nodeMatches = new HashSet<>();
+      for (Path path : listPaths(node.getDataDirectory())) {
+        if (Files.isRegularFile(path)) {
+          pattern
+              .matcher(Files.readString(path, ISO_8859_1))
+              .results()
+              .forEach(match -> nodeMatches.add(match.group()));
+        }
+      }
+      matches.addAll(nodeMatches);
+    }
+    getNodes().forEach(AuditCluster::resumeNode);
+    return matches;
+  }
+
+  @Override
+  public void close() {
+    killAllNodes();
+  }
+}

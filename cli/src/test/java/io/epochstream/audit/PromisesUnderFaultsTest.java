@@ -1,0 +1,148 @@
+package io.epochstream.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import io.epochstream.testkit.cluster.LocalCluster;
+import io.epochstream.testkit.cluster.NodeProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Records HTTP clients while node processes fail, then checks the transcripts. The system property
+ * {@code audit.replicas} sets the node count and replication factor. Each fault affects the largest
+ * minority of the nodes.
+ */
+class PromisesUnderFaultsTest {
+  private static final int REPLICA_COUNT = Integer.getInteger("audit.replicas", 3);
+  private static final int MINORITY_SIZE = REPLICA_COUNT / 2;
+  private static final int STREAM_COUNT = Integer.getInteger("audit.streams", 8);
+  private static final int TASKS_PER_PHASE = Integer.getInteger("audit.tasksPerPhase", 6);
+  private static final Duration STALE_MAJORITY_DURATION = Duration.ofMillis(2500);
+
+  private final List<StreamLoad> loads = new ArrayList<>();
+
+  @AfterEach
+  void stopLoad() {
+    loads.forEach(StreamLoad::close);
+  }
+
+  @Test
+  void keepsEveryPromiseWhileNodesAreKilledPausedWipedAndRolledBack(@TempDir Path directory)
+      throws Exception {
+    try (AuditCluster cluster =
+        new AuditCluster(directory, REPLICA_COUNT, "--checkpoint-bytes=65536")) {
+      for (int index = 0; index < STREAM_COUNT; index++) {
+        loads.add(new StreamLoad(cluster.getApi(), "audit/" + index));
+      }
+      awaitProgress();
+
+      List<NodeProcess> pausedNodes = listNodesLeaderFirst(cluster).subList(0, MINORITY_SIZE);
+      pausedNodes.forEach(AuditCluster::pauseNode);
+      awaitProgress();
+      pausedNodes.forEach(AuditCluster::resumeNode);
+      awaitProgress();
+
+      for (NodeProcess node : listNodesLeaderFirst(cluster).subList(0, MINORITY_SIZE)) {
+        AuditCluster.wipeDisk(node);
+      }
+      awaitProgress();
+      cluster.startDeadNodes();
+
+      formStaleMajority(cluster);
+      awaitProgress();
+
+      assertThat(cluster.getNodes()).allMatch(NodeProcess::isAlive);
+      cluster.killAllNodes();
+      cluster.startDeadNodes();
+      awaitProgress();
+
+      checkTranscripts(cluster.getApi());
+      // A deposed leader may log a write that it can never commit. No majority may hold one.
+      assertThat(cluster.searchDisks(AuditCluster.REFUSED_PAYLOAD).entrySet())
+          .filteredOn(payload -> payload.getCount() > MINORITY_SIZE)
+          .isEmpty();
+    }
+  }
+
+  /**
+   * Commits on a bare majority, rolls back all of it but one node, and pauses that node. The
+   * reachable nodes then form a majority that lacks acknowledged writes, and must not serve.
+   */
+  private void formStaleMajority(AuditCluster cluster) throws Exception {
+    List<NodeProcess> nodes = listNodesLeaderFirst(cluster);
+    List<NodeProcess> staleNodes = nodes.subList(0, REPLICA_COUNT - 1);
+    List<NodeProcess> rolledBackNodes = staleNodes.subList(0, MINORITY_SIZE);
+    NodeProcess currentNode = Iterables.getLast(nodes);
+    for (NodeProcess node : rolledBackNodes) {
+      AuditCluster.backUpDisk(node);
+    }
+    staleNodes.stream().skip(MINORITY_SIZE).forEach(NodeProcess::kill);
+    awaitProgress();
+
+    AuditCluster.pauseNode(currentNode);
+    for (NodeProcess node : rolledBackNodes) {
+      AuditCluster.rollBackDisk(node);
+    }
+    staleNodes.forEach(NodeProcess::start);
+    for (NodeProcess node : staleNodes) {
+      new HttpApi(List.of(node.getUrl())).get("/healthz").requireSuccess();
+    }
+    Thread.sleep(STALE_MAJORITY_DURATION.toMillis());
+    AuditCluster.resumeNode(currentNode);
+    nodes.forEach(LocalCluster::waitUntilReady);
+  }
+
+  private void checkTranscripts(HttpApi api) throws Exception {
+    for (StreamLoad load : loads) {
+      load.endStream();
+    }
+    Multiset<String> results = HashMultiset.create();
+    int recordCount = 0;
+    for (StreamLoad load : loads) {
+      List<String> records = api.readRecords(load.getStream());
+      assertThat(TranscriptChecker.findViolations(load.getTranscript(), records))
+          .as("violations in %s", load.getStream())
+          .isEmpty();
+      load.getTranscript().exchanges.forEach(exchange -> results.add(exchange.result()));
+      recordCount += records.size();
+    }
+    System.out.printf("Checked %d committed records and the replies %s%n", recordCount, results);
+    assertThat(results.elementSet())
+        .contains("409 FENCED", "409 IN_DOUBT", "409 STREAM_CLOSED")
+        .allMatch(result -> result.equals(Reply.OK) || result.startsWith("409 "));
+  }
+
+  private List<NodeProcess> listNodesLeaderFirst(AuditCluster cluster) {
+    assertThat(cluster.getNodes()).allMatch(NodeProcess::isAlive);
+    return Stream.concat(
+            Stream.of(cluster.findLeader(loads.get(0).getStream())), cluster.getNodes().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Waits until every stream has completed {@link #TASKS_PER_PHASE} more tasks. */
+  private void awaitProgress() throws Exception {
+    Map<StreamLoad, Integer> expectedCounts = new LinkedHashMap<>();
+    for (StreamLoad load : loads) {
+      expectedCounts.put(load, load.getCompletedCount() + TASKS_PER_PHASE);
+    }
+    expectedCounts.forEach(
+        (load, expectedCount) ->
+            await("progress of " + load.getStream())
+                .atMost(HttpApi.TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .until(load::getCompletedCount, count -> count >= expectedCount));
+  }
+}

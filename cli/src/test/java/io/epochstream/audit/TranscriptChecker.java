@@ -1,0 +1,202 @@
+package io.epochstream.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks the transcript of one ended stream against each promise. It requires that payloads are
+ * unique, and that each producer runs one task at a time.
+ */
+final class TranscriptChecker {
+  enum Promise {
+    EXACTLY_ONCE,
+    FIXED_OFFSET,
+    ONLY_COMPLETED,
+    SUPERSEDED_REFUSED,
+    PRODUCER_ORDER,
+    IDENTICAL_SEQUENCE,
+    CURRENT_READS,
+    WITHDRAWAL_FIRST,
+    CLOSED_REFUSES,
+    END_MARKER
+  }
+
+  private final Transcript transcript;
+  private final List<String> finalRecords;
+  private final Map<Attempt, List<String>> acknowledgedRecords = new HashMap<>();
+  private final Map<Promise, String> violations = new EnumMap<>(Promise.class);
+
+  private TranscriptChecker(Transcript transcript, List<String> finalRecords) {
+    this.transcript = transcript;
+    this.finalRecords = finalRecords;
+  }
+
+  /** Returns the first violation of each promise, given the stream's content after all faults. */
+  static Map<Promise, String> findViolations(Transcript transcript, List<String> finalRecords) {
+    TranscriptChecker checker = new TranscriptChecker(transcript, finalRecords);
+    checker.checkAppends();
+    checker.checkContent();
+    checker.checkCommits();
+    transcript.reads.forEach(checker::checkRead);
+    transcript.readerEvents.forEach(checker::checkReader);
+    return checker.violations;
+  }
+
+  private void checkAppends() {
+    List<Transcript.Exchange> opens = getAcknowledged("open");
+    for (Transcript.Exchange append : getAcknowledged("append")) {
+      Attempt attempt = append.attempt();
+      List<String> records = acknowledgedRecords.computeIfAbsent(attempt, key -> new ArrayList<>());
+      List<String> newRecords =
+          Json.toStrings(append.request().path("records")).stream()
+              .skip(Math.max(0, records.size() - append.request().path("sequence").asInt()))
+              .toList();
+      if (records.addAll(newRecords)) {
+        boolean isSuperseded =
+            opens.stream()
+                .anyMatch(
+                    open ->
+                        open.repliedNanos() < append.sentNanos()
+                            && open.attempt().producer().equals(attempt.producer())
+                            && Attempt.EPOCH_ORDER.compare(open.attempt(), attempt) > 0);
+        checkPromise(Promise.SUPERSEDED_REFUSED, !isSuperseded, append);
+        checkPromise(Promise.CLOSED_REFUSES, append.sentNanos() < transcript.closedNanos, append);
+      }
+    }
+  }
+
+  private void checkContent() {
+    Multiset<String> unmatchedRecords = HashMultiset.create(finalRecords);
+    Map<String, Integer> offsets = new HashMap<>();
+    for (int offset = 0; offset < finalRecords.size(); offset++) {
+      offsets.put(finalRecords.get(offset), offset);
+    }
+    Map<String, Integer> lastOffsetByProducer = new HashMap<>();
+    for (Attempt attempt : transcript.completedAttempts) {
+      for (String record : getRecords(attempt)) {
+        int copyCount = unmatchedRecords.setCount(record, 0);
+        checkPromise(Promise.EXACTLY_ONCE, copyCount == 1, copyCount + " copies of " + record);
+        Integer offset = offsets.get(record);
+        if (offset != null) {
+          Integer lastOffset = lastOffsetByProducer.put(attempt.producer(), offset);
+          checkPromise(Promise.PRODUCER_ORDER, lastOffset == null || lastOffset < offset, record);
+        }
+      }
+    }
+    checkPromise(
+        Promise.ONLY_COMPLETED, unmatchedRecords.isEmpty(), Iterables.limit(unmatchedRecords, 3));
+  }
+
+  private void checkCommits() {
+    for (Transcript.Exchange commit : getAcknowledged("commit")) {
+      List<String> records = getRecords(commit.attempt());
+      int offset = commit.response().path("offset").asInt();
+      int recordCount = commit.response().path("recordCount").asInt();
+      checkPromise(
+          Promise.FIXED_OFFSET,
+          recordCount == records.size() && isStoredAt(offset, records),
+          commit);
+      for (Transcript.Read read : transcript.reads) {
+        checkPromise(
+            Promise.CURRENT_READS,
+            read.sentNanos() < commit.repliedNanos()
+                || read.offset() + read.records().size() >= offset + recordCount,
+            read);
+      }
+    }
+  }
+
+  private void checkRead(Transcript.Read read) {
+    checkPromise(Promise.IDENTICAL_SEQUENCE, isStoredAt(read.offset(), read.records()), read);
+  }
+
+  /** Applies {@code events} as the API tells a page to, in either view. */
+  private void checkReader(List<Event> events) {
+    Map<String, ListMultimap<JsonNode, String>> provisionalByProducer = new HashMap<>();
+    int nextOffset = 0;
+    int endCount = 0;
+    for (Event event : events) {
+      ListMultimap<JsonNode, String> provisionalByEpoch =
+          provisionalByProducer.computeIfAbsent(
+              event.data().path("producer").asText(), key -> ArrayListMultimap.create());
+      JsonNode epoch = event.data().path("epoch");
+      switch (event.type()) {
+        case "provisional" -> {
+          checkPromise(
+              Promise.PRODUCER_ORDER,
+              event.data().path("sequence").asInt() == provisionalByEpoch.get(epoch).size(),
+              event);
+          provisionalByEpoch.putAll(epoch, event.getRecords());
+          long visibleAttemptCount =
+              provisionalByEpoch.keySet().stream()
+                  .filter(
+                      other ->
+                          other.path(0).equals(epoch.path(0))
+                              && other.path(1).equals(epoch.path(1)))
+                  .count();
+          checkPromise(Promise.WITHDRAWAL_FIRST, visibleAttemptCount == 1, event);
+        }
+        case "records", "commit" -> {
+          List<String> provisionalRecords = provisionalByEpoch.removeAll(epoch);
+          List<String> records =
+              event.type().equals("commit") ? provisionalRecords : event.getRecords();
+          checkPromise(
+              Promise.IDENTICAL_SEQUENCE,
+              event.getOffset() == nextOffset && isStoredAt(nextOffset, records),
+              event);
+          nextOffset += records.size();
+        }
+        case "withdraw" -> provisionalByEpoch.removeAll(epoch);
+        case "reset" -> provisionalByProducer.clear();
+        case "end" -> {
+          endCount++;
+          checkPromise(
+              Promise.END_MARKER,
+              event.getOffset() == nextOffset && nextOffset == finalRecords.size(),
+              event);
+          checkPromise(
+              Promise.WITHDRAWAL_FIRST,
+              provisionalByProducer.values().stream().allMatch(ListMultimap::isEmpty),
+              provisionalByProducer);
+        }
+        default ->
+            checkPromise(
+                Promise.IDENTICAL_SEQUENCE,
+                event.data().path("code").asText().equals("UNAVAILABLE"),
+                event);
+      }
+    }
+    checkPromise(Promise.END_MARKER, endCount == 1, endCount + " end markers");
+  }
+
+  private boolean isStoredAt(int offset, List<String> records) {
+    int endOffset = offset + records.size();
+    return endOffset <= finalRecords.size()
+        && finalRecords.subList(offset, endOffset).equals(records);
+  }
+
+  private List<String> getRecords(Attempt attempt) {
+    return acknowledgedRecords.getOrDefault(attempt, List.of());
+  }
+
+  private List<Transcript.Exchange> getAcknowledged(String operation) {
+    return transcript.exchanges.stream()
+        .filter(exchange -> exchange.isAcknowledged(operation))
+        .toList();
+  }
+
+  private void checkPromise(Promise promise, boolean isKept, Object evidence) {
+    if (!isKept) {
+      violations.computeIfAbsent(promise, key -> evidence.toString());
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.epochstream.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.audit.TranscriptChecker.Promise;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Breaks each promise in a correct transcript, to show that the audit's checks can fail. */
+class TranscriptCheckerTest {
+  private static final Attempt FAILED = new Attempt("stream", "workflow", 0, 1, 1, "writer");
+  private static final Attempt COMPLETED = new Attempt("stream", "workflow", 0, 1, 2, "writer");
+  private static final Event RECORDS =
+      createEvent("records", Map.of("offset", 0, "records", List.of("a", "b")));
+  private static final Event END = createEvent("end", Map.of("offset", 2));
+
+  private final Transcript transcript = new Transcript();
+  private long nowNanos;
+
+  @BeforeEach
+  void recordCorrectTranscript() {
+    addAppend(FAILED, 0, "withdrawn");
+    addExchange(COMPLETED, "open", Map.of(), Map.of());
+    addAppend(COMPLETED, 0, "a");
+    addAppend(COMPLETED, 0, "a", "b");
+    transcript.completedAttempts.add(COMPLETED);
+    addExchange(COMPLETED, "commit", Map.of(), Map.of("offset", 0, "recordCount", 2));
+    transcript.readerEvents.add(List.of(RECORDS, END));
+    assertThat(findBrokenPromises("a", "b")).isEmpty();
+  }
+
+  @Test
+  void detectsWrongContent() {
+    assertThat(findBrokenPromises("a")).contains(Promise.EXACTLY_ONCE);
+    assertThat(findBrokenPromises("a", "b", "b")).contains(Promise.EXACTLY_ONCE);
+    assertThat(findBrokenPromises("b", "a")).contains(Promise.PRODUCER_ORDER);
+    assertThat(findBrokenPromises("a", "b", "withdrawn")).contains(Promise.ONLY_COMPLETED);
+  }
+
+  @Test
+  void detectsACommitAtASecondOffset() {
+    addExchange(COMPLETED, "commit", Map.of(), Map.of("offset", 2, "recordCount", 2));
+    assertOnlyBroken(Promise.FIXED_OFFSET);
+  }
+
+  @Test
+  void detectsAnAcknowledgedZombie() {
+    addAppend(FAILED, 1, "late");
+    assertOnlyBroken(Promise.SUPERSEDED_REFUSED);
+  }
+
+  @Test
+  void detectsAWriteAfterTheClose() {
+    transcript.closedNanos = 1;
+    assertOnlyBroken(Promise.CLOSED_REFUSES);
+  }
+
+  @Test
+  void detectsAStaleRead() {
+    transcript.reads.add(new Transcript.Read(0, List.of(), nowNanos));
+    assertOnlyBroken(Promise.CURRENT_READS);
+  }
+
+  @Test
+  void detectsAReaderWithAnotherSequence() {
+    transcript.readerEvents.add(
+        List.of(
+            createEvent("records", Map.of("offset", 0, "records", List.of("a", "withdrawn"))),
+            END));
+    assertOnlyBroken(Promise.IDENTICAL_SEQUENCE);
+  }
+
+  @Test
+  void detectsAMissingEndMarker() {
+    transcript.readerEvents.add(List.of(RECORDS));
+    assertOnlyBroken(Promise.END_MARKER);
+  }
+
+  @Test
+  void detectsALateWithdrawal() {
+    transcript.readerEvents.add(
+        List.of(
+            createProvisionalEvent(FAILED),
+            createProvisionalEvent(COMPLETED),
+            createEvent("reset", Map.of()),
+            RECORDS,
+            END));
+    assertOnlyBroken(Promise.WITHDRAWAL_FIRST);
+  }
+
+  private void assertOnlyBroken(Promise promise) {
+    assertThat(findBrokenPromises("a", "b")).containsExactly(promise);
+  }
+
+  private Set<Promise> findBrokenPromises(String... finalRecords) {
+    return TranscriptChecker.findViolations(transcript, List.of(finalRecords)).keySet();
+  }
+
+  private void addAppend(Attempt attempt, int sequence, String... records) {
+    addExchange(attempt, "append", Map.of("sequence", sequence, "records", records), Map.of());
+  }
+
+  private void addExchange(Attempt attempt, String operation, Object request, Object response) {
+    transcript.exchanges.add(
+        new Transcript.Exchange(
+            attempt,
+            operation,
+            Json.toTree(request),
+            Reply.OK,
+            Json.toTree(response),
+            nowNanos,
+            nowNanos + 1));
+    nowNanos += 2;
+  }
+
+  private static Event createProvisionalEvent(Attempt attempt) {
+    return createEvent(
+        "provisional", Map.of("epoch", attempt.getEpoch(), "sequence", 0, "records", List.of("a")));
+  }
+
+  private static Event createEvent(String type, Object data) {
+    return new Event(type, Json.toTree(data));
+  }
+}
