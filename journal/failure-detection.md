@@ -23,6 +23,9 @@ sometimes for 300 ms, leader changes fell from 19 to 0. The same workload then r
 at a load average of about 30, so the two real runs are not comparable. The cost: under such load, a silent
 leader is detected after up to 400 ms instead of 175 ms.
 
+Elections under overload are reduced, not gone. At scale 0.12 on six contended cores (load average 43, commit
+visibility p99 815 ms), one run had 12 leader changes after the first elections, and no violation.
+
 ## Measured on real processes
 
 Three nodes and six shards on that shared machine, with ten HTTP writers that append through a surviving
