@@ -55,7 +55,9 @@ test("a bare EventSource survives its node's restart with no gap or repeat, and 
   process.kill(cluster.nodes[0].pid, "SIGKILL");
   await appendRecords(writer, [3]);
   await commitAttempt(writer);
-  await expect.poll(() => isProcessAlive(cluster.nodes[0].pid)).toBe(false);
+  const statusPage = await openPage(context, urls[1]);
+  await expect.poll(() => statusPage.locator("#health").textContent()).toContain("under-replicated");
+  expect(await statusPage.locator("#nodes").textContent()).toContain("down");
   cluster.restartNode(cluster.nodes[0]);
   await expect.poll(getReceived).toEqual([0, 1, 2, 3]);
 
@@ -64,11 +66,3 @@ test("a bare EventSource survives its node's restart with no gap or repeat, and 
   expect(await getReceived()).toEqual([0, 1, 2, 3, 4, "end"]);
   expect(await reader.finished).toEqual([0, 1, 2, 3, 4]);
 });
-
-function isProcessAlive(pid) {
-  try {
-    return process.kill(pid, 0);
-  } catch {
-    return false;
-  }
-}

@@ -11,10 +11,20 @@ function waitForTexts(page, selector, expected) {
   return expect.poll(() => page.locator(selector).allTextContents()).toEqual(expected);
 }
 
+test("every node serves the page with the cluster's health", async (context) => {
+  const page = await openPage(context, "about:blank");
+  for (const url of urls) {
+    await page.goto(url);
+    await waitForTexts(page, "#health", [expect.stringMatching(/^healthy/)]);
+    const addresses = await page.locator("#nodes td:nth-child(2)").allTextContents();
+    expect(addresses.sort()).toEqual(urls.map((url) => new URL(url).host).sort());
+  }
+});
+
 test("provisional text is marked, disappears on withdrawal and settles on commit", async (context) => {
   const stream = "page/lifecycle";
   await stageRecords(client, stream, [0, 1, 1], ["Wrong"]);
-  const page = await openPage(context, urls[0]);
+  const page = await openPage(context, `${urls[0]}/#field=word`);
   const getFontStyle = () =>
     page.locator(".records").evaluate((element) => getComputedStyle(element).fontStyle);
   await page.getByLabel("Stream name or prefix").fill("page/life");
@@ -25,7 +35,7 @@ test("provisional text is marked, disappears on withdrawal and settles on commit
 
   const retry = await stageRecords(client, stream, [0, 1, 2], []);
   await waitForTexts(page, ".records", []);
-  await appendRecords(retry, ["Right", " answer"]);
+  await appendRecords(retry, ["Right", { word: " answer" }]);
   await waitForTexts(page, ".provisional .records", ["Right answer"]);
   await commitAttempt(retry, { close: true });
   await waitForTexts(page, ".view .badge", ["ended: completed"]);

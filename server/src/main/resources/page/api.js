@@ -9,6 +9,11 @@ export function getSelectedStreams() {
   return [...new Set(parseFragment().getAll("stream"))];
 }
 
+/** Returns the record field that holds running text. The default is that of the AI SDK's chunks. */
+export function getTextField() {
+  return parseFragment().get("field") ?? "delta";
+}
+
 /** Returns the fragment that selects `streams` and keeps the token. */
 export function createFragment(streams) {
   const parameters = parseFragment();

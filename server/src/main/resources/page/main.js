@@ -41,7 +41,7 @@ async function refreshCluster() {
     const cluster = await (await fetchResponse("v1/cluster")).json();
     nodes = cluster.nodes;
     setBadge(health, ...describeHealth(cluster));
-    note.textContent = `Shards: ${cluster.shards.length}`;
+    note.textContent = `Shards: ${cluster.shards.length}, plus one for the controller`;
   } catch (error) {
     setBadge(health, "warning", "health unknown");
     note.textContent = error.message;

@@ -1,16 +1,13 @@
+import { getTextField } from "./api.js";
 import { createElement, setBadge } from "./dom.js";
 
 /** Older committed attempts are removed from the document. */
 const MAX_ATTEMPT_COUNT = 1000;
 
-/** Shows strings and AI SDK text deltas as running text, and any other record as a line of JSON. */
-function formatRecord(record) {
-  if (typeof record === "string") {
-    return record;
-  }
-  return record?.type === "text-delta" && typeof record.delta === "string"
-    ? record.delta
-    : `${JSON.stringify(record)}\n`;
+/** Shows a string, or an object's `textField`, as running text, and any other record as a line of JSON. */
+function formatRecord(record, textField) {
+  const text = typeof record === "string" ? record : record?.[textField];
+  return typeof text === "string" ? text : `${JSON.stringify(record)}\n`;
 }
 
 /** Identifies an attempt within its stream. */
@@ -26,7 +23,8 @@ function createAttemptRow(label) {
 }
 
 function appendRecords(row, records) {
-  row.querySelector(".records").append(records.map(formatRecord).join(""));
+  const textField = getTextField();
+  row.querySelector(".records").append(records.map((record) => formatRecord(record, textField)).join(""));
 }
 
 /** The live view of one stream: a row for each committed attempt, then one for each undecided attempt. */

@@ -58,7 +58,7 @@ final class DemoRun {
         findOtherNode(
             ShardLeaders.findLeader(cluster, DemoAgent.STREAM).orElse(cluster.getNodes().get(0)));
     terminal.printLine("Follow the stream in a browser:");
-    terminal.printLine("  " + gateway.getUrl() + "/#stream=" + DemoAgent.STREAM);
+    terminal.printLine("  " + gateway.getUrl() + "/#stream=" + DemoAgent.STREAM + "&field=t");
     terminal.printLine("or with curl -N:");
     terminal.printLine(
         "  " + gateway.getUrl() + "/v1/events?stream=" + DemoAgent.STREAM + "&view=provisional");
