@@ -35,6 +35,9 @@ The simulation did not find these. They came from reasoning about the protocol.
 - **The state can be ahead of the log,** because entries are applied before the local fsync. The commit index
   therefore restarts at the checkpoint, and a conflict at or below the applied index discards the replica. The
   same check repairs a replica that returns after a forced recovery.
+- **Former members can lose their tombstones.** An old disk then hears only "no such group", and would vote
+  with its old log. A replica that recovered on such answers recovers again when a node outside its membership
+  sends it a Raft message.
 - **Messages of earlier boots** need no nonce of their own. A connection carries messages only after a handshake,
   a new session ends the old one, and a leader forgets a follower's acknowledgements when the session changes.
 

@@ -142,6 +142,15 @@ final class Recovery {
     }
   }
 
+  /**
+   * Returns whether a majority of the voters answered that they know nothing of the group. They may
+   * be former members that have lost their tombstones.
+   */
+  boolean isMembershipInDoubt() {
+    return log.getMembership()
+        .hasQuorum(nodeId -> getReply(nodeId).membership().equals(Membership.NONE));
+  }
+
   List<Integer> getAwaitedNodeIds() {
     ProbeReply best = getReply(findBestNodeId());
     Set<Integer> nodeIds = new TreeSet<>(best.membership().getMembers());

@@ -41,6 +41,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private long recoveredIndex = Long.MAX_VALUE;
 
   private Membership publishedMembership = Membership.NONE;
+  private boolean membershipInDoubt;
   private boolean retired;
   private boolean stopped;
 
@@ -147,7 +148,12 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         recovery.handleReply(peerId, reply);
       }
     } else if (consensus != null && message instanceof RaftMessage raftMessage) {
-      consensus.handleMessage(peerId, raftMessage);
+      if (revealsLaterMembership(peerId)) {
+        leaveConsensus();
+        startRecovery(List.of(peerId), true);
+      } else {
+        consensus.handleMessage(peerId, raftMessage);
+      }
     }
   }
 
@@ -249,12 +255,20 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     return consensus == null ? Role.RECOVERING : consensus.getRole();
   }
 
+  /** A new commit ends the doubt, because it shows that a quorum of the known voters is running. */
+  private boolean revealsLaterMembership(int senderId) {
+    return membershipInDoubt
+        && log.getCommitIndex() <= recoveredIndex
+        && !log.getMembership().contains(senderId);
+  }
+
   private void startRecovery(List<Integer> seedNodeIds, boolean mayHaveForgotten) {
     recovery = new Recovery(node, log, driver, seedNodeIds, mayHaveForgotten, this::joinConsensus);
     recovery.sendProbes();
   }
 
   private void joinConsensus() {
+    membershipInDoubt = recovery != null && recovery.isMembershipInDoubt();
     recovery = null;
     consensus = new RaftConsensus(node, log, driver, this);
     recoveredIndex = Math.min(recoveredIndex, log.getLastIndex());

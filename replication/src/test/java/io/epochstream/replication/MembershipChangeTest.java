@@ -65,6 +65,26 @@ class MembershipChangeTest {
   }
 
   @Test
+  void oldDiskDoesNotVoteWhenItsFormerPeersLostTheirTombstones() {
+    TestNode.DiskImage oldDisk = replaceBothFollowers();
+    cluster.isolateNode(5);
+    cluster.runMillis(500);
+    List.of(1, 2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).crash());
+    for (int nodeId : List.of(2, 3)) {
+      cluster.getNode(nodeId).eraseDisk();
+      cluster.getNode(nodeId).boot();
+    }
+    cluster.getNode(1).restoreDisk(oldDisk);
+    cluster.restartNode(1);
+    cluster.network.closeConnections(5);
+    cluster.network.heal();
+    cluster.runMillis(5000);
+    assertThat(cluster.getNode(1).getStatus(0).awaitedNodeIds()).containsExactly(4);
+    cluster.restartNode(4);
+    cluster.awaitProgress();
+  }
+
+  @Test
   void childElectsThePreferredLeaderAtOnce() {
     cluster.runMillis(500);
     cluster.getNode(1).stateMachines.get(0).proposeSplit();
