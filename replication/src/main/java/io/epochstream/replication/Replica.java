@@ -64,6 +64,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   void start(List<Integer> seedNodeIds) {
     log.loadMemberships(
         log.getMarkerIndex(),
+        () -> stopped,
         () -> {
           if (!stopped) {
             driver.start();

@@ -10,6 +10,7 @@ import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,15 +50,17 @@ final class ReplicaLog {
   }
 
   /** Reads the membership entries above {@code afterIndex} from disk. Required once, before use. */
-  void loadMemberships(long afterIndex, Runnable callback) {
+  void loadMemberships(long afterIndex, BooleanSupplier isCancelled, Runnable callback) {
     for (long index = afterIndex + 1; index <= getLastIndex(); index++) {
       if (wal.getKind(groupId, index) == MEMBERSHIP_ENTRY) {
         readFromDisk(
             index,
             index,
             entries -> {
-              recordMembership(entries.get(0));
-              loadMemberships(entries.get(0).index(), callback);
+              if (!isCancelled.getAsBoolean()) {
+                recordMembership(entries.get(0));
+                loadMemberships(entries.get(0).index(), isCancelled, callback);
+              }
             });
         return;
       }

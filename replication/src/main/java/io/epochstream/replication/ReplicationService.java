@@ -285,11 +285,9 @@ public final class ReplicationService {
       Replica replica = replicas.get(groupId);
       if (replica != null) {
         replica.handleMessage(peerId, message);
-      } else if (message instanceof PeerMessage.Probe probe) {
-        ReplicaLog log = new ReplicaLog(node.wal(), groupId);
-        if (log.getState() == State.DELETED || log.getMembership().equals(Membership.NONE)) {
-          node.transport().send(peerId, groupId, TransferSource.answerProbe(probe, log, false));
-        }
+      } else if (message instanceof PeerMessage.TransferRequest request) {
+        TransferSource.answerWithoutReplica(
+            node, groupId, peerId, request, () -> replicas.containsKey(groupId));
       }
     }
 

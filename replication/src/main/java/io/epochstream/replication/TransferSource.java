@@ -13,9 +13,11 @@ import io.epochstream.replication.PeerMessage.TransferReply;
 import io.epochstream.replication.PeerMessage.TransferRequest;
 import io.epochstream.replication.PeerMessage.Unavailable;
 import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.storage.wal.SnapshotMarker;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers probes, and serves the log and snapshots of one replica, in every role. */
@@ -44,11 +46,34 @@ final class TransferSource {
         hasState);
   }
 
+  /**
+   * Answers from the stored log, which is empty for an unknown group. A log can outlive its
+   * replica, for example beside an old store, and recovering peers would otherwise wait for it
+   * forever.
+   */
+  static void answerWithoutReplica(
+      NodeContext node,
+      int groupId,
+      int peerId,
+      TransferRequest request,
+      BooleanSupplier hasReplica) {
+    ReplicaLog log = new ReplicaLog(node.wal(), groupId);
+    if (request instanceof Probe probe) {
+      SnapshotMarker marker = node.wal().getSnapshotMarker(groupId);
+      log.loadMemberships(
+          marker.index(),
+          () -> hasReplica.getAsBoolean() || !marker.equals(node.wal().getSnapshotMarker(groupId)),
+          () -> node.transport().send(peerId, groupId, answerProbe(probe, log, false)));
+    } else if (request instanceof FetchLog fetch) {
+      serveLog(node, log, peerId, fetch);
+    }
+  }
+
   void handleRequest(int peerId, TransferRequest request) {
     if (request instanceof Probe probe) {
       send(peerId, answerProbe(probe, log, driver.hasState()));
     } else if (request instanceof FetchLog fetch) {
-      serveLog(peerId, fetch);
+      serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {
       openSnapshot(peerId, open.nonce());
     } else if (request instanceof FetchPage fetch) {
@@ -88,21 +113,29 @@ final class TransferSource {
     List.copyOf(snapshotsByPeer.keySet()).forEach(this::closeSnapshot);
   }
 
-  private void serveLog(int peerId, FetchLog fetch) {
+  private static void serveLog(NodeContext node, ReplicaLog log, int peerId, FetchLog fetch) {
     long commitIndex = log.getCommitIndex();
     if (!log.contains(fetch.previous())) {
       LogPosition hint = log.findPossibleMatch(fetch.previous());
-      send(
-          peerId,
-          hint == null ? new Unavailable(fetch.nonce()) : new LogMismatch(fetch.nonce(), hint));
+      node.transport()
+          .send(
+              peerId,
+              log.getGroupId(),
+              hint == null ? new Unavailable(fetch.nonce()) : new LogMismatch(fetch.nonce(), hint));
     } else if (fetch.previous().index() == log.getLastIndex()) {
-      send(peerId, new LogBatch(fetch.nonce(), commitIndex, List.of()));
+      node.transport()
+          .send(peerId, log.getGroupId(), new LogBatch(fetch.nonce(), commitIndex, List.of()));
     } else {
       node.throttle()
           .readEntries(
               log,
               fetch.previous().index() + 1,
-              entries -> send(peerId, new LogBatch(fetch.nonce(), commitIndex, entries)));
+              entries ->
+                  node.transport()
+                      .send(
+                          peerId,
+                          log.getGroupId(),
+                          new LogBatch(fetch.nonce(), commitIndex, entries)));
     }
   }
 

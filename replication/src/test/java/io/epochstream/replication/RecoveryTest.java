@@ -18,6 +18,22 @@ class RecoveryTest {
     cluster.awaitProgress();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recoversFromANodeThatHasTheLogButStartsNoReplica(int nodeId) {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    cluster.runMillis(500);
+    cluster.isolateNode(1);
+    cluster.runMillis(50);
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.network.heal();
+    cluster.getNode(nodeId).boot();
+    cluster.nodes.stream()
+        .filter(node -> node.id != nodeId)
+        .forEach(node -> cluster.restartNode(node.id));
+    cluster.waitUntil("a leader is elected", () -> cluster.findLeader(0).isPresent());
+  }
+
   @Test
   void checkpointsBoundTheLog() {
     TestCluster cluster = new TestCluster(2, 3, 3).start();
