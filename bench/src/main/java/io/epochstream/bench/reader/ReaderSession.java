@@ -164,6 +164,9 @@ final class ReaderSession implements DeliveryListener {
     long nowNanos = countDelivery(records.getRecordCount(), records.getPayloadBytes());
     AttemptSchedule attempt = workflow.findAttempt(producer, epoch);
     if (attempt != null && !isThrottled()) {
+      if (sequence < attempt.getRecordCount()) {
+        trackLateDelivery(attempt.getRecordNanos((int) sequence), nowNanos);
+      }
       latencies.onProvisional(attempt, sequence + records.getRecordCount(), nowNanos);
     }
     checkRecovery();
@@ -274,9 +277,8 @@ final class ReaderSession implements DeliveryListener {
     long nowNanos = countDelivery(payloadBytes == 0 ? 0 : recordCount, payloadBytes);
     nextOffset = offset + recordCount;
     if (attempt != null && !isThrottled()) {
-      if (!attempt.isOutcomeLost()
-          && nowNanos - attempt.getCompletionNanos() > LATE_DELIVERY_NANOS) {
-        lastLateDeliveryNanos = nowNanos;
+      if (!attempt.isOutcomeLost()) {
+        trackLateDelivery(attempt.getCompletionNanos(), nowNanos);
       }
       // The records of a large attempt arrive in consecutive events.
       if (!attempt.equals(lastCommittedAttempt)) {
@@ -286,6 +288,12 @@ final class ReaderSession implements DeliveryListener {
       latencies.onCommitted(attempt, nextOffset - lastAttemptOffset, payloadBytes, nowNanos);
     }
     checkRecovery();
+  }
+
+  private void trackLateDelivery(long scheduledNanos, long nowNanos) {
+    if (nowNanos - scheduledNanos > LATE_DELIVERY_NANOS) {
+      lastLateDeliveryNanos = nowNanos;
+    }
   }
 
   /** Counts a delivery and returns its time. */
