@@ -131,7 +131,7 @@ class AttemptFaultsTest {
   }
 
   @Test
-  void deliversTheEndMarkerThatADeadLeaderNeverSent() throws Exception {
+  void deliversTheEndMarkerAcrossTheDeathOfTheLeader() throws Exception {
     String stream = "end-marker";
     cluster.createAttempt(stream, 1, 1).prepareRecords("a").commit().requireSuccess();
     AttemptClient last = cluster.createAttempt(stream, 2, 1).stageRecords("b");

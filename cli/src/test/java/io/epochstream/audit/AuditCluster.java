@@ -1,7 +1,6 @@
 package io.epochstream.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
@@ -12,8 +11,10 @@ import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
 import io.epochstream.testkit.cluster.NodeProcess;
 import io.epochstream.testkit.cluster.ShardLeaders;
+import io.epochstream.testkit.fault.FaultInjectingNode;
+import io.epochstream.testkit.fault.FaultInjector;
+import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,13 +27,14 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Production node processes without compression, and the faults that the audit applies to them. */
+/** Node processes without compression, and the faults that the audit applies to them. */
 final class AuditCluster implements AutoCloseable {
   /** Matches the payloads that no node may store. */
   static final Pattern REFUSED_PAYLOAD = Pattern.compile("refused-payload-[0-9a-f-]{36}");
 
   private final LocalCluster cluster;
   private final HttpApi api;
+  private final FaultInjector injector;
 
   AuditCluster(Path directory, int nodeCount, String... serverOptions) throws IOException {
     List<String> options = new ArrayList<>(List.of(serverOptions));
@@ -40,8 +42,10 @@ final class AuditCluster implements AutoCloseable {
     cluster =
         LocalCluster.start(
             LocalClusterSettings.of(directory)
+                .withLauncher(FaultInjectingNode.class.getName(), machineIndex -> List.of())
                 .withTopology(nodeCount, nodeCount, nodeCount)
                 .withOptions(List.of("-Xmx384m", "-XX:TieredStopAtLevel=1"), options));
+    injector = new FaultInjector(cluster);
     api = new HttpApi(cluster.getUrls());
   }
 
@@ -85,30 +89,24 @@ final class AuditCluster implements AutoCloseable {
     getNodes().forEach(NodeProcess::kill);
   }
 
-  static void pauseNode(NodeProcess node) {
-    sendSignal(node, "STOP");
+  Fault pauseNodes(List<NodeProcess> nodes) throws IOException {
+    return injector.pauseMachines(getMachines(nodes));
   }
 
-  static void resumeNode(NodeProcess node) {
-    sendSignal(node, "CONT");
+  /** Blocks the traffic between each of {@code nodes} and all other nodes, but not clients. */
+  Fault isolateNodes(List<NodeProcess> nodes) {
+    return injector.partitionMachines(getMachines(nodes), /* dropsInbound= */ true);
   }
 
-  private static void sendSignal(NodeProcess node, String signal) {
-    String command = "kill -" + signal + " " + node.getProcess().pid();
-    try {
-      assertThat(new ProcessBuilder("sh", "-c", command).start().onExit().join().exitValue())
-          .as(command)
-          .isZero();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static List<String> getMachines(List<NodeProcess> nodes) {
+    return nodes.stream().map(node -> node.getInfo().machine()).toList();
   }
 
   /** Copies the data directory of a running node during a pause, like a volume snapshot. */
-  static void backUpDisk(NodeProcess node) throws IOException {
-    pauseNode(node);
+  void backUpDisk(NodeProcess node) throws IOException {
+    Fault pause = pauseNodes(List.of(node));
     copyDirectory(node.getDataDirectory(), getBackupDirectory(node));
-    resumeNode(node);
+    pause.close();
   }
 
   /** Kills {@code node} and empties its data directory. */
@@ -147,7 +145,7 @@ final class AuditCluster implements AutoCloseable {
    */
   Multiset<String> searchDisks(Pattern pattern) throws IOException {
     Multiset<String> matches = HashMultiset.create();
-    getNodes().forEach(AuditCluster::pauseNode);
+    Fault pause = pauseNodes(getNodes());
     for (NodeProcess node : getNodes()) {
       Set<String> nodeMatches = new HashSet<>();
       for (Path path : listPaths(node.getDataDirectory())) {
@@ -160,7 +158,7 @@ final class AuditCluster implements AutoCloseable {
       }
       matches.addAll(nodeMatches);
     }
-    getNodes().forEach(AuditCluster::resumeNode);
+    pause.close();
     return matches;
   }
 

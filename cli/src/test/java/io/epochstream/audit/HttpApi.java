@@ -53,12 +53,14 @@ final class HttpApi {
   /** Returns the first definite reply. {@code headers} alternates names and values. */
   Reply send(String method, String path, String body, String... headers) {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    // An abandoned DELETE could take effect after the name has been used again.
+    Duration requestTimeout = method.equals("DELETE") ? TIMEOUT : REQUEST_TIMEOUT;
     String lastFailure = "";
     while (System.nanoTime() - deadline < 0) {
       URI url = chooseUrl(path);
       HttpRequest.Builder request =
           HttpRequest.newBuilder(url)
-              .timeout(REQUEST_TIMEOUT)
+              .timeout(requestTimeout)
               .header("Content-Type", "application/json")
               .method(method, HttpRequest.BodyPublishers.ofString(body));
       for (int index = 0; index < headers.length; index += 2) {

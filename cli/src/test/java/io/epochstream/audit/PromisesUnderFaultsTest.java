@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.NodeProcess;
+import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ class PromisesUnderFaultsTest {
   }
 
   @Test
-  void keepsEveryPromiseWhileNodesAreKilledPausedWipedAndRolledBack(@TempDir Path directory)
+  void keepsEveryPromiseWhileNodesAreKilledPausedIsolatedWipedAndRolledBack(@TempDir Path directory)
       throws Exception {
     try (AuditCluster cluster =
         new AuditCluster(directory, REPLICA_COUNT, "--checkpoint-bytes=65536")) {
@@ -48,13 +49,17 @@ class PromisesUnderFaultsTest {
       }
       awaitProgress();
 
-      List<NodeProcess> pausedNodes = listNodesLeaderFirst(cluster).subList(0, MINORITY_SIZE);
-      pausedNodes.forEach(AuditCluster::pauseNode);
+      Fault pause = cluster.pauseNodes(selectMinority(cluster));
       awaitProgress();
-      pausedNodes.forEach(AuditCluster::resumeNode);
+      pause.close();
       awaitProgress();
 
-      for (NodeProcess node : listNodesLeaderFirst(cluster).subList(0, MINORITY_SIZE)) {
+      Fault partition = cluster.isolateNodes(selectMinority(cluster));
+      awaitProgress();
+      partition.close();
+      awaitProgress();
+
+      for (NodeProcess node : selectMinority(cluster)) {
         AuditCluster.wipeDisk(node);
       }
       awaitProgress();
@@ -86,12 +91,12 @@ class PromisesUnderFaultsTest {
     List<NodeProcess> rolledBackNodes = staleNodes.subList(0, MINORITY_SIZE);
     NodeProcess currentNode = Iterables.getLast(nodes);
     for (NodeProcess node : rolledBackNodes) {
-      AuditCluster.backUpDisk(node);
+      cluster.backUpDisk(node);
     }
     staleNodes.stream().skip(MINORITY_SIZE).forEach(NodeProcess::kill);
     awaitProgress();
 
-    AuditCluster.pauseNode(currentNode);
+    Fault pause = cluster.pauseNodes(List.of(currentNode));
     for (NodeProcess node : rolledBackNodes) {
       AuditCluster.rollBackDisk(node);
     }
@@ -100,7 +105,7 @@ class PromisesUnderFaultsTest {
       new HttpApi(List.of(node.getUrl())).get("/healthz").requireSuccess();
     }
     Thread.sleep(STALE_MAJORITY_DURATION.toMillis());
-    AuditCluster.resumeNode(currentNode);
+    pause.close();
     nodes.forEach(LocalCluster::waitUntilReady);
   }
 
@@ -122,6 +127,10 @@ class PromisesUnderFaultsTest {
     assertThat(results.elementSet())
         .contains("409 FENCED", "409 IN_DOUBT", "409 STREAM_CLOSED")
         .allMatch(result -> result.equals(Reply.OK) || result.startsWith("409 "));
+  }
+
+  private List<NodeProcess> selectMinority(AuditCluster cluster) {
+    return listNodesLeaderFirst(cluster).subList(0, MINORITY_SIZE);
   }
 
   private List<NodeProcess> listNodesLeaderFirst(AuditCluster cluster) {
