@@ -12,6 +12,7 @@ import io.epochstream.runtime.Service;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +147,7 @@ public final class MetadataRelay {
     HostAndPort current = upstream == null ? null : upstream.address();
     if (!closed
         && attempt == null
-        && (current == null || !current.equals(map.findAddress(getParentId(localNode.id()))))) {
+        && (current == null || !current.equals(findLiveAddress(getParentId(localNode.id()))))) {
       listCandidates().stream()
           .takeWhile(address -> !address.equals(current))
           .forEach(candidates::add);
@@ -171,10 +172,7 @@ public final class MetadataRelay {
   private Set<HostAndPort> listCandidates() {
     Set<HostAndPort> addresses = new LinkedHashSet<>();
     for (int nodeId = getParentId(localNode.id()); nodeId > 0; nodeId = getParentId(nodeId)) {
-      NodeRecord ancestor = map.findNode(nodeId);
-      if (ancestor != null && ancestor.state() != NodeRecord.State.REMOVED && !ancestor.down()) {
-        addresses.add(ancestor.info().address());
-      }
+      Optional.ofNullable(findLiveAddress(nodeId)).ifPresent(addresses::add);
     }
     List<HostAndPort> lower =
         map.streamMembers()
@@ -185,7 +183,7 @@ public final class MetadataRelay {
       addresses.add(lower.get((lower.size() - 1) / FAN_OUT));
     }
     lower.stream().limit(FAN_OUT).forEach(addresses::add);
-    if (upstream != null) {
+    if (upstream != null && map.findNodeAt(upstream.address()) != null) {
       addresses.add(upstream.address());
     }
     List<NodeRecord> members = map.streamMembers().toList();
@@ -195,6 +193,16 @@ public final class MetadataRelay {
     addresses.addAll(seeds);
     addresses.remove(localNode.address());
     return addresses;
+  }
+
+  /**
+   * A removed node may still run, but new nodes avoid it, so staying on it would divide the tree.
+   */
+  private @Nullable HostAndPort findLiveAddress(int nodeId) {
+    NodeRecord node = map.findNode(nodeId);
+    return node == null || node.down() || node.state() == NodeRecord.State.REMOVED
+        ? null
+        : node.info().address();
   }
 
   /** Returns 0 for node 1. */

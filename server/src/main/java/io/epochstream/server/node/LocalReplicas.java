@@ -70,7 +70,9 @@ final class LocalReplicas {
       if (founding
           && shard.version().equals(Version.INITIAL)
           && shard.rangeIndex() == 0
-          && shard.membership().contains(context.nodeId())) {
+          && shard.membership().contains(context.nodeId())
+          && stored.values().stream()
+              .noneMatch(replica -> isDescendant(replica.getRoute(), shard))) {
         createdIds.add(shard.id());
         if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
           stored.computeIfAbsent(
@@ -157,6 +159,11 @@ final class LocalReplicas {
 
   @Nullable ControllerReplica getController() {
     return controller;
+  }
+
+  /** True if an identity file from the founding was restored beside a later store. */
+  private static boolean isDescendant(ShardRoute route, ShardDescriptor shard) {
+    return route.startHash() > shard.startHash() && route.startHash() < shard.endHash();
   }
 
   private ControllerReplica startController(boolean create) {

@@ -116,7 +116,13 @@ public final class ScaleSimulation {
     for (int i = 0; i < Math.max(1, machineCount / 10) * nodesPerMachine; i++) {
       cluster.addNode("machine" + (machineCount + 1 + i / nodesPerMachine));
     }
-    awaitPhase("grow", cluster.placement::isSettled);
+    int expectedShardCount =
+        cluster.settings.node().controller().planner().shardsPerNode() * cluster.nodes.size();
+    awaitPhase(
+        "grow",
+        () ->
+            cluster.placement.map.getShards().size() > expectedShardCount
+                && cluster.placement.isSettled());
 
     Set<Integer> lostMachines =
         cluster

@@ -37,6 +37,9 @@ class SimulationTest {
         .contains(
             "installs a snapshot",
             "torn tail",
+            "placement: SPLIT",
+            "placement: MOVE",
+            "placement: CONTROLLER_MOVE",
             "Discarding all replicas",
             "ZOMBIES_REFUSED",
             "OUTCOMES_LOST");

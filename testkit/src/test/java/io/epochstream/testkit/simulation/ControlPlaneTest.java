@@ -1,0 +1,142 @@
+package io.epochstream.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.network.ControlClient;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.server.shard.ReplicaSettings;
+import io.epochstream.testkit.engine.EngineCounter;
+import io.epochstream.testkit.scenario.AgentScenario;
+import io.epochstream.testkit.scenario.ScenarioResult;
+import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class ControlPlaneTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final Trace trace = new Trace(scheduler, null);
+
+  @AfterEach
+  void closeTrace() {
+    trace.close();
+  }
+
+  @Test
+  void clusterGrowsAndHealsWhileTheSteadyControllerDoesNothing() {
+    Map<String, ScaleSimulation.Phase> phases = new HashMap<>();
+    ScaleSimulation.runPhases(1, 4, 2, phase -> phases.put(phase.name(), phase));
+
+    assertThat(phases.get("steady"))
+        .isEqualTo(new ScaleSimulation.Phase("steady", 10, 16, 0, 0, 0, 0, 0));
+    assertThat(requireNonNull(phases.get("grow")).shardCount()).isEqualTo(20);
+    assertThat(requireNonNull(phases.get("lose")).recordCount()).isPositive();
+  }
+
+  @Test
+  void shardsServeAndFailOverWithoutTheController() {
+    SimulatedCluster cluster = startCluster(12);
+    // Separates the shards from two controller voters, so that only the controller loses its
+    // majority.
+    ClusterMap map = cluster.placement.map;
+    List<Integer> lostIds =
+        requireNonNull(map.findPlan(ClusterMap.CONTROLLER_GROUP_ID)).voters().subList(0, 2);
+    for (ShardPlan plan : List.copyOf(map.getPlans())) {
+      if (plan.id() != ClusterMap.CONTROLLER_GROUP_ID && plan.voters().containsAll(lostIds)) {
+        List<Integer> voters =
+            Stream.concat(
+                    Stream.of(lostIds.get(0)),
+                    map.streamMembers()
+                        .map(NodeRecord::id)
+                        .filter(id -> !lostIds.contains(id))
+                        .limit(2))
+                .toList();
+        ShardPlan moved =
+            new ShardPlan(
+                plan.version().createSuccessor(1),
+                plan.id(),
+                plan.startHash(),
+                plan.endHash(),
+                plan.weight(),
+                voters);
+        cluster.getNode(1).runOnControlPlane(control -> control.getMap().mergeRecord(moved));
+      }
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.pollCondition("the moves", cluster.placement::isSettled);
+
+    lostIds.forEach(nodeId -> cluster.getNode(nodeId).cutPower());
+    SimulatedClient workers = cluster.addClient("workers");
+    AgentScenario scenario =
+        AgentScenario.start(workers.loop, workers::openChannel, cluster.history, 1, 20);
+    cluster.runFor(Duration.ofSeconds(4));
+    ScenarioResult result =
+        cluster.awaitResult(
+            "the workflows",
+            workers.loop,
+            callback -> scenario.stop(Duration.ofSeconds(15).toNanos(), callback));
+
+    assertThat(result.isPassed()).as(result.toString()).isTrue();
+    assertThat(result.counters().get(EngineCounter.ATTEMPTS_COMPLETED)).isPositive();
+    assertThat(cluster.fetchStatus().controller()).isNull();
+    assertThat(cluster.nodes).filteredOn(SimulatedNode::isReady).hasSize(10);
+  }
+
+  @Test
+  void requestsFromAnotherClusterAndConflictingJoinsAreRefused() {
+    SimulatedCluster cluster = startCluster(4);
+    SimulatedProcess process = new SimulatedProcess(scheduler, "other", 0);
+    EventLoop loop = process.createLoop();
+    ControlClient client =
+        new ControlClient(loop, cluster.network.createEndpoint(process, loop), "other");
+    Function<ControlMessage, ControlMessage> sender =
+        request ->
+            cluster.awaitResult(
+                "a reply",
+                loop,
+                callback -> client.sendRequest(cluster.seeds.get(0), request, callback));
+
+    assertThat(sender.apply(new ControlMessage.SetNodeState(4, NodeRecord.State.REMOVING)))
+        .isEqualTo(new ControlMessage.Unavailable("the node belongs to another cluster"));
+    assertThat(sender.apply(new ControlMessage.Synchronize(new ClusterMap().getDigest())))
+        .isInstanceOf(ControlMessage.Unavailable.class);
+    assertThat(
+            sender.apply(
+                new ControlMessage.Join(new NodeInfo(0, cluster.seeds.get(1), "machine9", ""))))
+        .isInstanceOf(ControlMessage.Refused.class);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.placement.map.listRecords()).isEqualTo(cluster.foundingRecords);
+  }
+
+  private SimulatedCluster startCluster(int nodeCount) {
+    NodeSettings node =
+        new NodeSettings(
+            ReplicaSettings.DEFAULT,
+            ReplicationSettings.DEFAULTS,
+            ControllerSettings.DEFAULTS,
+            64 << 10);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            scheduler,
+            trace,
+            new SimulationSettings(nodeCount, 1, 3, 2 * nodeCount, 250_000, 2_000_000, node));
+    cluster.pollCondition(
+        "the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+    return cluster;
+  }
+}
