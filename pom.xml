@@ -20,6 +20,8 @@
     <module>testkit</module>
     <module>bench</module>
     <module>cli</module>
+    <module>temporal</module>
+    <module>examples/temporal-agent</module>
   </modules>
 
   <properties>
@@ -106,6 +108,16 @@
         <groupId>io.epochstream</groupId>
         <artifactId>epochstream-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-temporal</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.temporal</groupId>
+        <artifactId>temporal-sdk</artifactId>
+        <version>1.42.0</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

@@ -1,0 +1,8 @@
+package io.epochstream.examples.agent;
+
+/**
+ * One record of a chat's stream.
+ *
+ * @param type {@code question}, {@code token}, {@code stopped} or {@code done}
+ */
+public record ChatEvent(String type, String text) {}

@@ -1,0 +1,151 @@
+package io.epochstream.temporal;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.epochstream.client.AttemptWriter;
+import io.temporal.activity.ActivityExecutionContext;
+import io.temporal.activity.ActivityInfo;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
+import io.temporal.common.interceptors.ActivityInboundCallsInterceptorBase;
+import io.temporal.failure.ApplicationFailure;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the output of one activity attempt, and prepares it before the SDK reports completion. */
+final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
+  private static final int ATTEMPTS_PER_MILLISECOND = 1000;
+
+  private final WorkflowStreams streams;
+  private final OutputRegistry outputs;
+  private final CompletionInterceptor completions;
+  private final Function<Object, byte[]> serializer;
+  private @Nullable ActivityExecutionContext context;
+
+  // Guarded by this.
+  private @Nullable AttemptWriter writer;
+  private @Nullable RuntimeException openFailure;
+  private boolean returned;
+
+  ActivityInterceptor(
+      ActivityInboundCallsInterceptor next,
+      WorkflowStreams streams,
+      OutputRegistry outputs,
+      CompletionInterceptor completions,
+      Function<Object, byte[]> serializer) {
+    super(next);
+    this.streams = streams;
+    this.outputs = outputs;
+    this.completions = completions;
+    this.serializer = serializer;
+  }
+
+  @Override
+  public void init(ActivityExecutionContext context) {
+    this.context = context;
+    super.init(context);
+  }
+
+  @Override
+  public ActivityOutput execute(ActivityInput input) {
+    ActivityInfo info = requireNonNull(context).getInfo();
+    Map<String, Payload> header = input.getHeader().getValues();
+    if (info.isLocal()) {
+      RecordBuffer buffer = new RecordBuffer();
+      var attempt = new LocalActivityRecords.Attempt(info.getActivityId(), info.getAttempt());
+      ActivityOutput output = executeWithSink(input, buffer::addRecord);
+      outputs.findLocalActivity(header).ifPresent(records -> records.addAttempt(attempt, buffer));
+      return output;
+    }
+    try {
+      ActivityOutput output =
+          executeWithSink(input, record -> getOrOpenWriter(info, header).append(record));
+      prepareOutput(info);
+      return output;
+    } catch (RuntimeException | Error e) {
+      abortOutput();
+      throw e;
+    }
+  }
+
+  private ActivityOutput executeWithSink(ActivityInput input, Consumer<byte[]> sink) {
+    try {
+      return EpochStream.callWithWriter(
+          record -> writeRecord(sink, serializer.apply(record)), () -> super.execute(input));
+    } finally {
+      synchronized (this) {
+        returned = true;
+      }
+    }
+  }
+
+  private synchronized void writeRecord(Consumer<byte[]> sink, byte[] record) {
+    checkState(!returned, "write after the activity method returned");
+    sink.accept(record);
+  }
+
+  /** Opens at the first write, so an activity without output does not depend on the cluster. */
+  private synchronized AttemptWriter getOrOpenWriter(
+      ActivityInfo info, Map<String, Payload> header) {
+    if (writer == null) {
+      try {
+        TaskPosition position =
+            TaskPosition.fromHeader(header)
+                .orElseThrow(
+                    () ->
+                        new IllegalStateException(
+                            "activity "
+                                + info.getActivityType()
+                                + " was not scheduled by a workflow worker with EpochStreamPlugin"));
+        // An activity reset restarts the attempt counter, so the counter only breaks ties.
+        long attemptNumber =
+            info.getCurrentAttemptScheduledTimestamp() * ATTEMPTS_PER_MILLISECOND
+                + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
+        RunReference run =
+            new RunReference(
+                info.getNamespace(),
+                requireNonNull(info.getWorkflowId()),
+                requireNonNull(info.getWorkflowRunId()));
+        writer =
+            streams.openAttempt(
+                run,
+                position,
+                attemptNumber,
+                info.getStartedTimestamp(),
+                info.getStartToCloseTimeout());
+      } catch (RuntimeException e) {
+        openFailure = e;
+        throw e;
+      }
+    }
+    return writer;
+  }
+
+  /** Throws if a record was lost, even if the activity caught the exception from its write. */
+  private synchronized void prepareOutput(ActivityInfo info) {
+    if (openFailure != null) {
+      throw openFailure;
+    }
+    if (writer == null) {
+      return;
+    }
+    if (requireNonNull(context).isDoNotCompleteOnReturn()) {
+      throw ApplicationFailure.newNonRetryableFailure(
+          "an activity that writes to a stream cannot complete asynchronously",
+          "EpochStreamAsyncCompletion");
+    }
+    writer.prepare();
+    completions.registerActivity(
+        ByteString.copyFrom(info.getTaskToken()), writer.getId(), info.getStartToCloseTimeout());
+  }
+
+  private synchronized void abortOutput() {
+    if (writer != null) {
+      streams.abortAttempt(writer.getId());
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.epochstream.temporal;
+
+import io.temporal.workflow.WorkflowLocal;
+import io.temporal.workflow.unsafe.WorkflowUnsafe;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Writes to the current workflow's stream, on a worker that has the {@link EpochStreamPlugin}. */
+public final class EpochStream {
+  private static final ThreadLocal<Consumer<Object>> THREAD_WRITER = new ThreadLocal<>();
+  private static final WorkflowLocal<Consumer<Object>> WORKFLOW_WRITER = new WorkflowLocal<>();
+
+  private EpochStream() {}
+
+  /**
+   * Writes {@code record} as one JSON value, from workflow code or an activity. It is committed if
+   * and only if Temporal records the completion of the calling attempt. In replay, queries and
+   * update validators the call writes nothing.
+   */
+  public static void write(Object record) {
+    getWriter().accept(record);
+  }
+
+  /**
+   * Returns {@link #write} bound to the caller. An activity's writer is thread-safe, so it can be
+   * passed to a model client's callback. A workflow's writer is for its workflow threads only.
+   */
+  public static Consumer<Object> getWriter() {
+    Consumer<Object> writer = THREAD_WRITER.get();
+    if (writer == null && WorkflowUnsafe.isWorkflowThread()) {
+      writer = WORKFLOW_WRITER.get();
+    }
+    if (writer == null) {
+      throw new IllegalStateException(
+          "EpochStream requires a workflow or activity thread of a worker with EpochStreamPlugin");
+    }
+    return writer;
+  }
+
+  static void setWorkflowWriter(Consumer<Object> writer) {
+    WORKFLOW_WRITER.set(writer);
+  }
+
+  /** Runs {@code body} with the calling thread's writes directed to {@code writer}. */
+  static <T> T callWithWriter(Consumer<Object> writer, Supplier<T> body) {
+    THREAD_WRITER.set(writer);
+    try {
+      return body.get();
+    } finally {
+      THREAD_WRITER.remove();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.epochstream.temporal;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.OutcomeSource;
+import io.epochstream.client.ResolverOptions;
+import io.temporal.common.SimplePlugin;
+import io.temporal.common.WorkflowExecutionHistory;
+import io.temporal.serviceclient.WorkflowServiceStubs;
+import io.temporal.serviceclient.WorkflowServiceStubsOptions;
+import io.temporal.worker.Worker;
+import io.temporal.worker.WorkerFactory;
+import io.temporal.worker.WorkerFactoryOptions;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects one Temporal {@link WorkerFactory} to an epochstream cluster, and runs a resolver while
+ * it is open. Register it on the service stubs, because it intercepts task completions:
+ *
+ * <pre>{@code
+ * var plugin = EpochStreamPlugin.builder("http://127.0.0.1:4437").build();
+ * var service = WorkflowServiceStubs.newServiceStubs(
+ *     WorkflowServiceStubsOptions.newBuilder().setPlugins(plugin).build());
+ * }</pre>
+ */
+public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseable {
+  private static final String NAME = "io.epochstream";
+
+  private final EpochStreamClient client;
+  private final ResolverOptions resolverOptions;
+  private final WorkflowStreams streams;
+  private final CompletionInterceptor completions;
+  private final OutputInterceptor outputInterceptor;
+  private final AtomicBoolean started = new AtomicBoolean();
+  private volatile @Nullable WorkflowServiceStubs service;
+
+  private EpochStreamPlugin(PluginBuilder builder) {
+    super(NAME);
+    HistoryReader history = new HistoryReader(this::getService);
+    OutcomeSource outcomes = new TemporalOutcomeSource(history);
+    client = builder.clientBuilder.outcomeSource(outcomes).build();
+    resolverOptions = builder.resolverOptions;
+    streams =
+        new WorkflowStreams(
+            client, history, outcomes, builder.streamNamer, builder.separateChildStreams);
+    OutputRegistry outputs = new OutputRegistry();
+    completions = new CompletionInterceptor(streams, outputs);
+    outputInterceptor = new OutputInterceptor(streams, outputs, completions, builder.objectMapper);
+  }
+
+  /** Starts a builder for the cluster at {@code url}, with commas between several nodes. */
+  public static PluginBuilder builder(String url) {
+    return builder(EpochStreamClient.builder().url(url));
+  }
+
+  /** Starts a builder with custom client settings. The plugin sets the outcome source. */
+  public static PluginBuilder builder(EpochStreamClient.Builder clientBuilder) {
+    return new PluginBuilder(clientBuilder);
+  }
+
+  /** Returns the plugin's client, for reading and administering streams. */
+  public EpochStreamClient getClient() {
+    return client;
+  }
+
+  private WorkflowServiceStubs getService() {
+    return requireNonNull(service, "the plugin is not registered on any WorkflowServiceStubs");
+  }
+
+  @Override
+  public void configureServiceStubs(WorkflowServiceStubsOptions.Builder builder) {
+    builder.addGrpcClientInterceptor(completions);
+  }
+
+  @Override
+  public WorkflowServiceStubs connectServiceClient(
+      WorkflowServiceStubsOptions options, Supplier<WorkflowServiceStubs> next) {
+    checkState(service == null, "each WorkflowServiceStubs needs its own EpochStreamPlugin");
+    service = next.get();
+    return getService();
+  }
+
+  @Override
+  public void configureWorkerFactory(WorkerFactoryOptions.Builder builder) {
+    SimplePlugin.newBuilder(NAME)
+        .addWorkerInterceptors(outputInterceptor)
+        .build()
+        .configureWorkerFactory(builder);
+  }
+
+  @Override
+  public void startWorkerFactory(WorkerFactory factory, Consumer<WorkerFactory> next) {
+    checkState(
+        Arrays.asList(
+                factory.getWorkflowClient().getWorkflowServiceStubs().getOptions().getPlugins())
+            .contains(this),
+        "register EpochStreamPlugin with WorkflowServiceStubsOptions.Builder.setPlugins");
+    // OutputRegistry depends on the SDK's per-run lock, whose scope is one factory.
+    checkState(
+        started.compareAndSet(false, true),
+        "each WorkerFactory needs its own EpochStreamPlugin and WorkflowServiceStubs");
+    client.startResolver(resolverOptions);
+    next.accept(factory);
+  }
+
+  @Override
+  public void replayWorkflowExecution(
+      Worker worker, WorkflowExecutionHistory history, ReplayCallback next) throws Exception {
+    // An explicit replay bypasses the per-run lock, and could displace a live task's output.
+    checkState(!started.get(), "replay histories on a WorkerFactory that has not been started");
+    next.replay(worker, history);
+  }
+
+  /** Stops the resolver and the client. Call it after the worker factory has terminated. */
+  @Override
+  public void close() {
+    streams.close();
+    client.close();
+  }
+
+  /** Collects the optional settings. All workers of a workflow must name streams alike. */
+  public static final class PluginBuilder {
+    private final EpochStreamClient.Builder clientBuilder;
+    private UnaryOperator<String> streamNamer = UnaryOperator.identity();
+    private boolean separateChildStreams;
+    private ObjectMapper objectMapper = new ObjectMapper();
+    private ResolverOptions resolverOptions = ResolverOptions.DEFAULT;
+
+    private PluginBuilder(EpochStreamClient.Builder clientBuilder) {
+      this.clientBuilder = clientBuilder;
+    }
+
+    /** Sets the injective function from workflow id to stream name. The default is the identity. */
+    public PluginBuilder streamNamer(UnaryOperator<String> streamNamer) {
+      this.streamNamer = requireNonNull(streamNamer, "streamNamer");
+      return this;
+    }
+
+    /**
+     * Gives each child workflow its own stream. It is off by default, so that one reader sees all
+     * output. Turn it on if children outlive their root. See journal/temporal-adapter.md.
+     */
+    public PluginBuilder separateChildStreams(boolean separateChildStreams) {
+      this.separateChildStreams = separateChildStreams;
+      return this;
+    }
+
+    /** Sets the serializer of records. */
+    public PluginBuilder objectMapper(ObjectMapper objectMapper) {
+      this.objectMapper = requireNonNull(objectMapper, "objectMapper");
+      return this;
+    }
+
+    public PluginBuilder resolverOptions(ResolverOptions resolverOptions) {
+      this.resolverOptions = requireNonNull(resolverOptions, "resolverOptions");
+      return this;
+    }
+
+    public EpochStreamPlugin build() {
+      return new EpochStreamPlugin(this);
+    }
+  }
+}

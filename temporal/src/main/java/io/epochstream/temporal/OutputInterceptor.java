@@ -1,0 +1,45 @@
+package io.epochstream.temporal;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkerInterceptorBase;
+import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
+
+/** Gives each workflow instance and each activity attempt its writer. */
+final class OutputInterceptor extends WorkerInterceptorBase {
+  private final WorkflowStreams streams;
+  private final OutputRegistry outputs;
+  private final CompletionInterceptor completions;
+  private final ObjectMapper objectMapper;
+
+  OutputInterceptor(
+      WorkflowStreams streams,
+      OutputRegistry outputs,
+      CompletionInterceptor completions,
+      ObjectMapper objectMapper) {
+    this.streams = streams;
+    this.outputs = outputs;
+    this.completions = completions;
+    this.objectMapper = objectMapper;
+  }
+
+  @Override
+  public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
+    return new WorkflowInterceptor(next, outputs, this::serializeRecord);
+  }
+
+  @Override
+  public ActivityInboundCallsInterceptor interceptActivity(ActivityInboundCallsInterceptor next) {
+    return new ActivityInterceptor(next, streams, outputs, completions, this::serializeRecord);
+  }
+
+  private byte[] serializeRecord(Object record) {
+    try {
+      return objectMapper.writeValueAsBytes(record);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "record is not serializable as JSON: " + record.getClass(), e);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.epochstream.temporal;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.epochstream.temporal.TestWorker.getActivityAttempt;
+import static io.epochstream.temporal.TestWorker.runActivity;
+import static io.epochstream.temporal.TestWorker.runLocalActivity;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.client.StreamReader;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.activity.Activity;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.client.WorkflowStub;
+import io.temporal.workflow.Async;
+import io.temporal.workflow.Promise;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class ActivityOutputTest extends TemporalTestBase {
+  private final CountDownLatch resumed = new CountDownLatch(1);
+
+  @Test
+  void retryWithdrawsTheFailedAttempt() {
+    worker.addScript(
+        "model",
+        () -> {
+          EpochStream.write("attempt " + getActivityAttempt());
+          awaitLatch(resumed);
+          checkState(getActivityAttempt() > 1, "injected failure");
+        });
+    try (StreamReader reader = openProvisionalReader()) {
+      startWorkflow(
+          () -> {
+            EpochStream.write("before");
+            runActivity("model");
+            EpochStream.write("after");
+          });
+      assertThat(readUntil(reader, "attempt 1")).endsWith("attempt 1");
+      waitForCommit("before");
+      resumed.countDown();
+      assertThat(readUntil(reader, "end:completed"))
+          .containsSubsequence("withdraw", "attempt 2", "after");
+    }
+    assertThat(readStream()).containsExactly("before", "attempt 2", "after", "end:completed");
+  }
+
+  @Test
+  void parallelActivitiesSurviveEachOtherAndAWorkflowTask() {
+    CountDownLatch lateStart = new CountDownLatch(1);
+    worker.addScript(
+        "late",
+        () -> {
+          awaitLatch(lateStart);
+          EpochStream.write("late");
+        });
+    worker.addScript(
+        "slow",
+        () -> {
+          EpochStream.write("slow 1");
+          awaitLatch(resumed);
+          Consumer<Object> writer = EpochStream.getWriter();
+          CompletableFuture.runAsync(() -> writer.accept("slow 2")).join();
+        });
+    worker.addScript("fast", () -> EpochStream.write("fast"));
+    startWorkflow(
+        () -> {
+          Promise<Void> late = Async.procedure(() -> runActivity("late"));
+          Promise<Void> slow = Async.procedure(() -> runActivity("slow"));
+          Async.procedure(() -> runActivity("fast")).get();
+          EpochStream.write("workflow");
+          Promise.allOf(late, slow).get();
+        });
+    waitForCommit("workflow");
+    resumed.countDown();
+    waitForCommit("slow 2");
+    lateStart.countDown();
+    assertThat(readStream())
+        .containsExactly("fast", "workflow", "slow 1", "slow 2", "late", "end:completed");
+  }
+
+  @Test
+  void localActivityCommitsOnceInProgramOrderDespiteAFailedWorkflowTask() {
+    AtomicInteger executionCount = new AtomicInteger();
+    worker.addScript(
+        "local",
+        () -> {
+          EpochStream.write("execution " + executionCount.incrementAndGet());
+          checkState(executionCount.get() > 1, "injected activity failure");
+        });
+    startWorkflow(
+        () -> {
+          EpochStream.write("before");
+          runLocalActivity("local", Duration.ofMinutes(1));
+          checkState(executionCount.get() > 2, "injected workflow task failure");
+          EpochStream.write("after");
+        });
+    assertThat(readStream()).containsExactly("before", "execution 3", "after", "end:completed");
+  }
+
+  @Test
+  void localActivityThatTimesOutAcrossTaskHeartbeatsIsNotCommitted() {
+    CountDownLatch zombieReturning = new CountDownLatch(1);
+    worker.addScript(
+        "local",
+        () -> {
+          if (getActivityAttempt() == 1) {
+            EpochStream.write("zombie");
+            awaitLatch(resumed);
+            zombieReturning.countDown();
+          } else {
+            resumed.countDown();
+            awaitLatch(zombieReturning);
+            // Lets the zombie's successful return reach the plugin first.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            EpochStream.write("retry");
+          }
+        });
+    startWorkflow(
+        options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(3)),
+        () -> {
+          EpochStream.write("before");
+          runLocalActivity("local", Duration.ofSeconds(3));
+          EpochStream.write("after");
+        });
+    assertThat(readStream()).containsExactly("before", "retry", "after", "end:completed");
+    assertThat(worker.getClient().fetchHistory(workflowId).getEvents())
+        .filteredOn(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void asynchronousCompletionAfterAWriteFailsTheActivity() {
+    worker.addScript(
+        "async",
+        () -> {
+          EpochStream.write("unstamped");
+          Activity.getExecutionContext().doNotCompleteOnReturn();
+        });
+    WorkflowStub workflow = startWorkflow(() -> runActivity("async"));
+    assertThatThrownBy(() -> workflow.getResult(Void.class))
+        .rootCause()
+        .hasMessageContaining("cannot complete asynchronously");
+    assertThat(readStream()).containsExactly("end:failed");
+  }
+}

@@ -1,0 +1,156 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.TestWorker.runActivity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.StreamAdmin;
+import io.epochstream.client.StreamReader;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
+import io.temporal.client.WorkflowStub;
+import io.temporal.failure.ApplicationFailure;
+import io.temporal.workflow.Workflow;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class RunChainTest extends TemporalTestBase {
+  private final AtomicInteger executionCount = new AtomicInteger();
+  private final CountDownLatch resumed = new CountDownLatch(1);
+
+  @Test
+  void continueAsNewKeepsTheStreamAndWithdrawsAnOrphanedActivity() {
+    worker.addScript("orphan", this::writeAndBlock);
+    worker.addScript("continue", () -> Workflow.continueAsNew("second run"));
+    worker.addScript("second run", () -> EpochStream.write("run 2"));
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              EpochStream.write("run 1");
+              runActivity("orphan");
+            });
+    try (StreamReader reader = openProvisionalReader()) {
+      readUntil(reader, "unfinished");
+      workflow.signal("runInSignal", "continue");
+      assertThat(readUntil(reader, "run 2")).endsWith("withdraw", "run 2");
+    }
+    resumed.countDown();
+    assertThat(readStream()).containsExactly("run 1", "run 2", "end:completed");
+  }
+
+  @Test
+  void workflowRetryAppendsAndOnlyTheLastFailureCloses() {
+    startWorkflow(
+        options ->
+            options.setRetryOptions(
+                TestWorker.FAST_RETRY.toBuilder().setMaximumAttempts(2).build()),
+        () -> {
+          EpochStream.write("run " + Workflow.getInfo().getAttempt());
+          throw ApplicationFailure.newFailure("injected failure", "Test");
+        });
+    assertThat(readStream()).containsExactly("run 1", "run 2", "end:failed");
+  }
+
+  @Test
+  void resetRunSupersedesLaterTasksOfItsBaseRun() {
+    worker.addScript("first", () -> EpochStream.write("run " + executionCount.incrementAndGet()));
+    worker.addScript(
+        "second",
+        () -> {
+          if (executionCount.get() == 1) {
+            writeAndBlock();
+          }
+        });
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              runActivity("first");
+              runActivity("second");
+            });
+    waitForUnfinishedRecord();
+    resetToFirstTask(workflow);
+    resumed.countDown();
+    assertThat(readStream()).containsExactly("run 1", "run 2", "end:completed");
+  }
+
+  @Test
+  void resetOfAnEndedWorkflowProceedsOnceItsStreamIsDeleted() {
+    WorkflowStub workflow =
+        startWorkflow(
+            options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(3)),
+            () -> EpochStream.write("reset count " + executionCount.get()));
+    assertThat(readStream()).containsExactly("reset count 0", "end:completed");
+    client.getAdmin().deleteStream(workflowId, StreamAdmin.ANY_INCARNATION).join();
+    executionCount.incrementAndGet();
+    resetToFirstTask(workflow);
+    assertThat(readStream()).containsExactly("reset count 1", "end:completed");
+  }
+
+  @Test
+  void terminationWithdrawsTheRunningActivityAndCloses() {
+    enableResolver();
+    worker.addScript("model", this::writeAndBlock);
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              EpochStream.write("start");
+              runActivity("model");
+            });
+    waitForUnfinishedRecord();
+    workflow.terminate("test");
+    assertThat(readStream()).containsExactly("start", "end:terminated");
+    resumed.countDown();
+  }
+
+  @Test
+  void executionTimeoutClosesAnIdleStream() {
+    enableResolver();
+    startWorkflow(
+        options -> options.setWorkflowExecutionTimeout(Duration.ofSeconds(12)),
+        () -> {
+          EpochStream.write("start");
+          Workflow.await(() -> false);
+        });
+    assertThat(readStream()).containsExactly("start", "end:timed-out");
+  }
+
+  private void writeAndBlock() {
+    EpochStream.write("unfinished");
+    awaitLatch(resumed);
+  }
+
+  private void waitForUnfinishedRecord() {
+    try (StreamReader reader = openProvisionalReader()) {
+      readUntil(reader, "unfinished");
+    }
+  }
+
+  private void resetToFirstTask(WorkflowStub workflow) {
+    long eventId =
+        worker
+            .getClient()
+            .streamHistory(workflowId)
+            .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
+            .findFirst()
+            .orElseThrow()
+            .getEventId();
+    worker
+        .getClient()
+        .getWorkflowServiceStubs()
+        .blockingStub()
+        .resetWorkflowExecution(
+            ResetWorkflowExecutionRequest.newBuilder()
+                .setNamespace("default")
+                .setWorkflowExecution(workflow.getExecution())
+                .setWorkflowTaskFinishEventId(eventId)
+                .setRequestId(UUID.randomUUID().toString())
+                .build());
+  }
+}

@@ -1,0 +1,133 @@
+package io.epochstream.temporal;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.StreamReader;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.RecordBatch;
+import io.temporal.client.WorkflowOptions;
+import io.temporal.client.WorkflowStub;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Gives each test a workflow id, which is also its task queue and its stream. */
+@ExtendWith(TestServers.Extension.class)
+@Timeout(120)
+abstract class TemporalTestBase {
+  final String workflowId = "test/" + UUID.randomUUID();
+  TestServers servers;
+  @AutoClose EpochStreamClient client;
+  @AutoClose TestWorker worker;
+
+  /**
+   * The default worker's resolver is idle, so that it cannot hide a missing commit, abort or close.
+   */
+  @BeforeEach
+  void connectClients(TestServers servers) {
+    this.servers = servers;
+    client = EpochStreamClient.builder().url(servers.getClusterUrl()).build();
+    replaceWorker(createPluginBuilder());
+  }
+
+  EpochStreamPlugin.PluginBuilder createPluginBuilder() {
+    return EpochStreamPlugin.builder(servers.getClusterUrl())
+        .resolverOptions(TestWorker.IDLE_RESOLVER);
+  }
+
+  void enableResolver() {
+    replaceWorker(createPluginBuilder().resolverOptions(TestWorker.FAST_RESOLVER));
+  }
+
+  void replaceWorker(EpochStreamPlugin.PluginBuilder plugin) {
+    if (worker != null) {
+      worker.close();
+    }
+    worker = new TestWorker(servers.getTemporalTarget(), plugin.build(), workflowId);
+  }
+
+  WorkflowStub startWorkflow(Runnable script) {
+    return startWorkflow(options -> options, script);
+  }
+
+  WorkflowStub startWorkflow(UnaryOperator<WorkflowOptions.Builder> customizer, Runnable script) {
+    worker.addScript("main", script);
+    worker.start();
+    return submitWorkflow(customizer);
+  }
+
+  WorkflowStub submitWorkflow(UnaryOperator<WorkflowOptions.Builder> customizer) {
+    var options = WorkflowOptions.newBuilder().setWorkflowId(workflowId).setTaskQueue(workflowId);
+    WorkflowStub workflow =
+        worker
+            .getClient()
+            .newUntypedWorkflowStub("ScriptedWorkflow", customizer.apply(options).build());
+    workflow.start("main");
+    return workflow;
+  }
+
+  /** Returns the committed records, then {@code end:} and the end marker's reason. */
+  List<String> readStream() {
+    return readStream(workflowId);
+  }
+
+  List<String> readStream(String stream) {
+    List<String> items = new ArrayList<>();
+    try (StreamReader reader = client.openReader(stream)) {
+      reader.forEachRemaining(event -> items.addAll(describeEvent(event)));
+    }
+    return items;
+  }
+
+  StreamReader openProvisionalReader() {
+    return client.openReader(workflowId, TailView.PROVISIONAL, TailPosition.START);
+  }
+
+  void waitForCommit(String record) {
+    try (StreamReader reader = client.openReader(workflowId)) {
+      readUntil(reader, record);
+    }
+  }
+
+  static List<String> readUntil(StreamReader reader, String expectedItem) {
+    List<String> items = new ArrayList<>();
+    while (!items.contains(expectedItem)) {
+      items.addAll(describeEvent(reader.next()));
+    }
+    return items;
+  }
+
+  private static List<String> describeEvent(TailEvent event) {
+    if (event instanceof TailEvent.Records committed) {
+      return decodeRecords(committed.records());
+    } else if (event instanceof TailEvent.Provisional provisional) {
+      return decodeRecords(provisional.records());
+    } else if (event instanceof TailEvent.End end) {
+      return List.of("end:" + end.reason());
+    }
+    return event instanceof TailEvent.Withdraw ? List.of("withdraw") : List.of();
+  }
+
+  private static List<String> decodeRecords(RecordBatch batch) {
+    return batch.toList().stream()
+        .map(record -> new String(record, UTF_8).replace("\"", ""))
+        .toList();
+  }
+
+  static void awaitLatch(CountDownLatch latch) {
+    checkState(
+        Uninterruptibles.awaitUninterruptibly(latch, Duration.ofMinutes(1)), "the latch timed out");
+  }
+}

@@ -1,0 +1,181 @@
+package io.epochstream.temporal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.client.ResolverOptions;
+import io.grpc.ClientInterceptor;
+import io.temporal.activity.Activity;
+import io.temporal.activity.ActivityInterface;
+import io.temporal.activity.ActivityOptions;
+import io.temporal.activity.LocalActivityOptions;
+import io.temporal.client.WorkflowClient;
+import io.temporal.common.RetryOptions;
+import io.temporal.serviceclient.WorkflowServiceStubs;
+import io.temporal.serviceclient.WorkflowServiceStubsOptions;
+import io.temporal.worker.Worker;
+import io.temporal.worker.WorkerFactory;
+import io.temporal.worker.WorkerOptions;
+import io.temporal.workflow.QueryMethod;
+import io.temporal.workflow.SignalMethod;
+import io.temporal.workflow.UpdateMethod;
+import io.temporal.workflow.UpdateValidatorMethod;
+import io.temporal.workflow.Workflow;
+import io.temporal.workflow.WorkflowInterface;
+import io.temporal.workflow.WorkflowMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** A worker whose workflow and activity bodies are lambdas that a test registers by name. */
+public final class TestWorker implements AutoCloseable {
+  static final ResolverOptions FAST_RESOLVER =
+      new ResolverOptions(
+          Duration.ofMillis(100), Duration.ofMillis(100), Duration.ofMillis(200), 1000);
+  static final ResolverOptions IDLE_RESOLVER =
+      new ResolverOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofHours(1), 0);
+  static final RetryOptions FAST_RETRY =
+      RetryOptions.newBuilder()
+          .setInitialInterval(Duration.ofMillis(10))
+          .setMaximumAttempts(100)
+          .build();
+
+  @WorkflowInterface
+  public interface ScriptedWorkflow {
+    @WorkflowMethod
+    void runScript(String name);
+
+    @SignalMethod
+    void runInSignal(String name);
+
+    @QueryMethod
+    String writeInQuery();
+
+    @UpdateMethod
+    void writeInUpdate(boolean valid);
+
+    @UpdateValidatorMethod(updateName = "writeInUpdate")
+    void writeInValidator(boolean valid);
+  }
+
+  @ActivityInterface
+  public interface ScriptedActivity {
+    void runScript(String name);
+  }
+
+  private final Map<String, Runnable> scripts = new ConcurrentHashMap<>();
+  private final EpochStreamPlugin plugin;
+  private final WorkerFactory factory;
+
+  /** The {@code interceptors} run between the plugin and the server. */
+  TestWorker(
+      String temporalTarget,
+      EpochStreamPlugin plugin,
+      String taskQueue,
+      ClientInterceptor... interceptors) {
+    this.plugin = plugin;
+    var service =
+        WorkflowServiceStubs.newServiceStubs(
+            WorkflowServiceStubsOptions.newBuilder()
+                .setTarget(temporalTarget)
+                .setGrpcClientInterceptors(List.of(interceptors))
+                .setPlugins(plugin)
+                .build());
+    factory = WorkerFactory.newInstance(WorkflowClient.newInstance(service));
+    Worker worker =
+        factory.newWorker(
+            taskQueue,
+            WorkerOptions.newBuilder()
+                .setDefaultDeadlockDetectionTimeout(60_000)
+                // Each open poll of a paused worker holds a task until its timeout.
+                .setMaxConcurrentActivityTaskPollers(1)
+                .setMaxConcurrentWorkflowTaskPollers(2)
+                .setStickyQueueScheduleToStartTimeout(Duration.ofSeconds(1))
+                .build());
+    worker.registerWorkflowImplementationFactory(
+        ScriptedWorkflow.class, WorkflowImplementation::new);
+    worker.registerActivitiesImplementations((ScriptedActivity) name -> scripts.get(name).run());
+  }
+
+  void addScript(String name, Runnable script) {
+    scripts.put(name, script);
+  }
+
+  void start() {
+    factory.start();
+  }
+
+  WorkflowClient getClient() {
+    return factory.getWorkflowClient();
+  }
+
+  static void runActivity(String name) {
+    runActivity(name, Duration.ofMinutes(2));
+  }
+
+  static void runActivity(String name, Duration timeout) {
+    Workflow.newActivityStub(
+            ScriptedActivity.class,
+            ActivityOptions.newBuilder()
+                .setStartToCloseTimeout(timeout)
+                .setRetryOptions(FAST_RETRY)
+                .build())
+        .runScript(name);
+  }
+
+  static void runLocalActivity(String name, Duration timeout) {
+    Workflow.newLocalActivityStub(
+            ScriptedActivity.class,
+            LocalActivityOptions.newBuilder()
+                .setStartToCloseTimeout(timeout)
+                .setRetryOptions(FAST_RETRY)
+                .build())
+        .runScript(name);
+  }
+
+  static void runChild(String name) {
+    Workflow.newChildWorkflowStub(ScriptedWorkflow.class).runScript(name);
+  }
+
+  static int getActivityAttempt() {
+    return Activity.getExecutionContext().getInfo().getAttempt();
+  }
+
+  @Override
+  public void close() {
+    factory.shutdownNow();
+    factory.awaitTermination(30, TimeUnit.SECONDS);
+    plugin.close();
+    getClient().getWorkflowServiceStubs().shutdownNow();
+  }
+
+  public final class WorkflowImplementation implements ScriptedWorkflow {
+    @Override
+    public void runScript(String name) {
+      scripts.get(name).run();
+    }
+
+    @Override
+    public void runInSignal(String name) {
+      runScript(name);
+    }
+
+    @Override
+    public String writeInQuery() {
+      EpochStream.write("query");
+      return "result";
+    }
+
+    @Override
+    public void writeInUpdate(boolean valid) {
+      EpochStream.write("update");
+    }
+
+    @Override
+    public void writeInValidator(boolean valid) {
+      EpochStream.write("validator");
+      checkArgument(valid, "invalid update");
+    }
+  }
+}
