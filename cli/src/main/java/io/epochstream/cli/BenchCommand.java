@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
-import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Doubles;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.measure.Json;
@@ -21,8 +20,8 @@ import io.epochstream.bench.workload.ProducerGroup;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
+import io.epochstream.server.node.CommandLines;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -84,7 +84,9 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "URLS",
       split = ",",
       description = "All nodes of a running cluster. Without it, a local cluster is started.")
-  private List<HostAndPort> addresses = new ArrayList<>();
+  private List<String> addresses = new ArrayList<>();
+
+  @Mixin CredentialOptions credentialOptions = new CredentialOptions();
 
   @Option(names = "--report", paramLabel = "FILE", description = "Writes the report as JSON.")
   private @Nullable Path reportFile;
@@ -215,7 +217,8 @@ final class BenchCommand implements Callable<Integer> {
     checkEmpty("--data-dir", dataDirectory);
     return new RunOptions(
         target,
-        addresses.stream().distinct().map(address -> URI.create("http://" + address)).toList(),
+        addresses.stream().map(CommandLines::parseUrl).distinct().toList(),
+        credentialOptions.getCredentials(),
         new Target.Topology(machineCount, nodeCount),
         dataDirectory,
         historyDirectory,

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.Epoch;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -43,8 +45,16 @@ final class ClientOptions {
   @Option(names = "--json", description = "Print one JSON object per line.")
   boolean json;
 
+  @Mixin CredentialOptions credentialOptions = new CredentialOptions();
+
   EpochStreamClient createClient() {
-    return EpochStreamClient.builder().url(url).requestTimeout(Duration.ofSeconds(10)).build();
+    Credentials credentials = credentialOptions.getCredentials();
+    return EpochStreamClient.builder()
+        .url(url)
+        .token(credentials.token())
+        .tlsCaFile(credentials.tlsCaFile())
+        .requestTimeout(Duration.ofSeconds(10))
+        .build();
   }
 
   /** Runs one administrative request and returns its result. */

@@ -4,9 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.controller.ClusterStatus;
+import io.epochstream.server.node.CommandLines;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -19,14 +20,18 @@ import java.util.List;
  */
 final class ClusterApi {
   private final ClientOptions options;
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(3))
-          .build();
+  private final Credentials credentials;
+  private final HttpClient client;
 
   ClusterApi(ClientOptions options) {
     this.options = options;
+    credentials = options.credentialOptions.getCredentials();
+    client =
+        credentials
+            .createHttpClient()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(3))
+            .build();
   }
 
   List<String> listUrls() {
@@ -41,7 +46,8 @@ final class ClusterApi {
     List<String> failures = new ArrayList<>();
     for (String url : listUrls()) {
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(URI.create(url).resolve(path))
+          credentials
+              .createHttpRequest(CommandLines.parseUrl(url).resolve(path))
               .timeout(Duration.ofSeconds(15))
               .method(method, HttpRequest.BodyPublishers.noBody());
       try {

@@ -1,5 +1,7 @@
 package io.epochstream.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
@@ -48,6 +50,9 @@ final class DevCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    checkArgument(
+        serverOptions.stream().noneMatch(option -> option.startsWith("--tls-")),
+        "dev does not support TLS; start the nodes with 'epochstream server'");
     int machines = machineCount != null ? machineCount : Math.min(3, nodeCount);
     int replicas = replicationFactor != null ? replicationFactor : (machines < 3 ? 1 : 3);
     LocalClusterSettings settings =

@@ -25,8 +25,9 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       StreamCommand.class,
       AttemptCommand.class,
-      ClusterCommand.class,
       SimulateScaleCommand.class,
+      ClusterCommand.class,
+      TokenCommand.class,
     })
 public final class Main implements IVersionProvider {
   public static void main(String[] arguments) {

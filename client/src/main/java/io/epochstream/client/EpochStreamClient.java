@@ -16,7 +16,9 @@ import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
+import io.epochstream.runtime.netty.TransportSecurity;
 import java.net.URI;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +29,8 @@ import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread-safe client of a cluster. It owns one I/O thread, and handles routing, batching,
@@ -49,7 +53,7 @@ public final class EpochStreamClient implements AutoCloseable {
   private final AsyncClient delegate;
   private final StreamAdmin admin;
 
-  private EpochStreamClient(Builder builder) {
+  private EpochStreamClient(Builder builder, TransportSecurity security) {
     // The queue holds at most one call per open attempt and one page per resolver scan.
     outcomeExecutor =
         new ThreadPoolExecutor(
@@ -65,7 +69,7 @@ public final class EpochStreamClient implements AutoCloseable {
     outcomeExecutor.allowCoreThreadTimeOut(true);
     NettyEventLoop loop = thread.getLoop();
     ClusterChannel channel =
-        new RoutingChannel(loop, new NettyNetwork(loop), builder.seeds, builder.options);
+        new RoutingChannel(loop, new NettyNetwork(loop, security), builder.seeds, builder.options);
     delegate =
         new AsyncClient(
             loop, channel, builder.outcomeSource, outcomeExecutor, builder.maxBufferBytes);
@@ -138,11 +142,15 @@ public final class EpochStreamClient implements AutoCloseable {
     private OutcomeSource outcomeSource = OutcomeSource.NONE;
     private long maxBufferBytes = AsyncClient.DEFAULT_MAX_BUFFER_BYTES;
 
+    private boolean usesTls;
+    private @Nullable Path tlsCaFile;
+
     private Builder() {}
 
     /**
      * Adds nodes through which the client discovers the cluster: {@code http://host:port} or {@code
-     * host:port}, with commas between several.
+     * host:port}, with commas between several. After an {@code https://} URL, all connections use
+     * TLS.
      */
     public Builder url(String url) {
       Splitter.on(',').trimResults().split(url).forEach(item -> seeds.add(parseSeed(item)));
@@ -158,8 +166,9 @@ public final class EpochStreamClient implements AutoCloseable {
       return this;
     }
 
-    private static HostAndPort parseSeed(String url) {
-      String authority = url.replaceFirst("^http://", "").replaceFirst("/$", "");
+    private HostAndPort parseSeed(String url) {
+      usesTls |= url.startsWith("https://");
+      String authority = url.replaceFirst("^https?://", "").replaceFirst("/$", "");
       checkArgument(
           authority.matches("[^/?#@:\\s][^/?#@\\s]*"),
           "url must have the form http://host:port: '%s'",
@@ -204,10 +213,29 @@ public final class EpochStreamClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Sets a source of tokens, for a client that outlives them. It is called for each new
+     * connection, on the I/O thread, so it must not block or throw.
+     */
+    public Builder tokenSupplier(Supplier<String> supplier) {
+      options = options.withTokenSupplier(supplier);
+      return this;
+    }
+
+    /**
+     * Sets the PEM certificates that verify {@code https://} nodes. The default is the JDK's trust
+     * store.
+     */
+    public Builder tlsCaFile(@Nullable Path file) {
+      tlsCaFile = file;
+      return this;
+    }
+
     /** Creates the client. It connects on first use. */
     public EpochStreamClient build() {
       checkState(!seeds.isEmpty(), "url is required");
-      return new EpochStreamClient(this);
+      return new EpochStreamClient(
+          this, usesTls ? TransportSecurity.createTlsClient(tlsCaFile) : TransportSecurity.NONE);
     }
   }
 }

@@ -17,6 +17,9 @@ public interface Connection {
   /** Returns the number of bytes passed to {@link #send} that the socket has not yet accepted. */
   long getPendingBytes();
 
+  /** Closes the connection on a later frame above {@code byteCount}, where frames are buffered. */
+  default void setMaxFrameBytes(int byteCount) {}
+
   /** Closes the connection. {@link ConnectionHandler#onClose} follows in a later task. */
   void close();
 }

@@ -21,6 +21,11 @@ public interface Target {
   /** Returns the value of {@code --target}. */
   String getName();
 
+  /** Returns a target that presents {@code credentials} to running servers, if it supports them. */
+  default Target withCredentials(Credentials credentials) {
+    return this;
+  }
+
   /** Starts servers on this machine, with their files in {@code dataDirectory}. */
   Deployment startServers(
       Workload workload, Topology topology, CpuAllocation cpus, Path dataDirectory)

@@ -1,5 +1,6 @@
 package io.epochstream.bench.generator;
 
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.workload.Workload;
 import java.net.URI;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ public record GeneratorPlan(
     Workload workload,
     String target,
     List<URI> urls,
+    Credentials credentials,
     String streamPrefix,
     List<Integer> partitionIndexes,
     int partitionCount,

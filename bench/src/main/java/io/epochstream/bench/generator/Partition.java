@@ -71,7 +71,7 @@ final class Partition implements EngineListener {
                 .putInt(index)
                 .hash()
                 .asLong());
-    Target target = Target.getByName(plan.target());
+    Target target = Target.getByName(plan.target()).withCredentials(plan.credentials());
     history =
         plan.historyDirectory() == null
             ? History.create(loop::nanoTime)

@@ -55,6 +55,7 @@ final class GeneratorLayout {
               workload,
               options.target(),
               urls,
+              options.credentials(),
               runId,
               indexes,
               threadCount * part.count(),

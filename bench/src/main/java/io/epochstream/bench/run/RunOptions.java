@@ -1,5 +1,6 @@
 package io.epochstream.bench.run;
 
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.schedule.PartitionId;
 import java.net.URI;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record RunOptions(
     String target,
     List<URI> urls,
+    Credentials credentials,
     Target.Topology topology,
     @Nullable Path dataDirectory,
     @Nullable Path historyDirectory,
@@ -31,6 +33,7 @@ public record RunOptions(
     return new RunOptions(
         target,
         urls,
+        credentials,
         topology,
         dataDirectory == null ? null : dataDirectory.resolve(name),
         historyDirectory == null ? null : historyDirectory.resolve(name),

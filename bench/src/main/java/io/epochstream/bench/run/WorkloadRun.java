@@ -44,7 +44,7 @@ public final class WorkloadRun {
 
   /** Runs the workload. Temporary server files are kept after a violation or a failure. */
   public RunSamples collectSamples() throws IOException, InterruptedException {
-    Target target = Target.getByName(options.target());
+    Target target = Target.getByName(options.target()).withCredentials(options.credentials());
     if (!options.urls().isEmpty()) {
       Instant startTime = options.startTime() == null ? Instant.now() : options.startTime();
       try (Deployment deployment = target.attachToServers(options.urls())) {

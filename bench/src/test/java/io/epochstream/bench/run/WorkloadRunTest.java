@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.bench.backend.CpuAllocation;
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.measure.Json;
@@ -38,6 +39,7 @@ class WorkloadRunTest {
         new RunOptions(
             "epochstream",
             List.of(),
+            Credentials.NONE,
             TOPOLOGY,
             directory.resolve("data"),
             history,
@@ -73,6 +75,7 @@ class WorkloadRunTest {
             new RunOptions(
                 "epochstream",
                 servers.getUrls(),
+                Credentials.NONE,
                 TOPOLOGY,
                 null,
                 null,

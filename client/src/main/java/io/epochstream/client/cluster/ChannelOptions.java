@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * The settings of a {@link RoutingChannel}.
@@ -13,21 +14,21 @@ import java.time.Duration;
  * @param requestTimeout how long a request is resent before it fails with {@code UNAVAILABLE}
  * @param overloadTimeout how long a request is resent after {@code OVERLOADED}
  * @param subscriptionTimeout how long a subscription may be without a responsive leader
- * @param token the credential for the handshake, or empty
+ * @param token supplies the credential for each handshake, or ""
  */
 public record ChannelOptions(
     Duration linger,
     Duration requestTimeout,
     Duration overloadTimeout,
     Duration subscriptionTimeout,
-    String token) {
+    Supplier<String> token) {
   public static final ChannelOptions DEFAULT =
       new ChannelOptions(
           Duration.ofMillis(5),
           Duration.ofSeconds(30),
           Duration.ofSeconds(30),
           Duration.ofSeconds(5),
-          "");
+          () -> "");
 
   public ChannelOptions {
     checkArgument(
@@ -64,6 +65,11 @@ public record ChannelOptions(
   }
 
   public ChannelOptions withToken(String value) {
+    requireNonNull(value, "token");
+    return withTokenSupplier(() -> value);
+  }
+
+  public ChannelOptions withTokenSupplier(Supplier<String> value) {
     return new ChannelOptions(linger, requestTimeout, overloadTimeout, subscriptionTimeout, value);
   }
 

@@ -278,7 +278,9 @@ final class Topology {
     } else if (!closed && endpoint.mayConnect(loop.nanoTime())) {
       Hello hello =
           new Hello(
-              options.token(), !options.linger().isZero(), table == null ? -1 : table.version());
+              options.token().get(),
+              !options.linger().isZero(),
+              table == null ? -1 : table.version());
       NodeConnection connection =
           new NodeConnection(loop, network, this, endpoint, hello, options.linger().toNanos());
       endpoint.setConnection(connection);

@@ -9,8 +9,11 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -30,6 +33,7 @@ public final class FramedConnection implements Connection {
   private @Nullable ConnectionHandler handler;
   private @Nullable Channel channel;
   private boolean closed;
+  private volatile int maxFrameBytes = MAX_FRAME_BYTES;
 
   FramedConnection(NettyEventLoop loop, @Nullable ConnectionHandler handler) {
     this.loop = loop;
@@ -55,11 +59,7 @@ public final class FramedConnection implements Connection {
       return;
     }
     channel = connectedChannel;
-    connectedChannel
-        .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-            new FrameDispatcher());
+    connectedChannel.pipeline().addLast(new FrameDecoder(), new FrameDispatcher());
     connectedChannel.closeFuture().addListener(future -> close());
     while (!framesBeforeConnect.isEmpty()) {
       writeFrame(framesBeforeConnect.remove());
@@ -96,6 +96,11 @@ public final class FramedConnection implements Connection {
   }
 
   @Override
+  public void setMaxFrameBytes(int byteCount) {
+    maxFrameBytes = byteCount;
+  }
+
+  @Override
   public long getPendingBytes() {
     return pendingBytes.get();
   }
@@ -119,6 +124,24 @@ public final class FramedConnection implements Connection {
     loop.execute(() -> requireNonNull(handler).onClose());
   }
 
+  /** Checks each length against the current limit before the frame is buffered. */
+  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    FrameDecoder() {
+      super(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    }
+
+    @Override
+    protected long getUnadjustedFrameLength(
+        ByteBuf input, int offset, int length, ByteOrder order) {
+      long frameBytes = super.getUnadjustedFrameLength(input, offset, length, order);
+      if (frameBytes > maxFrameBytes) {
+        throw new TooLongFrameException(
+            "the frame has " + frameBytes + " bytes, the limit is " + maxFrameBytes);
+      }
+      return frameBytes;
+    }
+  }
+
   private final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
@@ -129,7 +152,9 @@ public final class FramedConnection implements Connection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (!closed && !(cause instanceof IOException)) {
+      if (cause instanceof DecoderException) {
+        ConnectionLog.logFailure(context.channel().remoteAddress(), cause.getMessage());
+      } else if (!closed && !(cause instanceof IOException)) {
         LOG.warn("Closing the connection with {}", context.channel().remoteAddress(), cause);
       }
       FramedConnection.this.close();

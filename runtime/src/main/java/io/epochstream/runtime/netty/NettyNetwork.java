@@ -8,6 +8,7 @@ import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -15,6 +16,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** Opens TCP connections that belong to one {@link NettyEventLoop}. */
 public final class NettyNetwork implements Network {
@@ -26,7 +29,14 @@ public final class NettyNetwork implements Network {
 
   private final NettyEventLoop loop;
 
+  private final TransportSecurity security;
+
   public NettyNetwork(NettyEventLoop loop) {
+    this(loop, TransportSecurity.NONE);
+  }
+
+  public NettyNetwork(NettyEventLoop loop, TransportSecurity security) {
+    this.security = security;
     this.loop = loop;
   }
 
@@ -36,6 +46,34 @@ public final class NettyNetwork implements Network {
     Executor executor = InetAddresses.isInetAddress(address.getHost()) ? loop : RESOLVER;
     executor.execute(() -> openChannel(address, service, connection));
     return connection;
+  }
+
+  private void startHandshake(
+      Channel channel, HostAndPort address, Service service, FramedConnection connection) {
+    security.addClientTls(channel, address);
+    var secrets = security.clusterSecrets();
+    if (secrets == null) {
+      channel.write(Unpooled.copyInt(Preamble.encode(service)));
+      connection.attachChannel(channel);
+      return;
+    }
+    Future<?> timeout =
+        channel
+            .eventLoop()
+            .schedule(() -> channel.close(), CONNECT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(closed -> connection.close());
+    channel
+        .pipeline()
+        .addLast(
+            new NodeHandshake(
+                NodeHandshake.Role.INITIATOR,
+                secrets.get(),
+                () -> {
+                  timeout.cancel(false);
+                  connection.attachChannel(channel);
+                }));
+    channel.writeAndFlush(
+        Unpooled.copyInt(Preamble.encode(service) | Preamble.NODE_HANDSHAKE_FLAG));
   }
 
   private void openChannel(HostAndPort address, Service service, FramedConnection connection) {
@@ -56,8 +94,7 @@ public final class NettyNetwork implements Network {
     connecting.addListener(
         future -> {
           if (future.isSuccess()) {
-            connecting.channel().write(Unpooled.copyInt(Preamble.encode(service)));
-            connection.attachChannel(connecting.channel());
+            startHandshake(connecting.channel(), address, service, connection);
           } else {
             connection.close();
           }

@@ -1,5 +1,6 @@
 package io.epochstream.runtime.netty;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
@@ -11,10 +12,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
@@ -26,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** Accepts connections on one port, and hands each to the endpoint that its first bytes select. */
 public final class PortListener implements AutoCloseable {
   private static final long FIRST_BYTES_TIMEOUT_SECONDS = 30;
+
+  private static final byte TLS_HANDSHAKE_BYTE = 0x16;
+  private static final AttributeKey<Boolean> AUTHENTICATED_NODE =
+      AttributeKey.valueOf(PortListener.class, "authenticatedNode");
 
   private final Channel serverChannel;
 
@@ -50,8 +59,46 @@ public final class PortListener implements AutoCloseable {
     Endpoint selectEndpoint(@Nullable Service service);
   }
 
+  /**
+   * Returns whether the other end of an accepted channel has proved that it holds a cluster secret.
+   */
+  public static boolean isAuthenticatedNode(Channel channel) {
+    return channel.hasAttr(AUTHENTICATED_NODE);
+  }
+
+  /**
+   * Answers a channel without an HTTP codec with {@code status} and ASCII {@code detail}, and
+   * closes it.
+   */
+  public static void refuseHttpConnection(Channel channel, String status, String detail) {
+    String response =
+        "HTTP/1.1 "
+            + status
+            + "\r\nConnection: close\r\nContent-Type: text/plain\r\nContent-Length: "
+            + (detail.length() + 1)
+            + "\r\n\r\n"
+            + detail
+            + "\n";
+    channel
+        .writeAndFlush(Unpooled.copiedBuffer(response, US_ASCII))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
   public static PortListener bind(
       NettyEventLoop acceptLoop, HostAndPort address, EndpointSelector selector)
+      throws IOException {
+    return bind(acceptLoop, address, TransportSecurity.NONE, selector);
+  }
+
+  /**
+   * Completes the handshakes that {@code security} requires on {@code acceptLoop}, before {@code
+   * selector} sees a connection.
+   */
+  public static PortListener bind(
+      NettyEventLoop acceptLoop,
+      HostAndPort address,
+      TransportSecurity security,
+      EndpointSelector selector)
       throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
@@ -64,7 +111,7 @@ public final class PortListener implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new ProtocolDetector(selector));
+                    channel.pipeline().addLast(new ProtocolDetector(security, selector));
                   }
                 })
             .bind(address.getHost(), address.getPort())
@@ -87,11 +134,14 @@ public final class PortListener implements AutoCloseable {
   }
 
   private static final class ProtocolDetector extends ChannelInboundHandlerAdapter {
+    private final TransportSecurity security;
     private final EndpointSelector selector;
     private final ByteBuf received = Unpooled.buffer(0);
     private @Nullable Future<?> timeout;
+    private @Nullable Service service;
 
-    ProtocolDetector(EndpointSelector selector) {
+    ProtocolDetector(TransportSecurity security, EndpointSelector selector) {
+      this.security = security;
       this.selector = selector;
     }
 
@@ -118,21 +168,79 @@ public final class PortListener implements AutoCloseable {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       Channel channel = context.channel();
-      if (received.readableBytes() < Preamble.SIZE_BYTES || !channel.config().isAutoRead()) {
+      if (!channel.config().isAutoRead() || !advanceHandshake(context)) {
         return;
-      }
-      Service service = null;
-      if (received.getByte(0) == Preamble.FIRST_BYTE) {
-        service = Preamble.decode(received.readInt());
-        if (service == null) {
-          context.close();
-          return;
-        }
       }
       Endpoint endpoint = selector.selectEndpoint(service);
       requireNonNull(timeout).cancel(false);
       channel.config().setAutoRead(false);
       channel.deregister().addListener(future -> registerChannel(channel, endpoint));
+    }
+
+    /** Returns whether the service is known and the other end may use it. */
+    private boolean advanceHandshake(ChannelHandlerContext context) {
+      if (service != null) {
+        return isAuthenticatedNode(context.channel());
+      }
+      if (received.readableBytes() < Preamble.SIZE_BYTES) {
+        return false;
+      }
+      SslContext tls = security.serverTls();
+      if (tls != null && context.pipeline().get(SslHandler.class) == null) {
+        startTls(context.channel(), tls);
+        return false;
+      }
+      return received.getByte(0) != Preamble.FIRST_BYTE
+          || acceptPreamble(context, received.readInt());
+    }
+
+    private void startTls(Channel channel, SslContext tls) {
+      if (received.getByte(0) != TLS_HANDSHAKE_BYTE) {
+        channel.config().setAutoRead(false);
+        if (received.getByte(0) == Preamble.FIRST_BYTE) {
+          ConnectionLog.logFailure(
+              channel.remoteAddress(),
+              "this port requires TLS; a client needs an https:// URL, and a node --tls-certificate");
+          channel.close();
+        } else {
+          refuseHttpConnection(channel, "400 Bad Request", "this port requires TLS; use https://");
+        }
+        return;
+      }
+      ByteBuf clientHello = received.copy();
+      received.clear();
+      channel
+          .pipeline()
+          .addFirst(tls.newHandler(channel.alloc()))
+          .fireChannelRead(clientHello)
+          .fireChannelReadComplete();
+    }
+
+    private boolean acceptPreamble(ChannelHandlerContext context, int preamble) {
+      service = Preamble.decode(preamble & ~Preamble.NODE_HANDSHAKE_FLAG);
+      boolean offersHandshake = (preamble & Preamble.NODE_HANDSHAKE_FLAG) != 0;
+      var secrets = security.clusterSecrets();
+      if (service == null) {
+        context.close();
+      } else if (offersHandshake && secrets != null) {
+        context
+            .pipeline()
+            .addBefore(
+                context.name(),
+                null,
+                new NodeHandshake(
+                    NodeHandshake.Role.ACCEPTOR,
+                    secrets.get(),
+                    () -> context.channel().attr(AUTHENTICATED_NODE).set(true)));
+      } else if (offersHandshake || (secrets != null && service != Service.CLIENT)) {
+        ConnectionLog.logFailure(
+            context.channel().remoteAddress(),
+            "only one of the two nodes has --cluster-secret-file");
+        context.close();
+      } else {
+        return true;
+      }
+      return false;
     }
 
     private void registerChannel(Channel channel, Endpoint endpoint) {
@@ -146,10 +254,14 @@ public final class PortListener implements AutoCloseable {
           .addListener(
               registration -> {
                 if (registration.isSuccess()) {
-                  channel.pipeline().remove(this);
+                  ChannelHandlerContext context = channel.pipeline().context(this);
                   channel.config().setAutoRead(true);
                   endpoint.initializer().accept(channel);
-                  channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+                  // The received bytes are already decrypted, so they enter after any TLS handler.
+                  context.fireChannelRead(received).fireChannelReadComplete();
+                  if (!context.isRemoved()) {
+                    channel.pipeline().remove(this);
+                  }
                 }
               });
     }

@@ -15,6 +15,9 @@ public final class Preamble {
 
   private Preamble() {}
 
+  /** Set in the service byte if a {@link NodeHandshake} follows. */
+  static final int NODE_HANDSHAKE_FLAG = 0x80;
+
   static int encode(Service service) {
     return MAGIC_AND_VERSION
         | switch (service) {

@@ -9,11 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a request is about to do.
  *
- * @param stream the stream's name, or null for a listing or an added route
+ * @param stream the stream's name, or with {@code isPrefix} the start of all affected names
  */
-public record Access(Action action, @Nullable String stream) {
+public record Access(Action action, String stream, boolean isPrefix) {
+  /** Creates an access to one stream, or to the whole cluster if {@code stream} is null. */
+  public Access(Action action, @Nullable String stream) {
+    this(action, stream == null ? "" : stream, stream == null);
+  }
+
   /** The kinds of permission. */
   public enum Action {
+    /** Needs no token: health checks and static files. */
+    NONE,
     READ,
     WRITE,
     ADMIN
@@ -24,9 +31,20 @@ public record Access(Action action, @Nullable String stream) {
   public interface Policy {
     /** Returns why {@code access} is refused, or null to allow it. */
     Response.@Nullable Refused findRefusal(HttpExchange exchange, Access access);
+
+    /** Sets the CORS headers before routing. Returns why the origin or host is refused, or null. */
+    default Response.@Nullable Refused checkOrigin(HttpExchange exchange) {
+      return null;
+    }
   }
 
-  static Access of(Request request) {
+  public static Access of(Request request) {
+    if (request instanceof Query.ListStreams listing) {
+      return new Access(Action.ADMIN, listing.prefix(), true);
+    }
+    if (request instanceof Command.RenewTtl renewal) {
+      return new Access(Action.READ, renewal.stream());
+    }
     if (request instanceof Query.StreamQuery query) {
       return new Access(Action.READ, query.stream());
     }

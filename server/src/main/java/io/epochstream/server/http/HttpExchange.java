@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class HttpExchange {
   private Runnable writabilityListener = () -> {};
   private Consumer<Response.Refused> abortHandler = this::sendRefusal;
   private boolean finished;
+  private boolean hasDeadline;
 
   HttpExchange(HttpGateway gateway, HttpConnection connection, IncomingRequest request) {
     this.gateway = gateway;
@@ -153,8 +155,21 @@ public final class HttpExchange {
     resources.add(resource);
   }
 
+  /**
+   * Ends the response with {@code refusal} if it is unfinished at {@code deadlineMs}. Only the
+   * first call counts.
+   */
+  public void setDeadline(long deadlineMs, Response.Refused refusal) {
+    if (!hasDeadline) {
+      hasDeadline = true;
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(deadlineMs - getLoop().currentTimeMillis());
+      cancelOnFinish(getLoop().schedule(delayNanos, () -> runHandler(() -> abort(refusal))));
+    }
+  }
+
   void start() {
-    Response.Refused refusal = request.getRefusal();
+    Response.Refused originRefusal = gateway.getAccessPolicy().checkOrigin(this);
+    Response.Refused refusal = originRefusal != null ? originRefusal : request.getRefusal();
     if (refusal != null) {
       sendRefusal(refusal);
     } else {

@@ -25,7 +25,7 @@ final class PageEndpoint {
 
   static void addRoutes(HttpGateway gateway) {
     for (StaticFile file : FILES) {
-      gateway.addRoute(HttpMethod.GET, file.path, Access.Action.READ, file::sendContent);
+      gateway.addRoute(HttpMethod.GET, file.path, Access.Action.NONE, file::sendContent);
     }
   }
 

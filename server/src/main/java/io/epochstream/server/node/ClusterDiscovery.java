@@ -17,6 +17,7 @@ import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
+import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.storage.Disk;
 import java.io.IOException;
 import java.util.List;
@@ -34,8 +35,10 @@ final class ClusterDiscovery {
 
   private final Disk disk;
   private final ServerOptions options;
+  private final TransportSecurity security;
 
-  ClusterDiscovery(Disk disk, ServerOptions options) {
+  ClusterDiscovery(Disk disk, ServerOptions options, TransportSecurity security) {
+    this.security = security;
     this.disk = disk;
     this.options = options;
   }
@@ -70,7 +73,7 @@ final class ClusterDiscovery {
     CompletableFuture<ControlMessage> reply = new CompletableFuture<>();
     try (NettyEventLoop loop = new NettyEventLoop("join", reply::completeExceptionally)) {
       JoinClient.joinCluster(
-          loop, new NettyNetwork(loop), describeNode(), options.seeds, reply::complete);
+          loop, new NettyNetwork(loop, security), describeNode(), options.seeds, reply::complete);
       return NodeIdentity.storeJoinReply(disk, reply.join());
     }
   }
@@ -103,6 +106,7 @@ final class ClusterDiscovery {
           PortListener.bind(
               loop,
               HostAndPort.fromParts(options.host, options.port),
+              security,
               service -> service == Service.CONTROL ? control : refusing);
       try {
         return nodes.join();

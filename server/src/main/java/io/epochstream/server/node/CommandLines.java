@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
+import java.net.URI;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,12 @@ public final class CommandLines {
                   .println("error: " + message.replaceAll("[\\p{Cc}&&[^\\n]]", "?"));
               return 1;
             });
+  }
+
+  /** Like {@link #parseAddress}, but keeps the scheme, which defaults to {@code http}. */
+  public static URI parseUrl(String text) {
+    return URI.create(
+        (text.strip().startsWith("https://") ? "https://" : "http://") + parseAddress(text));
   }
 
   /** Parses {@code host}, {@code host:port} or the URL of a node. */

@@ -77,7 +77,13 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   public List<URI> getUrls() {
-    return getAddresses().stream().map(address -> URI.create("http://" + address)).toList();
+    return nodeOptions.stream()
+        .map(
+            options ->
+                URI.create(
+                    (options.security.hasTls() ? "https://" : "http://")
+                        + options.getAdvertisedAddress()))
+        .toList();
   }
 
   /** Starts a stopped node, without waiting until it serves. */

@@ -5,11 +5,14 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.protocol.Limits;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.netty.FramedConnection;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
+import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.server.http.HttpGateway;
 import io.epochstream.server.http.HttpSettings;
+import io.epochstream.server.security.NodeSecurity;
 import io.epochstream.server.session.SessionGroup;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +35,7 @@ final class IoWorker implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
 
   private final NettyEventLoop loop;
+  private final NodeSecurity security;
   private final SessionGroup sessions;
   private final ClusterChannel channel;
   private final HttpGateway gateway;
@@ -41,30 +45,50 @@ final class IoWorker implements AutoCloseable {
       Node node,
       EventLoop shardLoop,
       ServerOptions options,
+      NodeSecurity security,
       RuntimeDecorator decorator) {
     this.loop = loop;
+    this.security = security;
     Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
     channel =
         new RoutingChannel(
             loop,
-            decorator.decorateGatewayNetwork(loop, new NettyNetwork(loop)),
+            decorator.decorateGatewayNetwork(loop, new NettyNetwork(loop, security.getTransport())),
             List.of(options.getAdvertisedAddress()),
             GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
+    gateway.setAccessPolicy(security.createHttpPolicy());
     new NodeEndpoints(node, shardLoop, options.dataDirectory).addRoutes(gateway);
   }
 
-  NettyEventLoop getLoop() {
-    return loop;
-  }
-
   Endpoint getClientEndpoint() {
-    return Endpoint.ofFramed(loop, sessions::acceptConnection);
+    return new Endpoint(
+        loop,
+        socket -> {
+          if (security.tryAdmitConnection(socket)) {
+            FramedConnection.accept(
+                loop,
+                socket,
+                connection ->
+                    sessions.acceptConnection(connection, security.getAuthenticator(socket)));
+          } else {
+            socket.close();
+          }
+        });
   }
 
   Endpoint getHttpEndpoint() {
-    return new Endpoint(loop, socket -> gateway.installHandlers(socket.pipeline()));
+    return new Endpoint(
+        loop,
+        socket -> {
+          if (security.tryAdmitConnection(socket)) {
+            gateway.installHandlers(socket.pipeline());
+          } else {
+            PortListener.refuseHttpConnection(
+                socket, "503 Service Unavailable", "the node has reached --max-connections");
+          }
+        });
   }
 
   @Override

@@ -71,7 +71,7 @@ final class NodeEndpoints {
     gateway.addRoute(
         HttpMethod.GET,
         path,
-        Access.Action.ADMIN,
+        path.startsWith("/v1/") ? Access.Action.ADMIN : Access.Action.NONE,
         exchange ->
             shardLoop.execute(
                 () -> {

@@ -14,6 +14,7 @@ import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.ThreadBlockingExecutor;
+import io.epochstream.server.security.NodeSecurity;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import java.io.IOException;
@@ -79,10 +80,14 @@ public final class NodeServer implements AutoCloseable {
         options.ioThreadCount >= 1,
         "--io-threads is %s, but must be at least 1",
         options.ioThreadCount);
+    NodeSecurity security = new NodeSecurity(options.security, options.host);
+    resources.register(security::close);
     NodeSettings settings = options.createNodeSettings();
     DataDirectory dataDirectory = new DataDirectory(options.dataDirectory);
     resources.register(dataDirectory::close);
-    NodeIdentity identity = new ClusterDiscovery(dataDirectory.getDisk(), options).loadIdentity();
+    NodeIdentity identity =
+        new ClusterDiscovery(dataDirectory.getDisk(), options, security.getTransport())
+            .loadIdentity();
     KeyValueStore store =
         dataDirectory.openStore(
             new RocksDbStore.Settings(options.storeMemoryBytes, options.compression));
@@ -94,7 +99,7 @@ public final class NodeServer implements AutoCloseable {
         decorator.decorateEnvironment(
             new NodeEnvironment(
                 shardLoop,
-                new NettyNetwork(shardLoop),
+                new NettyNetwork(shardLoop, security.getTransport()),
                 dataDirectory.getDisk(),
                 store,
                 createExecutor("log", 1, shardLoop),
@@ -105,7 +110,7 @@ public final class NodeServer implements AutoCloseable {
     node =
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
             .join();
-    listen(node, shardLoop);
+    listen(node, shardLoop, security);
     runningShardLoop = shardLoop;
     LOG.info(
         "Node {} of cluster {} listens on {}",
@@ -121,12 +126,18 @@ public final class NodeServer implements AutoCloseable {
     return executor;
   }
 
-  private void listen(Node startedNode, NettyEventLoop shardLoop) throws IOException {
+  private void listen(Node startedNode, NettyEventLoop shardLoop, NodeSecurity security)
+      throws IOException {
     List<IoWorker> workers = new ArrayList<>();
     for (int i = 0; i < options.ioThreadCount; i++) {
       IoWorker worker =
           new IoWorker(
-              new NettyEventLoop("io", failureHandler), startedNode, shardLoop, options, decorator);
+              new NettyEventLoop("io", failureHandler),
+              startedNode,
+              shardLoop,
+              options,
+              security,
+              decorator);
       resources.register(worker::close);
       workers.add(worker);
     }
@@ -135,10 +146,14 @@ public final class NodeServer implements AutoCloseable {
         Endpoint.ofFramed(shardLoop, startedNode.getControlPlane()::acceptConnection);
     Iterator<IoWorker> httpWorkers = Iterators.cycle(workers);
     Iterator<IoWorker> clientWorkers = Iterators.cycle(workers);
+    // Handshakes have their own loop, so that a burst of them delays no established connection.
+    NettyEventLoop acceptLoop = new NettyEventLoop("accept", failureHandler);
+    resources.register(acceptLoop::close);
     PortListener listener =
         PortListener.bind(
-            workers.get(0).getLoop(),
+            acceptLoop,
             HostAndPort.fromParts(options.host, options.port),
+            security.getTransport(),
             service -> {
               if (service == null) {
                 return httpWorkers.next().getHttpEndpoint();

@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.security.SecurityOptions;
 import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.wal.WriteAheadLog;
@@ -67,6 +68,8 @@ public final class ServerOptions {
   long checkpointBytes = ReplicationSettings.DEFAULTS.checkpointBytes();
 
   @Mixin ClusterOptions cluster = new ClusterOptions();
+
+  @Mixin SecurityOptions security = new SecurityOptions();
 
   @Mixin StreamOptions streams = new StreamOptions();
 

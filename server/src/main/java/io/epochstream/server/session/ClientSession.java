@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
@@ -16,6 +17,7 @@ import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.server.shard.ShardService;
@@ -23,7 +25,9 @@ import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   /** A client that leaves this much unread is disconnected. It then resends and resubscribes. */
   static final long MAX_PENDING_OUTPUT_BYTES = 64L << 20;
 
+  private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
+  private static final long HELLO_TIMEOUT_MS = 30_000;
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -55,6 +61,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final ServerMessageEncoder encoder;
   private final FlushScheduler.Target flushTarget = new FlushScheduler.Target(this::flushMessages);
   private final Map<Long, SessionSubscription> subscriptions = new HashMap<>();
+  private final Function<String, Permissions> authenticator;
+  private Permissions permissions =
+      request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
+  private Cancellable closeTimer;
   private boolean delayedAcks;
   private long clientTableVersion;
   private int inFlightCount;
@@ -63,12 +73,20 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private boolean welcomed;
   private boolean closed;
 
-  ClientSession(SessionGroup group, Connection connection) {
+  ClientSession(
+      SessionGroup group, Connection connection, Function<String, Permissions> authenticator) {
+    this.authenticator = authenticator;
     this.group = group;
     this.connection = connection;
     this.decoder = new ClientMessageDecoder(this, group.limits.maxNameBytes());
     this.encoder =
         new ServerMessageEncoder(new FrameWriter(connection::allocateFrame, this::sendFrame));
+    connection.setMaxFrameBytes(MAX_HELLO_FRAME_BYTES);
+    closeTimer = scheduleClose(HELLO_TIMEOUT_MS);
+  }
+
+  private Cancellable scheduleClose(long delayMs) {
+    return group.ioLoop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), connection::close);
   }
 
   @Override
@@ -86,6 +104,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   @Override
   public void onClose() {
     closed = true;
+    closeTimer.cancel();
     group.removeSession(this);
     subscriptions.values().forEach(SessionSubscription::cancel);
     subscriptions.clear();
@@ -93,6 +112,24 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onHello(Hello hello) {
+    Permissions granted = authenticator.apply(hello.credential());
+    long nowMs = group.ioLoop.currentTimeMillis();
+    Response.Refused failure = granted.findAuthenticationFailure(nowMs);
+    if (failure != null) {
+      // Not logged: the detail may quote parts of the token.
+      encoder.writeReject(failure);
+      encoder.flush();
+      closed = true;
+      connection.close();
+      return;
+    }
+    permissions = granted;
+    connection.setMaxFrameBytes(Integer.MAX_VALUE);
+    closeTimer.cancel();
+    if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {
+      // Without a rejection, so that a client with a newer token reconnects and resends.
+      closeTimer = scheduleClose(granted.getExpiresAtMs() - nowMs);
+    }
     delayedAcks = hello.delayedAcks();
     clientTableVersion = hello.routingTableVersion();
     group.addSession(this);
@@ -118,6 +155,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     Response.Refused refusal = checkCapacity(request);
     if (refusal == null) {
       refusal = group.validator.validate(request);
+    }
+    if (refusal == null) {
+      refusal = permissions.findRefusal(request);
     }
     if (refusal != null) {
       getUrgentEncoder().writeResponse(requestId, refusal);
@@ -172,6 +212,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
             : new Response.Refused(
                 ErrorCode.OVERLOADED,
                 "the connection already has " + MAX_SUBSCRIPTIONS + " subscriptions");
+    if (refusal == null) {
+      refusal = permissions.findRefusal(new Query.Describe(stream));
+    }
     if (refusal != null) {
       endSubscription(subscriptionId, refusal);
       return;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class SessionGroup {
   /** The bound on the cost of unanswered requests, over all sessions of the group. */
   private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
 
+  final EventLoop ioLoop;
   final ShardDirectory directory;
   final Limits limits;
   final RequestValidator validator;
@@ -43,6 +45,7 @@ public final class SessionGroup {
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
       EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits) {
+    this.ioLoop = ioLoop;
     this.directory = directory;
     this.limits = limits;
     this.validator = new RequestValidator(limits);
@@ -54,7 +57,16 @@ public final class SessionGroup {
 
   /** Returns the handler for an accepted connection. Must be called on the I/O loop. */
   public ConnectionHandler acceptConnection(Connection connection) {
-    return new ClientSession(this, connection);
+    return acceptConnection(connection, credential -> Permissions.UNRESTRICTED);
+  }
+
+  /**
+   * Like {@link #acceptConnection(Connection)}, with the permissions that {@code authenticator}
+   * gives the handshake's credential.
+   */
+  public ConnectionHandler acceptConnection(
+      Connection connection, Function<String, Permissions> authenticator) {
+    return new ClientSession(this, connection, authenticator);
   }
 
   /** Starts the pushes to {@code session}. They begin once the node belongs to a cluster. */

@@ -1,8 +1,10 @@
 package io.epochstream.bench.backend.epochstream;
 
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.epochstream.bench.backend.CpuAllocation;
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.bench.backend.Target;
@@ -12,15 +14,38 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
+import io.epochstream.runtime.netty.TransportSecurity;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Epochstream, with workers on the Java client's defaults and readers on server-sent events. */
 public final class EpochStreamTarget implements Target {
   private static final long MIN_KEEP_ALIVE_MS = 500;
   private static final long MAX_KEEP_ALIVE_MS = 15_000;
+
+  private final Credentials credentials;
+  private final Supplier<TransportSecurity> tls;
+
+  public EpochStreamTarget() {
+    this(Credentials.NONE);
+  }
+
+  private EpochStreamTarget(Credentials credentials) {
+    this.credentials = credentials;
+    tls = Suppliers.memoize(() -> TransportSecurity.createTlsClient(credentials.tlsCaFile()));
+  }
+
+  @Override
+  public Target withCredentials(Credentials value) {
+    return new EpochStreamTarget(value);
+  }
+
+  private TransportSecurity getSecurity(URI url) {
+    return url.getScheme().equals("https") ? tls.get() : TransportSecurity.NONE;
+  }
 
   @Override
   public String getName() {
@@ -36,14 +61,18 @@ public final class EpochStreamTarget implements Target {
 
   @Override
   public Deployment attachToServers(List<URI> urls) {
-    return new RemoteDeployment(urls);
+    return new RemoteDeployment(urls, new NodeApi(credentials));
   }
 
   @Override
   public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls) {
     List<HostAndPort> seeds =
         urls.stream().map(url -> HostAndPort.fromString(url.getAuthority())).toList();
-    return new RoutingChannel(loop, new NettyNetwork(loop), seeds, ChannelOptions.DEFAULT);
+    return new RoutingChannel(
+        loop,
+        new NettyNetwork(loop, getSecurity(urls.get(0))),
+        seeds,
+        ChannelOptions.DEFAULT.withToken(credentials.token()));
   }
 
   /** Readers ask for keep-alives often enough to detect silence within the failover limit. */
@@ -52,6 +81,8 @@ public final class EpochStreamTarget implements Target {
     long failoverMs = Math.round(workload.limits().readerFailoverP99Ms());
     return new SseTransport(
         loop,
+        credentials.token(),
+        this::getSecurity,
         failoverMs == 0
             ? MAX_KEEP_ALIVE_MS
             : Longs.constrainToRange(failoverMs / 2, MIN_KEEP_ALIVE_MS, MAX_KEEP_ALIVE_MS));

@@ -1,6 +1,7 @@
 package io.epochstream.bench.backend.epochstream;
 
 import io.epochstream.bench.backend.CpuAllocation;
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.DescriptorLimit;
 import io.epochstream.bench.backend.Target;
@@ -27,7 +28,7 @@ final class LocalDeployment implements Deployment {
   private final LocalCluster cluster;
   private final FaultInjector injector;
   private final ServerEvents events;
-  private final NodeApi api = new NodeApi();
+  private final NodeApi api = new NodeApi(Credentials.NONE);
   private final UsageAccumulator usage = new UsageAccumulator();
   private final boolean measuresLiveHeap;
 

@@ -4,6 +4,7 @@ import static io.epochstream.bench.measure.Json.MAPPER;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.UsageAccumulator;
 import io.epochstream.server.usage.ProcessUsage;
 import java.io.IOException;
@@ -25,17 +26,25 @@ final class NodeApi {
   private static final String USAGE_PATH = "/v1/node/usage";
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private final Credentials credentials;
+  private final HttpClient client;
+
+  NodeApi(Credentials credentials) {
+    this.credentials = credentials;
+    client =
+        credentials
+            .createHttpClient()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+  }
 
   /** Returns the response of each node that answers within the timeout. */
   Map<URI, JsonNode> fetchJson(List<URI> urls, String path) {
     Map<URI, CompletableFuture<JsonNode>> responses = new LinkedHashMap<>();
     for (URI url : urls) {
-      HttpRequest request = HttpRequest.newBuilder(url.resolve(path)).timeout(TIMEOUT).build();
+      HttpRequest request =
+          credentials.createHttpRequest(url.resolve(path)).timeout(TIMEOUT).build();
       responses.put(
           url,
           client

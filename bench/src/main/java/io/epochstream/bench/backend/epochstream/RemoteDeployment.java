@@ -16,15 +16,16 @@ final class RemoteDeployment implements Deployment {
   private static final int CONNECT_ATTEMPTS = 5;
 
   private final List<URI> urls;
-  private final NodeApi api = new NodeApi();
+  private final NodeApi api;
   private final UsageAccumulator usage = new UsageAccumulator();
 
-  RemoteDeployment(List<URI> urls) {
+  RemoteDeployment(List<URI> urls, NodeApi api) {
+    this.api = api;
     this.urls = urls;
     checkState(
         IntStream.range(0, CONNECT_ATTEMPTS)
             .anyMatch(attempt -> !api.fetchJson(urls, NodeApi.STATUS_PATH).isEmpty()),
-        "no epochstream node answers at %s",
+        "no epochstream node answers at %s; a secured cluster needs an admin --token for all streams, and with TLS https:// URLs and --tls-ca",
         urls);
   }
 

@@ -2,10 +2,12 @@ package io.epochstream.bench.backend.epochstream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.HostAndPort;
 import io.epochstream.bench.backend.DeliveryListener;
 import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.bench.backend.ReaderTransport.Subscription;
 import io.epochstream.bench.measure.Timeline;
+import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -83,7 +85,9 @@ final class SseConnection implements ReaderTransport.ReaderConnection {
             .schedule(this::checkSilence, RESPONSE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
   }
 
-  void sendRequest(InetSocketAddress address, HttpRequest request) {
+  void sendRequest(InetSocketAddress address, TransportSecurity security, HttpRequest request) {
+    security.addClientTls(
+        channel, HostAndPort.fromParts(address.getHostString(), address.getPort()));
     channel
         .closeFuture()
         .addListener(closed -> channel.eventLoop().execute(this::reportDisconnect));

@@ -5,6 +5,7 @@ import io.epochstream.bench.backend.DeliveryListener;
 import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyTransport;
+import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -17,15 +18,24 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Connects readers to {@code /v1/events}, with one TCP connection each. */
 final class SseTransport implements ReaderTransport {
   private final Bootstrap bootstrap;
+  private final String token;
+  private final Function<URI, TransportSecurity> securityByUrl;
   private final long keepAliveMs;
   private final Map<URI, InetSocketAddress> addresses = new HashMap<>();
 
   /** Creates a transport that asks servers for a comment after {@code keepAliveMs} without data. */
-  SseTransport(NettyEventLoop loop, long keepAliveMs) {
+  SseTransport(
+      NettyEventLoop loop,
+      String token,
+      Function<URI, TransportSecurity> securityByUrl,
+      long keepAliveMs) {
+    this.token = token;
+    this.securityByUrl = securityByUrl;
     this.keepAliveMs = keepAliveMs;
     bootstrap =
         new Bootstrap().group(loop.getDelegate()).channel(NettyTransport.getSocketChannelClass());
@@ -38,7 +48,8 @@ final class SseTransport implements ReaderTransport {
         addresses.computeIfAbsent(
             server, url -> new InetSocketAddress(url.getHost(), url.getPort()));
     SseConnection connection = new SseConnection(bootstrap, subscription, keepAliveMs, listener);
-    connection.sendRequest(address, createRequest(server, subscription));
+    connection.sendRequest(
+        address, securityByUrl.apply(server), createRequest(server, subscription));
     return connection;
   }
 
@@ -57,6 +68,9 @@ final class SseTransport implements ReaderTransport {
         .headers()
         .set(HttpHeaderNames.HOST, server.getAuthority())
         .set(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM);
+    if (!token.isEmpty()) {
+      request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
+    }
     if (subscription.resumeToken() != null) {
       request.headers().set("Last-Event-ID", subscription.resumeToken());
     }

@@ -11,6 +11,7 @@ import io.epochstream.bench.backend.DeliveryListener;
 import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
 import io.epochstream.bench.backend.ReaderTransport.Subscription;
 import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.runtime.netty.TransportSecurity;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -120,7 +121,9 @@ class SseTransportTest {
           new Subscription("a/b c", true, false, "first", readBytesPerSecond);
       connection =
           CompletableFuture.supplyAsync(
-                  () -> new SseTransport(loop, keepAliveMs).connect(url, subscription, listener),
+                  () ->
+                      new SseTransport(loop, "", server -> TransportSecurity.NONE, keepAliveMs)
+                          .connect(url, subscription, listener),
                   loop)
               .join();
       socket = server.accept();

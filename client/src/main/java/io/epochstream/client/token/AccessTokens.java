@@ -1,0 +1,59 @@
+package io.epochstream.client.token;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+
+/** Signs access tokens locally, without contacting the cluster. */
+public final class AccessTokens {
+  public static final String AUDIENCE = "epochstream";
+  public static final String GRANTS_CLAIM = "grants";
+  public static final int MIN_SECRET_BYTES = 32;
+  public static final int MAX_TOKEN_LENGTH = 8192;
+
+  private AccessTokens() {}
+
+  /**
+   * Returns a JWT signed with HS256.
+   *
+   * @param secret one line of the servers' {@code --token-secret-file}
+   */
+  public static String createToken(String secret, Instant expiresAt, List<Grant> grants) {
+    byte[] key = secret.strip().getBytes(UTF_8);
+    checkArgument(
+        key.length >= MIN_SECRET_BYTES,
+        "secret has %s bytes, expected at least %s",
+        key.length,
+        MIN_SECRET_BYTES);
+    checkArgument(!grants.isEmpty(), "grants is empty");
+    SignedJWT jwt =
+        new SignedJWT(
+            new JWSHeader(JWSAlgorithm.HS256),
+            new JWTClaimsSet.Builder()
+                .audience(AUDIENCE)
+                .expirationTime(Date.from(expiresAt))
+                .claim(GRANTS_CLAIM, grants.stream().map(Grant::toClaim).toList())
+                .build());
+    try {
+      jwt.sign(new MACSigner(key));
+    } catch (JOSEException e) {
+      throw new IllegalStateException("cannot sign with HS256", e);
+    }
+    String token = jwt.serialize();
+    checkArgument(
+        token.length() <= MAX_TOKEN_LENGTH,
+        "the token has %s characters, the limit is %s; use prefix grants",
+        token.length(),
+        MAX_TOKEN_LENGTH);
+    return token;
+  }
+}

@@ -1,0 +1,51 @@
+package io.epochstream.runtime.netty;
+
+import com.google.common.net.HostAndPort;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encryption and node authentication that run below {@link io.epochstream.runtime.Network}.
+ *
+ * @param serverTls if set, accepted connections must use TLS
+ * @param clientTls if set, outgoing connections use TLS
+ * @param clusterSecrets if set, supplies the current secrets for the {@link NodeHandshake}
+ */
+public record TransportSecurity(
+    @Nullable SslContext serverTls,
+    @Nullable SslContext clientTls,
+    @Nullable Supplier<List<String>> clusterSecrets) {
+  public static final TransportSecurity NONE = new TransportSecurity(null, null, null);
+
+  /**
+   * Returns TLS that checks a server's name, and its certificate against {@code caFile}, or the
+   * JDK's trust store if that is null.
+   */
+  public static TransportSecurity createTlsClient(@Nullable Path caFile) {
+    try {
+      SslContextBuilder builder =
+          SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+      if (caFile != null) {
+        builder.trustManager(caFile.toFile());
+      }
+      return new TransportSecurity(null, builder.build(), null);
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("cannot load PEM certificates from " + caFile, e);
+    }
+  }
+
+  /** Prepends a TLS handler to a channel that connects to {@code server}, if TLS is configured. */
+  public void addClientTls(Channel channel, HostAndPort server) {
+    if (clientTls != null) {
+      channel
+          .pipeline()
+          .addFirst(clientTls.newHandler(channel.alloc(), server.getHost(), server.getPort()));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.epochstream.server.security;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.server.http.Access;
+import io.epochstream.server.http.HttpExchange;
+import io.epochstream.server.http.IncomingRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the token of each HTTP request, and answers cross-origin requests.
+ *
+ * <p>A node without token keys trusts all local programs, but not the web pages that a local
+ * browser shows. It refuses other origins, and other host names, which DNS rebinding would use.
+ */
+final class HttpAccessPolicy implements Access.Policy {
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private final @Nullable Function<String, TokenPermissions> verifier;
+  private final List<String> allowedOrigins;
+
+  HttpAccessPolicy(
+      @Nullable Function<String, TokenPermissions> verifier, List<String> allowedOrigins) {
+    this.verifier = verifier;
+    this.allowedOrigins = allowedOrigins;
+  }
+
+  @Override
+  public Response.@Nullable Refused checkOrigin(HttpExchange exchange) {
+    IncomingRequest request = exchange.getRequest();
+    String host = request.getHeader("Host");
+    if (verifier == null && host != null && !isLoopbackAuthority(host)) {
+      return new Response.Refused(
+          ErrorCode.FORBIDDEN,
+          "Host \"%s\" is not a loopback address; to serve other names, set --token-secret-file or --token-jwks-file"
+              .formatted(host));
+    }
+    if (!allowedOrigins.isEmpty()) {
+      exchange.getResponseHeaders().set("Vary", "Origin");
+    }
+    String origin = request.getHeader("Origin");
+    if (origin == null || origin.equals("http://" + host) || origin.equals("https://" + host)) {
+      return null;
+    }
+    if (allowedOrigins.contains(origin) || allowedOrigins.contains("*")) {
+      exchange
+          .getResponseHeaders()
+          .set("Access-Control-Allow-Origin", allowedOrigins.contains(origin) ? origin : "*")
+          .set("Access-Control-Expose-Headers", "*");
+    } else if (verifier == null && !request.getMethod().equals(HttpMethod.OPTIONS)) {
+      return new Response.Refused(
+          ErrorCode.FORBIDDEN, "Origin \"%s\" is not in --allowed-origins".formatted(origin));
+    }
+    return null;
+  }
+
+  @Override
+  public Response.@Nullable Refused findRefusal(HttpExchange exchange, Access access) {
+    if (verifier == null || access.action() == Access.Action.NONE) {
+      return null;
+    }
+    TokenPermissions permissions = verifier.apply(getToken(exchange.getRequest()));
+    Response.Refused failure =
+        permissions.findAuthenticationFailure(exchange.getLoop().currentTimeMillis());
+    if (failure != null) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      return failure;
+    }
+    if (access.action() == Access.Action.READ) {
+      exchange.setDeadline(permissions.getExpiresAtMs(), permissions.getExpiryRefusal());
+    }
+    return permissions.findRefusal(access);
+  }
+
+  private static String getToken(IncomingRequest request) {
+    String header = request.getHeader("Authorization");
+    if (header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return header.substring(BEARER_PREFIX.length()).strip();
+    }
+    String parameter =
+        request.getMethod().equals(HttpMethod.GET) ? request.getParameter("access_token") : null;
+    return parameter == null ? "" : parameter;
+  }
+
+  private static boolean isLoopbackAuthority(String authority) {
+    try {
+      return SecurityOptions.isLoopback(HostAndPort.fromString(authority).getHost());
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+}

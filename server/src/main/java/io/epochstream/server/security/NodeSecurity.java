@@ -1,0 +1,156 @@
+package io.epochstream.server.security;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.nimbusds.jose.jwk.JWKSet;
+import io.epochstream.runtime.netty.PortListener;
+import io.epochstream.runtime.netty.TransportSecurity;
+import io.epochstream.server.http.Access;
+import io.epochstream.server.session.Permissions;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's keys and connection limit. It rereads the secret and JWKS files periodically.
+ * Thread-safe.
+ */
+public final class NodeSecurity implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
+  private static final long RELOAD_INTERVAL_SECONDS = 5;
+
+  private final SecurityOptions options;
+  private final TransportSecurity transport;
+  private final Semaphore connectionPermits;
+  private final ScheduledExecutorService reloadExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          new ThreadFactoryBuilder().setNameFormat("key-reload").setDaemon(true).build());
+  private volatile Keys keys;
+
+  private record Keys(List<String> clusterSecrets, TokenVerifier tokenVerifier) {}
+
+  /** Loads the keys, or throws an {@link IllegalArgumentException} that names the option to set. */
+  public NodeSecurity(SecurityOptions options, String listenHost) {
+    options.checkSafety(listenHost);
+    this.options = options;
+    connectionPermits = new Semaphore(options.maxConnections);
+    keys = readKeys(options);
+    boolean hasSecrets = options.clusterSecretFile != null;
+    transport =
+        new TransportSecurity(
+            options.hasTls() ? createServerTls(options) : null,
+            options.hasTls()
+                ? TransportSecurity.createTlsClient(options.tlsCaFile).clientTls()
+                : null,
+            hasSecrets ? () -> keys.clusterSecrets() : null);
+    if (hasSecrets) {
+      reloadExecutor.scheduleWithFixedDelay(
+          this::reloadKeys, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  public TransportSecurity getTransport() {
+    return transport;
+  }
+
+  public Access.Policy createHttpPolicy() {
+    return new HttpAccessPolicy(
+        options.hasTokenKeys() ? this::verifyToken : null, options.allowedOrigins);
+  }
+
+  /** Returns the function that maps the credential of a client connection to its permissions. */
+  public Function<String, Permissions> getAuthenticator(Channel socket) {
+    return options.hasTokenKeys() && !PortListener.isAuthenticatedNode(socket)
+        ? this::verifyToken
+        : token -> Permissions.UNRESTRICTED;
+  }
+
+  /**
+   * Counts {@code socket} until it closes, or returns false at the limit. Authenticated nodes are
+   * exempt.
+   */
+  public boolean tryAdmitConnection(Channel socket) {
+    if (PortListener.isAuthenticatedNode(socket)) {
+      return true;
+    }
+    if (!connectionPermits.tryAcquire()) {
+      return false;
+    }
+    socket.closeFuture().addListener(closed -> connectionPermits.release());
+    return true;
+  }
+
+  public int getConnectionCount() {
+    return options.maxConnections - connectionPermits.availablePermits();
+  }
+
+  private TokenPermissions verifyToken(String token) {
+    return keys.tokenVerifier().verifyToken(token);
+  }
+
+  private void reloadKeys() {
+    try {
+      keys = readKeys(options);
+    } catch (RuntimeException e) {
+      LOG.warn("Keeping the previous keys: {}", e.getMessage());
+    }
+  }
+
+  private static Keys readKeys(SecurityOptions options) {
+    List<String> clusterSecrets = readOptionalSecrets(options.clusterSecretFile);
+    List<String> tokenSecrets = readOptionalSecrets(options.tokenSecretFile);
+    checkArgument(
+        Collections.disjoint(clusterSecrets, tokenSecrets),
+        "--cluster-secret-file and --token-secret-file share a secret, which would let a token issuer act as a node");
+    return new Keys(
+        clusterSecrets, new TokenVerifier(tokenSecrets, readPublicKeys(options.tokenJwksFile)));
+  }
+
+  private static List<String> readOptionalSecrets(@Nullable Path file) {
+    return file == null ? List.of() : SecretFiles.readSecrets(file);
+  }
+
+  private static JWKSet readPublicKeys(@Nullable Path file) {
+    try {
+      return file == null ? new JWKSet() : JWKSet.load(file.toFile()).toPublicJWKSet();
+    } catch (IOException | ParseException e) {
+      throw new IllegalArgumentException(
+          "cannot read --token-jwks-file=" + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static SslContext createServerTls(SecurityOptions options) {
+    try {
+      return SslContextBuilder.forServer(
+              requireNonNull(options.tlsCertificateFile).toFile(),
+              requireNonNull(options.tlsKeyFile).toFile())
+          .build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "--tls-certificate must be a PEM chain, and --tls-key its unencrypted PKCS #8 PEM key: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  @Override
+  public void close() {
+    reloadExecutor.shutdown();
+  }
+}

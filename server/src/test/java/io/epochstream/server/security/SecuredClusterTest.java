@@ -1,0 +1,271 @@
+package io.epochstream.server.security;
+
+import static io.epochstream.client.token.Grant.Action.ADMIN;
+import static io.epochstream.client.token.Grant.Action.READ;
+import static io.epochstream.client.token.Grant.Action.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import io.epochstream.client.AttemptWriter;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.UnavailableException;
+import io.epochstream.client.token.AccessTokens;
+import io.epochstream.client.token.Grant;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.server.node.EmbeddedCluster;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes with TLS, a cluster secret and both kinds of token key. */
+class SecuredClusterTest {
+  @TempDir static Path directory;
+  private static EmbeddedCluster cluster;
+  private static HttpClient http;
+  private static ECKey signingKey;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    TestKeys keys = TestKeys.generateKeys(directory);
+    signingKey = new ECKeyGenerator(Curve.P_256).generate();
+    Files.writeString(directory.resolve("token-jwks-file"), new JWKSet(signingKey).toString());
+    cluster =
+        EmbeddedCluster.start(
+            directory,
+            3,
+            keys.getOptions(
+                "cluster-secret-file",
+                "token-secret-file",
+                "token-jwks-file",
+                "tls-certificate",
+                "tls-key",
+                "tls-ca"));
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(keys.clientContext())
+            .build();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void onlyHealthChecksAndStaticFilesNeedNoToken() throws Exception {
+    for (String path :
+        List.of(
+            "/v1/stream/a",
+            "/v1/stream/a?offset=-1&live=sse",
+            "/v1/stream/a?offset=now&live=long-poll",
+            "/v1/events?stream=a",
+            "/v1/streams",
+            "/v1/streams/describe?stream=a",
+            "/v1/attempts",
+            "/v1/node",
+            "/v1/node/usage",
+            "/v1/cluster")) {
+      assertThat(getStatus("GET", path, "")).as(path).isEqualTo(401);
+      assertThat(getStatus("GET", path, createToken(600, Grant.forPrefix(ADMIN, "other/"))))
+          .as(path)
+          .isEqualTo(403);
+    }
+    assertThat(getStatus("GET", "/healthz", "")).isEqualTo(200);
+    assertThat(getStatus("GET", "/", "")).isEqualTo(200);
+  }
+
+  @Test
+  void grantsLimitActionAndName() throws Exception {
+    String reader = createToken(600, Grant.forStream(READ, "scope/1"));
+    String writer = createToken(600, Grant.forPrefix(WRITE, "scope/"));
+    String admin = createToken(600, Grant.forPrefix(ADMIN, "scope/"));
+    assertThat(getStatus("PUT", "/v1/stream/scope/1", reader)).isEqualTo(403);
+    assertThat(getStatus("PUT", "/v1/stream/scope", writer)).isEqualTo(403);
+    assertThat(getStatus("PUT", "/v1/stream/scope/1?access_token=" + writer, "")).isEqualTo(401);
+    assertThat(getStatus("PUT", "/v1/stream/scope/1", writer)).isEqualTo(201);
+    HttpResponse<String> read = sendRequest("GET", "/v1/stream/scope/1?access_token=" + reader, "");
+    assertThat(read.statusCode()).isEqualTo(200);
+    assertThat(read.headers().firstValue("Cache-Control").orElseThrow())
+        .containsAnyOf("private", "no-store");
+    assertThat(getStatus("GET", "/v1/events?stream=scope/1&stream=scope/10", reader))
+        .isEqualTo(403);
+    assertThat(getStatus("GET", "/v1/streams?prefix=scope/", admin)).isEqualTo(200);
+    assertThat(
+            getStatus(
+                "GET",
+                "/v1/streams?prefix=scope/",
+                createToken(600, Grant.forStream(ADMIN, "scope/"))))
+        .isEqualTo(403);
+    assertThat(getStatus("DELETE", "/v1/stream/scope/1", writer)).isEqualTo(403);
+    assertThat(getStatus("DELETE", "/v1/stream/scope/1", admin)).isEqualTo(204);
+  }
+
+  @Test
+  void tokenNeedsKnownKeyAudienceExpiryAndGrants() throws Exception {
+    Grant grant = Grant.forPrefix(ADMIN, "");
+    JWTClaimsSet claims = SignedJWT.parse(createToken(600, grant)).getJWTClaimsSet();
+    assertThat(getStatus("GET", "/v1/node", signClaims(claims))).isEqualTo(200);
+    for (String token :
+        List.of(
+            "a.b.c",
+            new PlainJWT(claims).serialize(),
+            createToken(-1, grant),
+            AccessTokens.createToken(
+                TestKeys.CLUSTER_SECRET, Instant.now().plusSeconds(600), List.of(grant)),
+            signClaims(new JWTClaimsSet.Builder(claims).audience("other").build()),
+            signClaims(new JWTClaimsSet.Builder(claims).expirationTime(null).build()),
+            signClaims(
+                new JWTClaimsSet.Builder(claims)
+                    .claim("grants", List.of(Map.of("action", "admin")))
+                    .build()))) {
+      HttpResponse<String> response = sendRequest("GET", "/v1/node", token);
+      assertThat(response.statusCode()).as(token).isEqualTo(401);
+      assertThat(response.body()).doesNotContain(token);
+    }
+  }
+
+  @Test
+  void tailEndsWhenItsTokenExpires() throws Exception {
+    HttpResponse<String> response =
+        sendRequest(
+            "GET", "/v1/events?stream=quiet", createToken(5, Grant.forStream(READ, "quiet")));
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body()).contains("event: failure", "UNAUTHENTICATED");
+  }
+
+  @Test
+  void secretsRotateWithoutRestart() throws Exception {
+    String secret = "n".repeat(40);
+    String token =
+        AccessTokens.createToken(
+            secret, Instant.now().plusSeconds(600), List.of(Grant.forPrefix(ADMIN, "")));
+    Files.writeString(
+        directory.resolve("token-secret-file"), secret + "\n" + TestKeys.TOKEN_SECRET);
+    await().atMost(Duration.ofMinutes(1)).until(() -> getStatus("GET", "/v1/node", token) == 200);
+    Files.writeString(directory.resolve("token-secret-file"), TestKeys.TOKEN_SECRET);
+    await().atMost(Duration.ofMinutes(1)).until(() -> getStatus("GET", "/v1/node", token) == 401);
+  }
+
+  @Test
+  void binaryProtocolChecksTokenAndGrants() {
+    try (EpochStreamClient anonymous = createClient(() -> "");
+        EpochStreamClient reader =
+            createClient(() -> createToken(600, Grant.forStream(READ, "binary")));
+        EpochStreamClient writer =
+            createClient(() -> createToken(600, Grant.forStream(WRITE, "binary")))) {
+      assertThatThrownBy(() -> writeAttempt(anonymous, "binary", 1))
+          .hasMessageContaining("token is required");
+      assertThatThrownBy(() -> writeAttempt(reader, "binary", 1))
+          .hasMessageContaining("no write grant");
+      writeAttempt(writer, "binary", 1);
+      assertThat(reader.openReader("binary").hasNext()).isTrue();
+      assertThatThrownBy(() -> reader.openReader("binary2").hasNext())
+          .hasMessageContaining("no read grant");
+    }
+  }
+
+  @Test
+  void clientReconnectsWithNewTokenAfterExpiry() {
+    Grant grant = Grant.forStream(WRITE, "renewed");
+    String fixedToken = createToken(2, grant);
+    try (EpochStreamClient renewing = createClient(() -> createToken(3, grant));
+        EpochStreamClient fixed = createClient(() -> fixedToken)) {
+      writeAttempt(renewing, "renewed", 1);
+      Instant expiry = Instant.now().plusSeconds(3);
+      assertThatThrownBy(() -> fixed.openReader("renewed").forEachRemaining(event -> {}))
+          .hasMessageContaining("expired");
+      await().until(() -> Instant.now().isAfter(expiry));
+      writeAttempt(renewing, "renewed", 2);
+    }
+  }
+
+  @Test
+  void plaintextAndUnverifiedCertificatesAreRefused() throws Exception {
+    HostAndPort address = cluster.getAddresses().get(0);
+    assertThat(sendRequest("GET", "http://" + address + "/healthz", "").body())
+        .contains("requires TLS");
+    for (EpochStreamClient.Builder builder :
+        List.of(
+            EpochStreamClient.builder().url("http://" + address),
+            EpochStreamClient.builder().url("https://" + address),
+            EpochStreamClient.builder()
+                .url("https://localhost:" + address.getPort())
+                .tlsCaFile(directory.resolve("tls-ca")))) {
+      try (EpochStreamClient client =
+          builder
+              .token(createToken(600, Grant.forPrefix(WRITE, "")))
+              .requestTimeout(Duration.ofSeconds(1))
+              .build()) {
+        assertThatThrownBy(() -> writeAttempt(client, "unverified", 1))
+            .isInstanceOf(UnavailableException.class);
+      }
+    }
+  }
+
+  private static void writeAttempt(EpochStreamClient client, String stream, int task) {
+    AttemptWriter writer = client.openAttempt(stream, new Epoch(0, task, 1), Instant.now());
+    writer.append("1");
+    writer.prepare();
+    writer.commit();
+  }
+
+  private static EpochStreamClient createClient(Supplier<String> tokens) {
+    return EpochStreamClient.builder()
+        .url(cluster.getUrls().get(0))
+        .tlsCaFile(directory.resolve("tls-ca"))
+        .tokenSupplier(tokens)
+        .build();
+  }
+
+  private static String createToken(int ttlSeconds, Grant grant) {
+    return AccessTokens.createToken(
+        TestKeys.TOKEN_SECRET, Instant.now().plusSeconds(ttlSeconds), List.of(grant));
+  }
+
+  private static String signClaims(JWTClaimsSet claims) throws Exception {
+    SignedJWT jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims);
+    jwt.sign(new ECDSASigner(signingKey));
+    return jwt.serialize();
+  }
+
+  private static int getStatus(String method, String path, String token) throws Exception {
+    return sendRequest(method, path, token).statusCode();
+  }
+
+  private static HttpResponse<String> sendRequest(String method, String path, String token)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(cluster.getUrls().get(0).resolve(path))
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        .get(30, TimeUnit.SECONDS);
+  }
+}
