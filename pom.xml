@@ -8,6 +8,13 @@
   <packaging>pom</packaging>
   <description>A replicated stream service for workflow output, with attempt-epoch fencing</description>
 
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0.txt</url>
+    </license>
+  </licenses>
+
   <modules>
     <module>runtime</module>
     <module>protocol</module>

@@ -15,6 +15,7 @@ final class PageEndpoint {
       List.of(
           new StaticFile("/", "/page/index.html", "text/html"),
           new StaticFile("/page/style.css", "/page/style.css", "text/css"),
+          new StaticFile("/v1/openapi.json", "/page/openapi.json", "application/json"),
           loadScript("/page/api.js"),
           loadScript("/page/dom.js"),
           loadScript("/page/main.js"),

@@ -10,10 +10,12 @@ import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
+import io.epochstream.server.http.Access;
 import io.epochstream.server.http.HttpGateway;
 import io.epochstream.server.http.HttpSettings;
 import io.epochstream.server.security.NodeSecurity;
 import io.epochstream.server.session.SessionGroup;
+import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,11 @@ final class IoWorker implements AutoCloseable {
             GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
     gateway.setAccessPolicy(security.createHttpPolicy());
+    gateway.addRoute(
+        HttpMethod.GET,
+        "/metrics",
+        Access.Action.ADMIN,
+        new MetricsEndpoint(node, shardLoop, options.dataDirectory, security)::sendMetrics);
     new NodeEndpoints(node, shardLoop, options.dataDirectory).addRoutes(gateway);
   }
 

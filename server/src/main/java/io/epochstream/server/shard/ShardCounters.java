@@ -25,6 +25,13 @@ public final class ShardCounters {
 
   private final long[] counts = new long[Counter.values().length];
 
+  private final LatencyBuckets commitLatency = new LatencyBuckets();
+
+  /** Returns the times from a commit's arrival at the leader until its records were readable. */
+  public LatencyBuckets getCommitLatency() {
+    return commitLatency;
+  }
+
   @SuppressWarnings("EnumOrdinal")
   public long getCount(Counter counter) {
     return counts[counter.ordinal()];

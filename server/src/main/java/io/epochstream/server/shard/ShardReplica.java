@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ShardRoute;
@@ -172,6 +173,16 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   public void submit(Request request, Consumer<Response> callback) {
     if (leader == null || !containsHash(request.getRoutingHash())) {
       callback.accept(new Response.NotLeader(false));
+    } else if (request instanceof Command.Commit) {
+      long startNanos = context.loop.nanoTime();
+      leader.submit(
+          request,
+          response -> {
+            if (response instanceof Response.Committed) {
+              context.counters.getCommitLatency().recordNanos(context.loop.nanoTime() - startNanos);
+            }
+            callback.accept(response);
+          });
     } else {
       leader.submit(request, callback);
     }

@@ -89,6 +89,7 @@ class SecuredClusterTest {
             "/v1/attempts",
             "/v1/node",
             "/v1/node/usage",
+            "/metrics",
             "/v1/cluster")) {
       assertThat(getStatus("GET", path, "")).as(path).isEqualTo(401);
       assertThat(getStatus("GET", path, createToken(600, Grant.forPrefix(ADMIN, "other/"))))

@@ -122,7 +122,7 @@ class SseTransportTest {
       connection =
           CompletableFuture.supplyAsync(
                   () ->
-                      new SseTransport(loop, "", server -> TransportSecurity.NONE, keepAliveMs)
+                      new SseTransport(loop, "", unused -> TransportSecurity.NONE, keepAliveMs)
                           .connect(url, subscription, listener),
                   loop)
               .join();
