@@ -1,0 +1,64 @@
+package io.epochstream.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  /** A module may depend only on those before it. */
+  private static final List<String> MODULES =
+      List.of(
+          "runtime",
+          "protocol",
+          "client",
+          "core",
+          "storage",
+          "replication",
+          "controller",
+          "server",
+          "testkit",
+          "bench",
+          "cli");
+
+  private final JavaClasses classes =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.epochstream");
+
+  private static String[] toPackages(List<String> modules) {
+    return modules.stream().map(module -> "io.epochstream." + module + "..").toArray(String[]::new);
+  }
+
+  @Test
+  void dependenciesPointOneWay() {
+    for (int i = 1; i < MODULES.size(); i++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(toPackages(MODULES.subList(i - 1, i)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(toPackages(MODULES.subList(i, MODULES.size())))
+          .check(classes);
+    }
+  }
+
+  @Test
+  void replicatedCodeReadsNoSystemClockAndStartsNoThread() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            toPackages(List.of("core", "replication", "controller", "server.shard")))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class)
+        .check(classes);
+  }
+}
