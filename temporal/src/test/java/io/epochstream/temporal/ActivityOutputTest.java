@@ -8,13 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.Activity;
+import io.temporal.activity.ActivityOptions;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowStub;
+import io.temporal.common.RetryOptions;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.Promise;
+import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -151,5 +155,59 @@ class ActivityOutputTest extends TemporalTestBase {
         .rootCause()
         .hasMessageContaining("cannot complete asynchronously");
     assertThat(readStream()).containsExactly("end:failed");
+  }
+
+  @Test
+  void replayRestoresTheNumbersOfPendingActivities() {
+    AtomicInteger executionCount = new AtomicInteger();
+    worker.addScript("silent", () -> {});
+    worker.addScript(
+        "pending",
+        () -> {
+          awaitLatch(resumed);
+          EpochStream.write("pending");
+        });
+    startWorkflow(
+        () -> {
+          // In replay, code after a marker runs while the SDK handles the next task's events.
+          Workflow.sideEffect(Integer.class, () -> 0);
+          Promise<Void> first = Async.procedure(() -> runActivity("pending"));
+          runLocalActivity("silent", Duration.ofMinutes(1));
+          Promise<Void> second = Async.procedure(() -> runActivity("pending"));
+          runActivity("silent");
+          checkState(executionCount.incrementAndGet() > 1, "injected failure that forces a replay");
+          EpochStream.write("replayed");
+          Promise.allOf(first, second).get();
+        });
+    waitForCommit("replayed");
+    resumed.countDown();
+    assertThat(readStream()).containsExactly("replayed", "pending", "pending", "end:completed");
+  }
+
+  @Test
+  void refusedWriteFailsTheActivityEvenIfItsMethodReturns() {
+    worker.addScript(
+        "model",
+        () -> {
+          awaitLatch(resumed);
+          EpochStream.write("refused");
+        });
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              EpochStream.write("start");
+              var options =
+                  ActivityOptions.newBuilder()
+                      .setStartToCloseTimeout(Duration.ofMinutes(1))
+                      .setRetryOptions(RetryOptions.newBuilder().setMaximumAttempts(1).build());
+              Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options.build())
+                  .runScript("model");
+            });
+    waitForCommit("start");
+    client.getAdmin().closeStream(workflowId, StreamAdmin.ANY_INCARNATION, "closed").join();
+    resumed.countDown();
+    assertThatThrownBy(() -> workflow.getResult(Void.class))
+        .rootCause()
+        .hasMessageContaining("StreamClosedException");
   }
 }

@@ -4,10 +4,13 @@ import static io.epochstream.temporal.TestWorker.runActivity;
 import static io.epochstream.temporal.TestWorker.runChild;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowStub;
 import io.temporal.client.WorkflowUpdateException;
+import io.temporal.worker.WorkerFactory;
 import io.temporal.workflow.ChildWorkflowOptions;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
@@ -135,5 +138,32 @@ class WorkflowOutputTest extends TemporalTestBase {
     plugin.getClient().close();
     submitWorkflow(options -> options).getResult(Void.class);
     assertThat(executionCount).hasValue(1);
+  }
+
+  @Test
+  void refusedWriteBlocksTheWorkflowTasksCompletion() {
+    startWorkflow(() -> EpochStream.write("record"));
+    assertThat(readStream()).containsExactly("record", "end:completed");
+    // Reuses the workflow id, whose stream is closed.
+    submitWorkflow(options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(2)));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                worker
+                    .getClient()
+                    .streamHistory(workflowId)
+                    .anyMatch(HistoryEvent::hasWorkflowTaskTimedOutEventAttributes));
+    assertThat(worker.getClient().streamHistory(workflowId))
+        .noneMatch(HistoryEvent::hasWorkflowTaskCompletedEventAttributes);
+  }
+
+  @Test
+  void misconfigurationIsRejected() {
+    assertThatThrownBy(() -> EpochStream.write("record"))
+        .hasMessageContaining("requires a workflow or activity thread");
+    worker.start();
+    assertThatThrownBy(WorkerFactory.newInstance(worker.getClient())::start)
+        .hasMessageContaining("each WorkerFactory needs its own");
   }
 }
