@@ -3,6 +3,7 @@ package io.epochstream.server.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.core.ShardSettings;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicaGroup;
 import io.netty.buffer.ByteBuf;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Packs a leader's accepted operations into log entries, and orders replies behind them.
  *
- * <p>Batching adapts without a timer. An entry is proposed at the end of the current loop tasks if
- * few entries are in flight; otherwise it grows until one of them is applied or it is full.
+ * <p>An entry is proposed at the end of the current loop tasks if few entries are in flight;
+ * otherwise it grows until one of them is applied or it is full. Under load, an entry of
+ * provisional appends also waits for the {@link AppendLinger}; any other operation ends that wait.
  */
 final class Proposer {
   private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
@@ -46,6 +48,7 @@ final class Proposer {
   private long proposedCount;
   private long appliedCount;
   private boolean flushQueued;
+  private boolean lingering;
   private boolean closed;
 
   private record Proposal(ShardEntry entry, byte[] encoded) {}
@@ -79,7 +82,17 @@ final class Proposer {
       openEntry.writeHeader(openBuffer);
       unloggedSettings = null;
       openedCount++;
-      queueFlush();
+      lingering = state.context.appendLinger.isLoaded();
+      if (lingering) {
+        state.context.appendLinger.awaitExpiry(this::endLinger);
+      } else {
+        queueFlush();
+      }
+    }
+    if (operation.command instanceof Command.Append) {
+      state.context.appendLinger.countAppend();
+    } else {
+      endLinger();
     }
     openEntry.operations().add(operation);
     ShardEntry.writeOperation(openBuffer, operation);
@@ -111,6 +124,7 @@ final class Proposer {
    * confirmed the leadership after this call. The callback is dropped if leadership is lost first.
    */
   void awaitBarrier(Runnable callback) {
+    endLinger();
     Barrier barrier = new Barrier(openedCount, callback);
     group.confirmLeadership(
         () -> {
@@ -174,6 +188,13 @@ final class Proposer {
     }
   }
 
+  private void endLinger() {
+    if (lingering) {
+      lingering = false;
+      queueFlush();
+    }
+  }
+
   private void queueFlush() {
     if (!flushQueued && proposedCount < openedCount) {
       flushQueued = true;
@@ -182,7 +203,8 @@ final class Proposer {
   }
 
   private void flushEntries() {
-    if (proposedCount + sealedProposals.size() - appliedCount < MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
+    if (!lingering
+        && proposedCount + sealedProposals.size() - appliedCount < MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
       sealOpenEntry();
     }
     flushQueued = false;

@@ -23,6 +23,7 @@ public final class ShardContext {
   final BlockingExecutor writeExecutor;
   final BlockingExecutor readExecutor;
   final ReplicaSettings settings;
+  final AppendLinger appendLinger;
   final ShardCounters counters = new ShardCounters();
 
   /** Memory that eviction can free. */
@@ -61,6 +62,7 @@ public final class ShardContext {
     this.readExecutor = readExecutor;
     this.settings = settings;
     this.freeDiskBytes = freeDiskBytes;
+    appendLinger = new AppendLinger(loop);
   }
 
   public ShardCounters getCounters() {
