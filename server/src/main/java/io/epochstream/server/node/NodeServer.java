@@ -83,6 +83,7 @@ public final class NodeServer implements AutoCloseable {
     NodeSecurity security = new NodeSecurity(options.security, options.host);
     resources.register(security::close);
     NodeSettings settings = options.createNodeSettings();
+    SoftHeapLimit.applyDefault(options.streamMemoryBytes);
     DataDirectory dataDirectory = new DataDirectory(options.dataDirectory);
     resources.register(dataDirectory::close);
     NodeIdentity identity =

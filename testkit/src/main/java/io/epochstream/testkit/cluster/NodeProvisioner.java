@@ -23,14 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares the data directories and command lines of a {@link LocalCluster}. */
 final class NodeProvisioner {
+  /** The launcher script owns these options. Without it, nodes run on the JVM's defaults. */
   private static final List<String> JVM_OPTIONS =
-      List.of(
-          "-XX:+IgnoreUnrecognizedVMOptions",
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:MaxGCPauseMillis=10",
-          "-Dio.netty.leakDetection.level=disabled");
+      Splitter.on(' ')
+          .omitEmptyStrings()
+          .splitToList(
+              System.getProperty("epochstream.nodeJvmOptions", "-XX:+ExitOnOutOfMemoryError"));
 
   private NodeProvisioner() {}
 
