@@ -268,6 +268,8 @@
         <version>3.5.4</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One test JVM per eight cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
           <properties>
             <configurationParameters>
               jqwik.database = target/jqwik-database
