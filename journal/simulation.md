@@ -21,12 +21,14 @@ The alternatives were rejected by reasoning, not built.
 
 | Finding | Frequency | Cause |
 | --- | --- | --- |
-| A resumed reader skipped committed records | At least 11 of the first 19 seeds | A cancelled cursor still advanced its position when a page in flight arrived. The scenario on real processes found this too |
+| A resumed reader skipped committed records | 11 of the first 19 seeds | A cancelled cursor still advanced its position when a page in flight arrived. |
 | A swallowed `NullPointerException` in a MicroRaft leader | Once in the first 30 seeds | Not diagnosed: the built-in Raft core replaced the library |
 | A stream stayed unverified | 1 in 98,000 | The simulated engine started a write after the close while its read-back was already running |
 | Nodes never agreed on the cluster map | About 1 in 1,000 | A node kept a removed but running parent as its relay upstream, while the others avoided it, so the tree fell apart |
 | A node crashed at start with overlapping replicas | 5 in 6,000 | An old log directory still marked the node as founding, so it recreated a deleted first shard over that shard's split child in the newer store |
 | A shard never recovered | 1 in the first 6,000 | A learner restarted with an old store that lacked the shard, and a log that held it. It started no replica and ignored probes, so all voters waited for it. A node now answers from the stored log |
+| The relay still split in two | 1 in 4,000 | Only one side's maps had the lowest node as down, so each side had its own root. A root now re-attaches at random |
+| A false report that all nodes lack a record | 2 in 6,000 | The check expected a descriptor version that a crash had lost, although all nodes agreed on equal contents. It now compares contents with everything published, and versions between nodes |
 
 With fixed placement, before the controller existed, 98,000 seeds (202 hours of virtual time) took 816 s on 8 threads.
 The engine's error above was their only failure.

@@ -183,7 +183,8 @@ public final class MetadataRelay {
       addresses.add(lower.get((lower.size() - 1) / FAN_OUT));
     }
     lower.stream().limit(FAN_OUT).forEach(addresses::add);
-    if (upstream != null && map.findNodeAt(upstream.address()) != null) {
+    // A root keeps moving, which merges trees whose maps disagree about which nodes are down.
+    if (!lower.isEmpty() && upstream != null && map.findNodeAt(upstream.address()) != null) {
       addresses.add(upstream.address());
     }
     List<NodeRecord> members = map.streamMembers().toList();

@@ -83,7 +83,7 @@ final class PlacementObserver {
         .forEach(node -> work.add("unsettled: " + node));
     int replicaCount = 0;
     for (SimulatedNode node : cluster.nodes) {
-      if (!node.hasMap(map)) {
+      if (!node.hasSameMapVersions(cluster.nodes.get(0)) || !node.hasMap(map)) {
         work.add(node.getHost() + " lacks records");
       }
       replicaCount += node.getGroupStatuses().size();

@@ -1,6 +1,7 @@
 package io.epochstream.testkit.simulation;
 
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
@@ -20,7 +21,9 @@ import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One machine, which runs the production {@link Node} and keeps its storage across restarts. */
@@ -92,9 +95,31 @@ final class SimulatedNode {
                     && running.getReplication().getGroupStatus(shard.id()) == null);
   }
 
+  /**
+   * Compares the records without the versions of descriptors: a crash can lose the latest version,
+   * and no leader republishes contents that an earlier version has too.
+   */
   boolean hasMap(ClusterMap expected) {
     return node != null
-        && Arrays.equals(node.getControlPlane().getMap().getDigest(), expected.getDigest());
+        && collectContents(node.getControlPlane().getMap()).equals(collectContents(expected));
+  }
+
+  boolean hasSameMapVersions(SimulatedNode other) {
+    return node != null
+        && other.node != null
+        && Arrays.equals(
+            node.getControlPlane().getMap().getDigest(),
+            other.node.getControlPlane().getMap().getDigest());
+  }
+
+  private static Set<Object> collectContents(ClusterMap map) {
+    return map.listRecords().stream()
+        .<Object>map(
+            record ->
+                record instanceof ShardDescriptor shard
+                    ? List.<Object>of(shard.toRoute(), shard.rangeIndex(), shard.membership())
+                    : record)
+        .collect(Collectors.toSet());
   }
 
   /** Queues {@code action} on the shard loop, or drops it if the node does not run. */
