@@ -45,3 +45,10 @@ Few failures prove little, so bugs were planted.
   assertion. The test therefore counts violations only, and `OldDiskTest` scripts the data loss.
 - **A recovering replica that does not adopt the highest term passes 300 seeds.** It needs a rollback in the middle of an
   election. Faults aimed at candidates and fresh votes are the next thing to try.
+
+## Open finding
+
+With splits, moves and membership changes, 18,000 seeds took 401 s on 8 threads. None gave a wrong answer, and one
+stalled: seed 17735 at commit `a3eee41`. A node was marked as removed while it was still a voter of the controller's
+group, and then lost its disk. It needs the controller for a new id, while the controller's restarted replicas wait for
+an answer from its old id.
