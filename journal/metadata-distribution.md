@@ -35,6 +35,13 @@ steady cluster both are zero.
 Nodes stayed attached to a parent that was removed but still running, while new nodes avoided it. The tree fell into
 two parts, and moves stalled (4 of 3,000 seeds ended with differing maps). Nodes now leave a removed parent.
 
+A root kept its first random upstream. When it was wrongly marked down, it and a child formed a cycle that never
+learned of this (1 of 2,000 seeds). A root now draws a new upstream every 5 s.
+
+Only the founder created shards, which works while it holds a replica of each. Founding with 90 processes left most
+shards without a leader. The simulation missed it, because it writes the founding disks directly. Nodes that the
+founder enlisted now create theirs too; they remember that only in memory, so a wiped disk never does.
+
 ## Open
 
 - Clients get each new routing table whole, about once a second while a 3,000-node cluster rebalances.

@@ -75,6 +75,16 @@ final class ClusterCommandsTest {
     await().atMost(Duration.ofMinutes(1)).until(restarted::isReady);
   }
 
+  @Test
+  @Timeout(120)
+  void shardsWithoutTheFounderAreCreated(@TempDir Path directory) {
+    runCommand(0, "init", "--data-dir=" + directory.resolve("0"), "--nodes=4");
+    IntStream.range(0, 4).forEach(index -> startNode(directory, index));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> servers.values().stream().allMatch(server -> server.join().isReady()));
+  }
+
   private CompletableFuture<NodeServer> startNode(Path directory, int index) {
     ServerOptions options =
         ServerOptions.parse(

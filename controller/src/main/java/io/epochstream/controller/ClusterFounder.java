@@ -38,27 +38,29 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
    */
   @Override
   public void handleRequest(ControlMessage request, Consumer<ControlMessage> replyCallback) {
-    if (request instanceof ControlMessage.Join join && !complete) {
-      NodeInfo node = join.node();
-      if (candidates.values().stream()
-          .anyMatch(
-              other ->
-                  !other.address().equals(node.address())
-                      && other.machine().equals(node.machine())
-                      && !other.zone().equals(node.zone()))) {
-        replyCallback.accept(
-            new ControlMessage.Refused(
-                "another node of machine "
-                    + node.machine()
-                    + " is not in zone '"
-                    + node.zone()
-                    + "'"));
-        return;
-      }
-      addCandidate(node);
+    if (complete || !(request instanceof ControlMessage.Join join)) {
+      replyCallback.accept(new ControlMessage.Unavailable("the cluster is being founded"));
+      return;
     }
+    NodeInfo node = join.node();
+    if (candidates.values().stream()
+        .anyMatch(
+            other ->
+                !other.address().equals(node.address())
+                    && other.machine().equals(node.machine())
+                    && !other.zone().equals(node.zone()))) {
+      replyCallback.accept(
+          new ControlMessage.Refused(
+              "another node of machine "
+                  + node.machine()
+                  + " is not in zone '"
+                  + node.zone()
+                  + "'"));
+      return;
+    }
+    addCandidate(node);
     replyCallback.accept(
-        new ControlMessage.Unavailable(
+        new ControlMessage.Enlisted(
             "the new cluster has %d of %d nodes, on %d of %d machines"
                 .formatted(candidates.size(), nodeCount, countMachines(), replicationFactor)));
   }

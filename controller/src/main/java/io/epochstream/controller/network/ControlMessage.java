@@ -36,6 +36,7 @@ import java.util.List;
   @JsonSubTypes.Type(ControlMessage.Unavailable.class),
   @JsonSubTypes.Type(ControlMessage.Refused.class),
   @JsonSubTypes.Type(ControlMessage.Joined.class),
+  @JsonSubTypes.Type(ControlMessage.Enlisted.class),
   @JsonSubTypes.Type(ControlMessage.Statistics.class)
 })
 public sealed interface ControlMessage {
@@ -90,6 +91,12 @@ public sealed interface ControlMessage {
 
   /** Repeating the request is pointless. */
   record Refused(String reason) implements ControlMessage {}
+
+  /**
+   * The joining node will be a founding member of a cluster that does not exist yet. It keeps
+   * asking.
+   */
+  record Enlisted(String progress) implements ControlMessage {}
 
   /** The identity of a joining node, and the answering node's whole map. */
   record Joined(String clusterId, NodeInfo node, List<MetadataRecord> records)

@@ -24,15 +24,24 @@ public final class JoinClient {
   private final ControlClient client;
   private final NodeInfo node;
   private final List<HostAndPort> seeds;
-  private final Consumer<ControlMessage> callback;
+  private final Consumer<Result> callback;
   private int attemptCount;
+  private boolean founding;
+
+  /**
+   * The end of a join.
+   *
+   * @param founding whether this process saw the cluster before its founding, and so may create its
+   *     first shards
+   */
+  public record Result(ControlMessage reply, boolean founding) {}
 
   private JoinClient(
       EventLoop loop,
       Network network,
       NodeInfo node,
       List<HostAndPort> seeds,
-      Consumer<ControlMessage> callback) {
+      Consumer<Result> callback) {
     this.loop = loop;
     this.node = node;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(node.address())).toList();
@@ -50,7 +59,7 @@ public final class JoinClient {
       Network network,
       NodeInfo node,
       List<HostAndPort> seeds,
-      Consumer<ControlMessage> callback) {
+      Consumer<Result> callback) {
     loop.execute(new JoinClient(loop, network, node, seeds, callback)::sendRequest);
   }
 
@@ -59,12 +68,14 @@ public final class JoinClient {
         seeds.get(attemptCount++ % seeds.size()),
         new ControlMessage.Join(node),
         reply -> {
-          if (!(reply instanceof ControlMessage.Unavailable unavailable)) {
-            callback.accept(reply);
+          if (reply instanceof ControlMessage.Enlisted) {
+            founding = true;
+          } else if (!(reply instanceof ControlMessage.Unavailable)) {
+            callback.accept(new Result(reply, founding));
             return;
           }
           if (attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
-            LOG.info("Still waiting to join: {}", unavailable.reason());
+            LOG.info("Still waiting to join: {}", reply);
           }
           long delayNanos =
               Math.min(MAX_RETRY_NANOS, MIN_RETRY_NANOS * (1 + attemptCount / seeds.size()))

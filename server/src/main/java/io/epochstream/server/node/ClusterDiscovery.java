@@ -7,7 +7,6 @@ import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.epochstream.controller.ClusterFounder;
 import io.epochstream.controller.metadata.ClusterMap;
-import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.controller.placement.InitialPlacement;
@@ -70,7 +69,7 @@ final class ClusterDiscovery {
         "%s belongs to no cluster; create one with 'epochstream cluster init', or name its nodes with --join",
         options.dataDirectory);
     LOG.info("The data directory is empty; asking {} to join their cluster", options.seeds);
-    CompletableFuture<ControlMessage> reply = new CompletableFuture<>();
+    CompletableFuture<JoinClient.Result> reply = new CompletableFuture<>();
     try (NettyEventLoop loop = new NettyEventLoop("join", reply::completeExceptionally)) {
       JoinClient.joinCluster(
           loop, new NettyNetwork(loop, security), describeNode(), options.seeds, reply::complete);

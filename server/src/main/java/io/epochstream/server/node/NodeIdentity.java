@@ -56,13 +56,14 @@ public record NodeIdentity(String clusterId, NodeInfo node, boolean createsShard
   }
 
   /** Stores the result of a {@link JoinClient}, and throws if it is a refusal. Blocks. */
-  public static NodeIdentity storeJoinReply(Disk disk, ControlMessage reply) {
+  public static NodeIdentity storeJoinReply(Disk disk, JoinClient.Result result) {
+    ControlMessage reply = result.reply();
     if (!(reply instanceof ControlMessage.Joined joined)) {
       throw new IllegalStateException(
           "the cluster refused this node: "
               + (reply instanceof ControlMessage.Refused refused ? refused.reason() : reply));
     }
-    return new NodeIdentity(joined.clusterId(), joined.node(), false)
+    return new NodeIdentity(joined.clusterId(), joined.node(), result.founding())
         .initializeDisk(disk, joined.records());
   }
 
