@@ -35,4 +35,6 @@ ZGC with a soft heap limit of 1.5 times the stream memory, and with compiler and
 heap was rejected because an idle node would hold 4 GB; with the soft limit a new node holds 204 MB. The limit cannot be
 a launcher option, because the JVM does not start if it exceeds the maximum heap size.
 
-The soft limit and the thread priorities were not measured separately.
+Together with the linger, at scale 0.05 and in three alternating pairs, the commit p99 went from 140, 63 and 42 ms to
+23, 32 and 34 ms, at the same CPU use. The two versions also differ in unrelated commits. The soft limit and the thread
+priorities were not measured separately, nor was the final choice measured at scale 0.1.
