@@ -27,3 +27,8 @@ Only the chosen options were built; the others were rejected by reasoning.
 - A comparison of plaintext, tokens and TLS on `saltgrove.toml --scale 0.02` gave no usable figure: the 32-core machine
   had a load average of 200, and all three runs hit a 120 s limit. The cost of tokens and TLS is therefore unmeasured.
   TLS uses the JDK's provider; netty-tcnative is the first thing to try if it is too slow.
+  Single 10 s runs at scale 0.002 (465 appends/s) had no violation in any mode, but were too short and noisy to compare.
+- Sixty concurrent 4 MB uploads ended a node with a 256 MiB heap with an `OutOfMemoryError`. The body budget was 32 MiB for
+  each of four I/O threads, whatever the heap. With a node-wide budget of 1/16 of the heap, nodes with 256 MiB, 512 MiB and
+  1 GiB survived 600 such uploads (the launcher had also changed its collector by then). They accepted only 10, 24 and 54
+  and answered the rest with 429, because partial bodies compete for the budget. Four at a time, all 150 succeeded.

@@ -118,9 +118,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       refuseRequest(
           request,
           ErrorCode.OVERLOADED,
-          "request bodies in progress exceed "
+          "request bodies in progress exceed the node's heap budget, or "
               + gateway.getSettings().getMaxBufferedBodyBytes()
-              + " bytes");
+              + " bytes on one I/O thread");
       return;
     }
     request.appendBody(content.content());

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -33,6 +34,7 @@ public final class HttpGateway {
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private Access.Policy accessPolicy = (exchange, access) -> null;
+  private Semaphore sharedBodyBudget = new Semaphore(Integer.MAX_VALUE);
   private long bufferedBodyBytes;
   private boolean closed;
 
@@ -87,6 +89,14 @@ public final class HttpGateway {
     this.accessPolicy = accessPolicy;
   }
 
+  /**
+   * Also charges request bodies to {@code budget}, one permit per byte, which several gateways may
+   * share.
+   */
+  public void setSharedBodyBudget(Semaphore budget) {
+    sharedBodyBudget = budget;
+  }
+
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
     HttpDecoderConfig config =
@@ -136,7 +146,8 @@ public final class HttpGateway {
   }
 
   boolean tryReserveBodyBytes(int byteCount) {
-    if (bufferedBodyBytes + byteCount > settings.getMaxBufferedBodyBytes()) {
+    if (bufferedBodyBytes + byteCount > settings.getMaxBufferedBodyBytes()
+        || !sharedBodyBudget.tryAcquire(byteCount)) {
       return false;
     }
     bufferedBodyBytes += byteCount;
@@ -145,6 +156,7 @@ public final class HttpGateway {
 
   void releaseBodyBytes(int byteCount) {
     bufferedBodyBytes -= byteCount;
+    sharedBodyBudget.release(byteCount);
   }
 
   void routeRequest(HttpExchange exchange) {

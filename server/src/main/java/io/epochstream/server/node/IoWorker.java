@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** One I/O loop, with the client sessions and the HTTP gateway that it serves. */
@@ -48,6 +49,7 @@ final class IoWorker implements AutoCloseable {
       EventLoop shardLoop,
       ServerOptions options,
       NodeSecurity security,
+      Semaphore bodyBudget,
       RuntimeDecorator decorator) {
     this.loop = loop;
     this.security = security;
@@ -60,6 +62,7 @@ final class IoWorker implements AutoCloseable {
             List.of(options.getAdvertisedAddress()),
             GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
+    gateway.setSharedBodyBudget(bodyBudget);
     gateway.setAccessPolicy(security.createHttpPolicy());
     gateway.addRoute(
         HttpMethod.GET,

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.NettyEventLoop;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,13 @@ public final class NodeServer implements AutoCloseable {
 
   private void listen(Node startedNode, NettyEventLoop shardLoop, NodeSecurity security)
       throws IOException {
+    // A body is copied several times on its way to the store, so bodies get a small part of the
+    // heap.
+    Semaphore bodyBudget =
+        new Semaphore(
+            Math.max(
+                options.streams.createLimits().maxRequestBytes(),
+                Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
     List<IoWorker> workers = new ArrayList<>();
     for (int i = 0; i < options.ioThreadCount; i++) {
       IoWorker worker =
@@ -138,6 +147,7 @@ public final class NodeServer implements AutoCloseable {
               shardLoop,
               options,
               security,
+              bodyBudget,
               decorator);
       resources.register(worker::close);
       workers.add(worker);

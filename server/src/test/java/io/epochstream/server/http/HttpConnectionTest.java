@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,17 @@ class HttpConnectionTest {
     assertThat(sendText(request)).startsWith("HTTP/1.1 429");
     uploads.forEach(EmbeddedChannel::finishAndReleaseAll);
     assertThat(sendText(request)).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void bodiesAreChargedToTheSharedBudget() {
+    Semaphore budget = new Semaphore(2);
+    gateway.setSharedBodyBudget(budget);
+    assertThat(sendText("POST /missing HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc"))
+        .startsWith("HTTP/1.1 429");
+    assertThat(sendText("POST /missing HTTP/1.1\r\nContent-Length: 2\r\n\r\nab"))
+        .startsWith("HTTP/1.1 404");
+    assertThat(budget.availablePermits()).isEqualTo(2);
   }
 
   @Test
