@@ -63,6 +63,8 @@ public record ProcessUsage(long pid, double cpuSeconds, long memoryBytes, long d
 
   private static Optional<Long> readHeapBytesAfterCollection() {
     return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+        // Only the cycles of a concurrent collector record the heap usage.
+        .filter(collector -> !collector.getName().endsWith("Pauses"))
         .map(GarbageCollectorMXBean::getLastGcInfo)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(GcInfo::getEndTime))
@@ -79,7 +81,8 @@ public record ProcessUsage(long pid, double cpuSeconds, long memoryBytes, long d
   private static long readAnonymousBytes(long pid) {
     try {
       return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-          .filter(line -> line.startsWith("RssAnon:"))
+          // ZGC maps its heap from an anonymous shared file.
+          .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
           .mapToLong(line -> 1024 * Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)))
           .sum();
     } catch (IOException e) {
