@@ -149,8 +149,7 @@ public final class EpochStreamClient implements AutoCloseable {
 
     /**
      * Adds nodes through which the client discovers the cluster: {@code http://host:port} or {@code
-     * host:port}, with commas between several. After an {@code https://} URL, all connections use
-     * TLS.
+     * host:port}, with commas between several. For TLS, all must start with {@code https://}.
      */
     public Builder url(String url) {
       Splitter.on(',').trimResults().split(url).forEach(item -> seeds.add(parseSeed(item)));
@@ -167,7 +166,12 @@ public final class EpochStreamClient implements AutoCloseable {
     }
 
     private HostAndPort parseSeed(String url) {
-      usesTls |= url.startsWith("https://");
+      boolean isHttps = url.startsWith("https://");
+      checkArgument(
+          seeds.isEmpty() || isHttps == usesTls,
+          "either all URLs or none must start with https://: '%s'",
+          url);
+      usesTls = isHttps;
       String authority = url.replaceFirst("^https?://", "").replaceFirst("/$", "");
       checkArgument(
           authority.matches("[^/?#@:\\s][^/?#@\\s]*"),

@@ -64,7 +64,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final Function<String, Permissions> authenticator;
   private Permissions permissions =
       request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
-  private Cancellable closeTimer;
+  private Cancellable closeTimer = () -> {};
   private boolean delayedAcks;
   private long clientTableVersion;
   private int inFlightCount;
@@ -81,6 +81,12 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.decoder = new ClientMessageDecoder(this, group.limits.maxNameBytes());
     this.encoder =
         new ServerMessageEncoder(new FrameWriter(connection::allocateFrame, this::sendFrame));
+  }
+
+  /**
+   * Bounds the memory and the time that the connection may use before its credential is accepted.
+   */
+  void limitHandshake() {
     connection.setMaxFrameBytes(MAX_HELLO_FRAME_BYTES);
     closeTimer = scheduleClose(HELLO_TIMEOUT_MS);
   }

@@ -55,9 +55,9 @@ public final class SessionGroup {
     shardLoop.execute(this::followDirectory);
   }
 
-  /** Returns the handler for an accepted connection. Must be called on the I/O loop. */
+  /** Returns the handler for a trusted connection. Must be called on the I/O loop. */
   public ConnectionHandler acceptConnection(Connection connection) {
-    return acceptConnection(connection, credential -> Permissions.UNRESTRICTED);
+    return new ClientSession(this, connection, credential -> Permissions.UNRESTRICTED);
   }
 
   /**
@@ -66,7 +66,9 @@ public final class SessionGroup {
    */
   public ConnectionHandler acceptConnection(
       Connection connection, Function<String, Permissions> authenticator) {
-    return new ClientSession(this, connection, authenticator);
+    ClientSession session = new ClientSession(this, connection, authenticator);
+    session.limitHandshake();
+    return session;
   }
 
   /** Starts the pushes to {@code session}. They begin once the node belongs to a cluster. */
