@@ -1,0 +1,35 @@
+# Faults on separate machines
+
+## Problem
+
+SIGKILL keeps the page cache, and the simulation replaces RocksDB and the file system. Neither shows that the real
+storage survives a power loss.
+
+## Method
+
+Commit `c706445` ran on three 4-core virtual machines, with tokens and node authentication on, and the generator on a
+fourth. The network was tunnelled, with a round trip of about 3 ms, and the tunnel used the machines' own cores. A power
+loss dropped all unsynced writes. Each figure is from one run of
+`epochstream bench saltgrove.toml --scale 0.01 --warmup 20 --url ...`: about 3,900 appends/s and 1,500 readers.
+
+| Fault | Worst 5 s p99 in the progress output, readers on all nodes |
+| --- | --- |
+| Power loss on one machine for 10 s | 7.0 s |
+| Pause for 10 s | 6.8 s |
+| Partition from the other servers for 12 s | 4.5 s |
+| One disk limited to 20 operations/s for 12 s | 45 ms |
+| Power loss on all machines for 3 s | 10.0 s |
+| A machine replaced by an empty one | 6.4 s |
+
+The 240 s run had no violation, and every scheduled record committed.
+
+## The seconds are mostly the readers' failover
+
+The figures looked like slow elections. But the generator does not know of faults injected from outside, so it also
+timed the readers that were connected to the failed machine, which wait 7 s before they give up on a silent connection.
+
+A second run of 90 s connected readers to two nodes only, and then paused, partitioned and powered off the third, which
+led two of six shards. Its worst window was 246 ms, with no violation. One of the two surviving nodes was the replaced
+machine, so its rebuilt replicas were part of every majority during those faults.
+
+Still unexplained: the first power loss reset its connections, so readers should not have needed the whole timeout.
