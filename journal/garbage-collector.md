@@ -38,3 +38,6 @@ a launcher option, because the JVM does not start if it exceeds the maximum heap
 Together with the linger, at scale 0.05 and in three alternating pairs, the commit p99 went from 140, 63 and 42 ms to
 23, 32 and 34 ms, at the same CPU use. The two versions also differ in unrelated commits. The soft limit and the thread
 priorities were not measured separately, nor was the final choice measured at scale 0.1.
+
+One risk is open. `ingest.toml` at 100,000 appends/s went from a p99 of 92 ms to several seconds with nearly saturated
+CPUs. A collector at low priority may fall behind there and stall allocations. No GC log or G1 run was taken to check.
