@@ -32,6 +32,12 @@ public record Access(Action action, String stream, boolean isPrefix) {
     /** Returns why {@code access} is refused, or null to allow it. */
     Response.@Nullable Refused findRefusal(HttpExchange exchange, Access access);
 
+    /** Returns why the token of {@code request} is not valid, or null. Needs only the headers. */
+    default Response.@Nullable Refused findAuthenticationFailure(
+        IncomingRequest request, long nowMs) {
+      return null;
+    }
+
     /** Sets the CORS headers before routing. Returns why the origin or host is refused, or null. */
     default Response.@Nullable Refused checkOrigin(HttpExchange exchange) {
       return null;

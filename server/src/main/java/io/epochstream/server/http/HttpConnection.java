@@ -111,6 +111,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void receiveContent(IncomingRequest request, HttpContent content) {
     continueExpected = false;
     int size = content.content().readableBytes();
+    if (size > 0 && request.getBodySize() == 0 && !checkAuthentication(request)) {
+      return;
+    }
     if (!checkBodySize(request, (long) request.getBodySize() + size)) {
       return;
     }
@@ -128,6 +131,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       partialRequest = null;
       queuedRequests.add(request);
     }
+  }
+
+  /** Keeps requests without a valid token from using the body budget that all writers share. */
+  private boolean checkAuthentication(IncomingRequest request) {
+    Response.Refused failure;
+    try {
+      failure =
+          gateway
+              .getAccessPolicy()
+              .findAuthenticationFailure(request, gateway.getLoop().currentTimeMillis());
+    } catch (RefusalException e) {
+      failure = e.getRefusal();
+    }
+    if (failure != null) {
+      refuseRequest(request, failure.code(), failure.detail());
+    }
+    return failure == null;
   }
 
   private boolean checkBodySize(IncomingRequest request, long size) {

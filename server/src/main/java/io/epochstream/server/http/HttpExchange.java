@@ -91,6 +91,9 @@ public final class HttpExchange {
   }
 
   void sendRefusal(int status, Response.Refused refusal) {
+    if (status == 401) {
+      responseHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
     if (refusal.code().isRetryable()) {
       responseHeaders.set(HttpHeaderNames.RETRY_AFTER, "1");
     }

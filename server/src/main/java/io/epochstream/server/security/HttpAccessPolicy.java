@@ -67,13 +67,19 @@ final class HttpAccessPolicy implements Access.Policy {
     Response.Refused failure =
         permissions.findAuthenticationFailure(exchange.getLoop().currentTimeMillis());
     if (failure != null) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       return failure;
     }
     if (access.action() == Access.Action.READ) {
       exchange.setDeadline(permissions.getExpiresAtMs(), permissions.getExpiryRefusal());
     }
     return permissions.findRefusal(access);
+  }
+
+  @Override
+  public Response.@Nullable Refused findAuthenticationFailure(IncomingRequest request, long nowMs) {
+    return verifier == null
+        ? null
+        : verifier.apply(getToken(request)).findAuthenticationFailure(nowMs);
   }
 
   private static String getToken(IncomingRequest request) {

@@ -3,6 +3,7 @@ package io.epochstream.server.security;
 import static io.epochstream.client.token.Grant.Action.ADMIN;
 import static io.epochstream.client.token.Grant.Action.READ;
 import static io.epochstream.client.token.Grant.Action.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -25,6 +26,9 @@ import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.server.node.EmbeddedCluster;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -98,6 +102,25 @@ class SecuredClusterTest {
     }
     assertThat(getStatus("GET", "/healthz", "")).isEqualTo(200);
     assertThat(getStatus("GET", "/", "")).isEqualTo(200);
+  }
+
+  @Test
+  void requestWithoutValidTokenIsRefusedBeforeItsBodyIsComplete() throws Exception {
+    HostAndPort address = cluster.getAddresses().get(0);
+    for (String token : List.of("", createToken(-1, Grant.forPrefix(WRITE, "")))) {
+      try (Socket socket =
+          http.sslContext().getSocketFactory().createSocket(address.getHost(), address.getPort())) {
+        socket.setSoTimeout(30_000);
+        String request =
+            "POST /v1/attempts/batch HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 1000\r\n\r\n{"
+                .formatted(token);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        BufferedReader response =
+            new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        assertThat(response.lines().takeWhile(line -> !line.isEmpty()))
+            .contains("HTTP/1.1 401 Unauthorized", "www-authenticate: Bearer");
+      }
+    }
   }
 
   @Test
