@@ -253,8 +253,9 @@ public final class PortListener implements AutoCloseable {
           .register(channel)
           .addListener(
               registration -> {
-                if (registration.isSuccess()) {
-                  ChannelHandlerContext context = channel.pipeline().context(this);
+                // The context is null if the channel closed before this listener ran.
+                ChannelHandlerContext context = channel.pipeline().context(this);
+                if (registration.isSuccess() && context != null) {
                   channel.config().setAutoRead(true);
                   endpoint.initializer().accept(channel);
                   // The received bytes are already decrypted, so they enter after any TLS handler.
