@@ -46,9 +46,26 @@ Few failures prove little, so bugs were planted.
 - **A recovering replica that does not adopt the highest term passes 300 seeds.** It needs a rollback in the middle of an
   election. Faults aimed at candidates and fresh votes are the next thing to try.
 
-## Open finding
+## A removed node and the controller waited for each other
 
 With splits, moves and membership changes, 18,000 seeds took 401 s on 8 threads. None gave a wrong answer, and one
-stalled: seed 17735 at commit `a3eee41`. A node was marked as removed while it was still a voter of the controller's
-group, and then lost its disk. It needs the controller for a new id, while the controller's restarted replicas wait for
-an answer from its old id.
+stalled: seed 17735 at commit `a3eee41`.
+
+The first diagnosis, that node 2 became `REMOVED` while still a voter, was wrong. In the trace its removal from both
+groups commits at 2.160 s, and `REMOVED` follows at 2.207 s. The power fails at 2.251 s, before any checkpoint marker
+covers the removal. The commit index restarts at the marker, so the replicas report the old membership and probe node 2.
+That node had lost its disk, and only the controller could return a removed node's id.
+
+| Option | Result |
+| --- | --- |
+| Set `REMOVED` only once no group has the node as a member | Already the rule |
+| Also wait for every replica's checkpoint | Not built: an old disk undoes the checkpoint, and a dead replica would block removals |
+| Do not probe nodes that are `REMOVED` in the map | Not built: the map may be old and the node a voter again, which is unsafe |
+| Any node returns a removed address's id, and the joining node asks the controller to add it | Chosen |
+
+The node stores the version of its `REMOVED` record with its identity, and repeats the request while the record has that
+version. The request thus survives a crash and does not undo a later removal. With this change alone applied to
+`a3eee41`, seed 17735 passes. `ControlPlaneTest` scripts the deadlock, and times out without the change.
+
+One limit remains. If all replicas crash between a removal and its checkpoint, and the removed node never returns, they
+need a forced recovery, as they would have just before the removal.

@@ -6,6 +6,7 @@ import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.ControllerReplica;
 import io.epochstream.controller.FailureReporter;
+import io.epochstream.controller.RejoinRequester;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.NodeRecord;
@@ -37,6 +38,7 @@ public final class ControlPlane {
   private final ReplicaReconciler reconciler;
   private final FailureReporter failureReporter;
   private final LoadMonitor loadMonitor;
+  private final RejoinRequester rejoinRequester;
 
   ControlPlane(
       ControlContext context,
@@ -60,6 +62,7 @@ public final class ControlPlane {
     reconciler = new ReplicaReconciler(context, replicas);
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
+    rejoinRequester = new RejoinRequester(context, identity.node(), identity.removalVersion());
   }
 
   /** Takes over an inbound control connection. */
@@ -115,6 +118,7 @@ public final class ControlPlane {
     reconciler.close();
     failureReporter.close();
     loadMonitor.close();
+    rejoinRequester.close();
   }
 
   void close(Runnable callback) {
@@ -145,7 +149,8 @@ public final class ControlPlane {
 
   /**
    * A known address regains its id without the controller, which may itself be waiting for that
-   * node.
+   * node. This includes a removed node: a restarted replica probes it unless a checkpoint or a peer
+   * shows that its removal has committed.
    */
   private ControlMessage answerJoin(NodeInfo candidate) {
     NodeRecord member = context.map().findNodeAt(candidate.address());
@@ -167,6 +172,14 @@ public final class ControlPlane {
                     && !node.zone().equals(candidate.zone()))) {
       return new Refused(
           "machine %s is not in zone '%s'".formatted(candidate.machine(), candidate.zone()));
+    }
+    for (NodeRecord removed : context.map().getNodes()) {
+      if (removed.info().address().equals(candidate.address())) {
+        return new ControlMessage.Joined(
+            clusterId,
+            new NodeInfo(removed.id(), candidate.address(), candidate.machine(), candidate.zone()),
+            context.map().listRecords());
+      }
     }
     context.sendToController(new ControlMessage.AddNode(candidate), reply -> {});
     return new Unavailable("the controller has not assigned a node id yet");

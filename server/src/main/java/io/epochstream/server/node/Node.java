@@ -68,7 +68,8 @@ public final class Node {
     replicas.startStoredReplicas(identity.createsShards());
     controlPlane = new ControlPlane(context, environment, identity, replicas);
     if (identity.createsShards()) {
-      NodeIdentity initialized = new NodeIdentity(identity.clusterId(), identity.node(), false);
+      NodeIdentity initialized =
+          new NodeIdentity(identity.clusterId(), identity.node(), false, identity.removalVersion());
       log.whenDurable(
           log.getAppendedPosition(),
           () ->

@@ -3,12 +3,15 @@ package io.epochstream.server.node;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.datatype.guava.GuavaModule;
 import com.google.common.hash.Hashing;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.protocol.NodeInfo;
@@ -23,11 +26,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createsShards true only until the first start after the cluster was founded. A replica
  *     that is missing later is recovered from its peers, never created.
+ * @param removalVersion the version of the node's record if its state was REMOVED when the node
+ *     joined, or null
  */
-public record NodeIdentity(String clusterId, NodeInfo node, boolean createsShards) {
+public record NodeIdentity(
+    String clusterId,
+    NodeInfo node,
+    boolean createsShards,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Version removalVersion) {
   private static final String FILE_NAME = "node.json";
   private static final int FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());
+
+  public NodeIdentity(String clusterId, NodeInfo node, boolean createsShards) {
+    this(clusterId, node, createsShards, null);
+  }
 
   /** Returns the identity stored on {@code disk}, or null if there is none. */
   public static @Nullable NodeIdentity readFrom(Disk disk) {
@@ -63,7 +76,17 @@ public record NodeIdentity(String clusterId, NodeInfo node, boolean createsShard
           "the cluster refused this node: "
               + (reply instanceof ControlMessage.Refused refused ? refused.reason() : reply));
     }
-    return new NodeIdentity(joined.clusterId(), joined.node(), result.founding())
+    Version removalVersion =
+        joined.records().stream()
+            .filter(
+                record ->
+                    record instanceof NodeRecord nodeRecord
+                        && nodeRecord.id() == joined.node().id()
+                        && nodeRecord.state() == NodeRecord.State.REMOVED)
+            .map(MetadataRecord::version)
+            .findFirst()
+            .orElse(null);
+    return new NodeIdentity(joined.clusterId(), joined.node(), result.founding(), removalVersion)
         .initializeDisk(disk, joined.records());
   }
 

@@ -12,6 +12,7 @@ import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.testkit.engine.EngineCounter;
@@ -121,6 +122,80 @@ final class ControlPlaneTest {
         .isInstanceOf(ControlMessage.Refused.class);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.placement.map.listRecords()).isEqualTo(cluster.foundingRecords);
+  }
+
+  @Test
+  void removedNodeRejoinsWithAnEmptyDiskWhileTheControllerAwaitsIt() {
+    SimulatedCluster cluster = startCluster(4);
+    List<Integer> voterIds =
+        requireNonNull(cluster.placement.map.findPlan(ClusterMap.CONTROLLER_GROUP_ID)).voters();
+    SimulatedNode leader = cluster.getNode(voterIds.get(0));
+    SimulatedNode removed = cluster.getNode(voterIds.get(2));
+    ClusterMap map = cluster.placement.map;
+    requestRemoval(cluster, leader, removed.getId());
+    cluster.awaitCondition(
+        "the controller's move",
+        () ->
+            !requireNonNull(map.findShard(ClusterMap.CONTROLLER_GROUP_ID))
+                .membership()
+                .contains(removed.getId()));
+
+    // No checkpoint covers the move yet, so the restarted replicas treat it as uncommitted. The
+    // REMOVED record is injected, because the controller's own races with that checkpoint.
+    cluster.nodes.forEach(SimulatedNode::cutPower);
+    removed.replaceStorage(NodeStorage.createEmpty());
+    cluster.nodes.stream().filter(node -> !node.equals(removed)).forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(1));
+    NodeRecord previous = requireNonNull(map.findNode(removed.getId()));
+    NodeRecord removal =
+        new NodeRecord(
+            previous.version().createSuccessor(previous.version().term()),
+            previous.info(),
+            previous.ringSlot(),
+            NodeRecord.State.REMOVED,
+            false);
+    cluster.nodes.forEach(
+        node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(removal)));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(leader.getGroupStatuses())
+        .filteredOn(status -> status.shardId() == ClusterMap.CONTROLLER_GROUP_ID)
+        .singleElement()
+        .satisfies(status -> assertThat(status.awaitedNodeIds()).containsExactly(removed.getId()));
+
+    // The request to rejoin must survive a crash that precedes the controller's recovery.
+    removed.start();
+    cluster.awaitCondition(
+        "the removed node's id", () -> NodeIdentity.readFrom(removed.getStorage().disk()) != null);
+    removed.kill();
+    removed.start();
+    awaitNodeState(cluster, removed.getId(), NodeRecord.State.ACTIVE);
+    cluster.pollCondition("the moves", cluster.placement::isSettled);
+    assertThat(cluster.nodes).allMatch(SimulatedNode::isReady);
+
+    // The stored request must not undo a later removal.
+    requestRemoval(cluster, leader, removed.getId());
+    awaitNodeState(cluster, removed.getId(), NodeRecord.State.REMOVED);
+    cluster.pollCondition("the removal", cluster.placement::isSettled);
+    removed.kill();
+    removed.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(getNodeState(cluster, removed.getId())).isEqualTo(NodeRecord.State.REMOVED);
+  }
+
+  private static void requestRemoval(SimulatedCluster cluster, SimulatedNode gateway, int nodeId) {
+    cluster.pollCondition("a settled cluster", cluster.placement::isSettled);
+    gateway.runOnControlPlane(
+        control -> control.setNodeState(nodeId, NodeRecord.State.REMOVING, reply -> {}));
+  }
+
+  private static void awaitNodeState(
+      SimulatedCluster cluster, int nodeId, NodeRecord.State expected) {
+    cluster.awaitCondition(
+        "node " + nodeId + " to be " + expected, () -> getNodeState(cluster, nodeId) == expected);
+  }
+
+  private static NodeRecord.State getNodeState(SimulatedCluster cluster, int nodeId) {
+    return requireNonNull(cluster.placement.map.findNode(nodeId)).state();
   }
 
   private SimulatedCluster startCluster(int nodeCount) {
