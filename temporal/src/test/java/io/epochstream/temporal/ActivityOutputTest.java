@@ -113,33 +113,41 @@ class ActivityOutputTest extends TemporalTestBase {
 
   @Test
   void localActivityThatTimesOutAcrossTaskHeartbeatsIsNotCommitted() {
-    CountDownLatch zombieReturning = new CountDownLatch(1);
-    worker.addScript(
-        "local",
-        () -> {
-          if (getActivityAttempt() == 1) {
-            EpochStream.write("zombie");
-            awaitLatch(resumed);
-            zombieReturning.countDown();
-          } else {
-            resumed.countDown();
-            awaitLatch(zombieReturning);
-            // Lets the zombie's successful return reach the plugin first.
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
-            EpochStream.write("retry");
-          }
-        });
+    AtomicInteger invocationCount = new AtomicInteger();
     startWorkflow(
         options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(3)),
         () -> {
+          // A workflow task timeout restarts the activity at attempt 1 while the evicted invocation
+          // still retries. With shared latches, the new attempt 1 could return before its timeout.
+          String scriptName = "local " + invocationCount.incrementAndGet();
+          worker.addScript(scriptName, createZombieScript());
           EpochStream.write("before");
-          runLocalActivity("local", Duration.ofSeconds(3));
+          runLocalActivity(scriptName, Duration.ofSeconds(3));
           EpochStream.write("after");
         });
     assertThat(readStream()).containsExactly("before", "retry", "after", "end:completed");
     assertThat(worker.getClient().fetchHistory(workflowId).getEvents())
         .filteredOn(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
         .hasSizeGreaterThan(1);
+  }
+
+  /** Returns a script for one invocation. Attempt 1 times out, then returns during the retry. */
+  private static Runnable createZombieScript() {
+    CountDownLatch retryStarted = new CountDownLatch(1);
+    CountDownLatch zombieReturning = new CountDownLatch(1);
+    return () -> {
+      if (getActivityAttempt() == 1) {
+        EpochStream.write("zombie");
+        awaitLatch(retryStarted);
+        zombieReturning.countDown();
+      } else {
+        retryStarted.countDown();
+        awaitLatch(zombieReturning);
+        // Lets the zombie's successful return reach the plugin first.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        EpochStream.write("retry");
+      }
+    };
   }
 
   @Test
