@@ -1,5 +1,6 @@
 package io.epochstream.client.cluster;
 
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -176,7 +177,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       }
       PendingRequest request = requests.get(nextUnsentId);
       if (request != null) {
-        encoder.writeRequest(request.id, request.buildRequest(), lastFlushNanos);
+        if (!encoder.writeRequest(request.id, request.buildRequest(), lastFlushNanos)) {
+          refuseOversizedRequest(request.id);
+          continue;
+        }
         request.sent = true;
         inFlightCount++;
         inFlightBytes += request.getCostBytes();
@@ -184,6 +188,17 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       }
     }
     encoder.flush();
+  }
+
+  /** Answers locally, because the node would close the connection and the request be resent. */
+  private void refuseOversizedRequest(long requestId) {
+    Response refusal =
+        new Response.Refused(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the encoded request exceeds the node's limit of "
+                + encoder.getMaxMessageBytes()
+                + " bytes");
+    loop.execute(() -> onResponse(requestId, refusal));
   }
 
   /**
@@ -237,6 +252,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       endpoint.resetBackoff();
     }
     topology.onConnectionClosed(this);
+  }
+
+  @Override
+  public void onMessageLimit(long maxMessageBytes) {
+    encoder.setMaxMessageBytes(maxMessageBytes);
   }
 
   @Override

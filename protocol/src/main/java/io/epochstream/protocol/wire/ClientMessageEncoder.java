@@ -3,6 +3,7 @@ package io.epochstream.protocol.wire;
 import static io.epochstream.protocol.Fields.writeString;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
 import io.netty.buffer.ByteBuf;
@@ -11,9 +12,18 @@ import io.netty.buffer.ByteBuf;
 public final class ClientMessageEncoder {
   private final FrameWriter frames;
   private final AttemptHandles handles = new AttemptHandles();
+  private long maxMessageBytes = Long.MAX_VALUE;
 
   public ClientMessageEncoder(FrameWriter frames) {
     this.frames = frames;
+  }
+
+  public long getMaxMessageBytes() {
+    return maxMessageBytes;
+  }
+
+  public void setMaxMessageBytes(long maxMessageBytes) {
+    this.maxMessageBytes = maxMessageBytes;
   }
 
   public void writeHello(Hello hello) {
@@ -24,11 +34,14 @@ public final class ClientMessageEncoder {
     writeVarLong(output, hello.routingTableVersion());
   }
 
-  /** Writes {@code request}. {@code nowNanos} decides when an attempt handle may be reused. */
-  public void writeRequest(long requestId, Request request, long nowNanos) {
+  /**
+   * Writes {@code request}. {@code nowNanos} decides when an attempt handle may be reused.
+   *
+   * @return false if the request exceeds the message limit and was not written
+   */
+  public boolean writeRequest(long requestId, Request request, long nowNanos) {
     if (request instanceof Command.Append append) {
-      writeAppend(requestId, append, nowNanos);
-      return;
+      return writeAppend(requestId, append, nowNanos);
     }
     if (request instanceof Command.Prepare prepare) {
       handles.releaseHandle(prepare.attempt());
@@ -36,11 +49,16 @@ public final class ClientMessageEncoder {
     ByteBuf output = frames.startMessage(WireProtocol.REQUEST);
     writeVarLong(output, requestId);
     RequestCodec.writeRequest(output, request);
+    return !frames.discardOversizedMessage(maxMessageBytes);
   }
 
-  private void writeAppend(long requestId, Command.Append append, long nowNanos) {
+  private boolean writeAppend(long requestId, Command.Append append, long nowNanos) {
     int handle = handles.findHandle(append.attempt(), nowNanos);
     if (handle == AttemptHandles.UNBOUND) {
+      // A binding cannot be discarded: both ends must agree on the handle's attempt.
+      if (getMaxBindingBytes(append.attempt()) > maxMessageBytes) {
+        return false;
+      }
       handle = handles.bindHandle(append.attempt(), nowNanos);
       ByteBuf binding = frames.startMessage(WireProtocol.BIND_HANDLE);
       writeVarLong(binding, handle);
@@ -51,6 +69,15 @@ public final class ClientMessageEncoder {
     writeVarLong(output, handle);
     writeVarLong(output, append.sequence());
     append.records().writeTo(output);
+    return !frames.discardOversizedMessage(maxMessageBytes);
+  }
+
+  /** Allows three UTF-8 bytes for each char, and 64 bytes for the type and the varints. */
+  private static long getMaxBindingBytes(AttemptId attempt) {
+    return 3L * attempt.stream().length()
+        + 3L * attempt.producer().length()
+        + 3L * attempt.writer().length()
+        + 64;
   }
 
   public void writeSubscribe(long subscriptionId, String stream, boolean provisional) {

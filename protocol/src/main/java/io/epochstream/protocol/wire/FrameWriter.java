@@ -10,6 +10,7 @@ public final class FrameWriter {
   private final Supplier<ByteBuf> allocator;
   private final Consumer<ByteBuf> sink;
   private @Nullable ByteBuf frame;
+  private int messageStartIndex;
 
   /** Creates a writer that passes each finished frame, and its ownership, to {@code sink}. */
   public FrameWriter(Supplier<ByteBuf> allocator, Consumer<ByteBuf> sink) {
@@ -25,7 +26,22 @@ public final class FrameWriter {
     if (frame == null) {
       frame = allocator.get();
     }
+    messageStartIndex = frame.writerIndex();
     return frame.writeByte(type);
+  }
+
+  /**
+   * Removes the message just written if it exceeds {@code maxBytes}, and returns whether it did.
+   */
+  boolean discardOversizedMessage(long maxBytes) {
+    if (frame == null || frame.writerIndex() - messageStartIndex <= maxBytes) {
+      return false;
+    }
+    if (!frame.writerIndex(messageStartIndex).isReadable()) {
+      frame.release();
+      frame = null;
+    }
+    return true;
   }
 
   void flushFrame() {

@@ -15,6 +15,8 @@ import io.netty.buffer.ByteBuf;
 public final class ServerMessageDecoder {
   /** Receives each message that {@link ServerMessageEncoder} wrote. */
   public interface Handler {
+    void onMessageLimit(long maxMessageBytes);
+
     void onWelcome(String clusterId);
 
     void onReject(Response.Refused refusal);
@@ -53,6 +55,7 @@ public final class ServerMessageDecoder {
         case WireProtocol.LEADER -> handler.onLeader(ValueCodec.readShardLeader(frame));
         case WireProtocol.ROUTING_TABLE ->
             handler.onRoutingTable(ValueCodec.readRoutingTable(frame));
+        case WireProtocol.MESSAGE_LIMIT -> handler.onMessageLimit(readVarLong(frame));
         case WireProtocol.WELCOME -> handler.onWelcome(readString(frame));
         case WireProtocol.REJECT -> {
           if (!(ResponseCodec.readResponse(frame) instanceof Response.Refused refusal)) {

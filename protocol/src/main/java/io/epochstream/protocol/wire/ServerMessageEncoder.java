@@ -19,6 +19,10 @@ public final class ServerMessageEncoder {
     this.frames = frames;
   }
 
+  public void writeMessageLimit(long maxMessageBytes) {
+    writeVarLong(startMessage(WireProtocol.MESSAGE_LIMIT), maxMessageBytes);
+  }
+
   public void writeWelcome(String clusterId) {
     writeString(startMessage(WireProtocol.WELCOME), clusterId);
   }

@@ -2,6 +2,7 @@ package io.epochstream.protocol.wire;
 
 import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 
@@ -39,8 +40,24 @@ public final class WireProtocol {
   static final int CHANGE = 71;
   static final int SUBSCRIPTION_END = 72;
   static final int PONG = 73;
+  static final int MESSAGE_LIMIT = 74;
 
   private WireProtocol() {}
+
+  /** Returns an upper bound on the encoded size of a request that is within {@code limits}. */
+  public static int getMaxMessageBytes(Limits limits) {
+    // Records, strings, one varint per concurrent task, and the numeric fields.
+    return Ints.saturatedCast(
+        limits.maxRequestBytes()
+            + 16L * limits.maxNameBytes()
+            + 10L * limits.maxConcurrentTasks()
+            + 1024);
+  }
+
+  /** Returns the largest frame that a client sends if it respects {@link #getMaxMessageBytes}. */
+  public static int getMaxFrameBytes(Limits limits) {
+    return Ints.saturatedCast((long) getMaxMessageBytes(limits) + TARGET_FRAME_BYTES);
+  }
 
   /** Returns the record bytes that {@code request} carries or asks for: its share of the window. */
   public static int getCostBytes(Request request) {

@@ -192,6 +192,7 @@ class WireFormatTest {
 
   private void encodeServerMessages(RandomValues values) {
     clearState();
+    server.writeMessageLimit(expectCall("onMessageLimit", 1L << 24));
     server.writeWelcome(expectCall("onWelcome", "cluster"));
     server.writeRoutingTable(expectCall("onRoutingTable", values.createValue(RoutingTable.class)));
     server.writeLeader(expectCall("onLeader", values.createValue(ShardLeader.class)));

@@ -50,11 +50,13 @@ final class IoWorker implements AutoCloseable {
       ServerOptions options,
       NodeSecurity security,
       Semaphore bodyBudget,
+      Semaphore payloadBudget,
       RuntimeDecorator decorator) {
     this.loop = loop;
     this.security = security;
     Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
+    sessions.setSharedPayloadBudget(payloadBudget);
     channel =
         new RoutingChannel(
             loop,

@@ -138,6 +138,8 @@ public final class NodeServer implements AutoCloseable {
             Math.max(
                 options.streams.createLimits().maxRequestBytes(),
                 Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
+    // Separate, because an HTTP body keeps its permits while its binary request is in flight.
+    Semaphore payloadBudget = new Semaphore(bodyBudget.availablePermits());
     List<IoWorker> workers = new ArrayList<>();
     for (int i = 0; i < options.ioThreadCount; i++) {
       IoWorker worker =
@@ -148,6 +150,7 @@ public final class NodeServer implements AutoCloseable {
               options,
               security,
               bodyBudget,
+              payloadBudget,
               decorator);
       resources.register(worker::close);
       workers.add(worker);

@@ -130,7 +130,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       return;
     }
     permissions = granted;
-    connection.setMaxFrameBytes(Integer.MAX_VALUE);
+    connection.setMaxFrameBytes(WireProtocol.getMaxFrameBytes(group.limits));
     closeTimer.cancel();
     if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {
       // Without a rejection, so that a client with a newer token reconnects and resends.
@@ -165,6 +165,13 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (refusal == null) {
       refusal = permissions.findRefusal(request);
     }
+    int payloadBytes = WireProtocol.getPayloadBytes(request);
+    if (refusal == null && !group.getPayloadBudget().tryAcquire(payloadBytes)) {
+      refusal =
+          new Response.Refused(
+              ErrorCode.OVERLOADED,
+              "the node's request buffers cannot hold another " + payloadBytes + " bytes");
+    }
     if (refusal != null) {
       getUrgentEncoder().writeResponse(requestId, refusal);
       return;
@@ -177,7 +184,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     inFlightCount++;
     inFlightBytes += costBytes;
     group.addInFlightBytes(costBytes);
-    Call call = new Call(requestId, costBytes, endSequence);
+    Call call = new Call(requestId, costBytes, payloadBytes, endSequence);
     group.toShardLoop.execute(
         () -> {
           ShardService replica = group.directory.findReplica(routingHash);
@@ -258,6 +265,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   void pushRoutes(RoutingTable table, Collection<ShardLeader> leaders) {
     if (!welcomed) {
       welcomed = true;
+      getUrgentEncoder().writeMessageLimit(WireProtocol.getMaxMessageBytes(group.limits));
       getUrgentEncoder().writeWelcome(table.clusterId());
     }
     if (table.version() > clientTableVersion) {
@@ -302,12 +310,14 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final class Call implements Consumer<Response>, Runnable {
     private final long requestId;
     private final int costBytes;
+    private final int payloadBytes;
     private final long endSequence;
     private @Nullable Response response;
 
-    Call(long requestId, int costBytes, long endSequence) {
+    Call(long requestId, int costBytes, int payloadBytes, long endSequence) {
       this.requestId = requestId;
       this.costBytes = costBytes;
+      this.payloadBytes = payloadBytes;
       this.endSequence = endSequence;
     }
 
@@ -323,6 +333,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       inFlightCount--;
       inFlightBytes -= costBytes;
       group.addInFlightBytes(-costBytes);
+      group.getPayloadBudget().release(payloadBytes);
       if (closed) {
         return;
       }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class SessionGroup {
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
   private @Nullable RoutingTable table;
   private long inFlightBytes;
+  private Semaphore payloadBudget = new Semaphore(Integer.MAX_VALUE);
 
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
@@ -81,6 +83,18 @@ public final class SessionGroup {
 
   void removeSession(ClientSession session) {
     sessions.remove(session);
+  }
+
+  /**
+   * Bounds the record bytes of unanswered requests, with one permit per byte. The groups of a node
+   * share {@code budget}. Must be called before the first connection is accepted.
+   */
+  public void setSharedPayloadBudget(Semaphore budget) {
+    payloadBudget = budget;
+  }
+
+  Semaphore getPayloadBudget() {
+    return payloadBudget;
   }
 
   boolean isFull() {

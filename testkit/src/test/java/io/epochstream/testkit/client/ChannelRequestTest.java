@@ -32,6 +32,29 @@ class ChannelRequestTest extends ChannelFixture {
   }
 
   @Test
+  void requestAboveTheMessageLimitIsRefusedWithoutBeingSent() {
+    openAttempt();
+    int connectCount = cluster.connectCount;
+    String oversized = "x".repeat(WireProtocol.getMaxMessageBytes(Limits.DEFAULT));
+    Command oversizedName =
+        new Command.Append(
+            new AttemptId("s", oversized, ATTEMPT.epoch(), "w"), 0, RecordBatch.ofStrings("1"));
+    sendRequests(
+        new Command.Append(ATTEMPT, 0, RecordBatch.ofStrings(oversized)),
+        new Command.Close("s", 0, oversized),
+        oversizedName,
+        oversizedName);
+    cluster.runForMillis(10);
+    assertThat(getRefusalCodes()).hasSize(4).containsOnly(ErrorCode.LIMIT_EXCEEDED);
+    assertThat(responses).allMatch(response -> response.toString().contains("the encoded request"));
+
+    sendRequests(createAppend(0));
+    cluster.runForMillis(100);
+    assertThat(responses).endsWith(new Response.Appended(1));
+    assertThat(cluster.connectCount).isEqualTo(connectCount);
+  }
+
+  @Test
   void appendsLingerAndMergeOnlyOnABusyConnection() {
     openAttempt();
     sendRequests(createAppend(0));

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.wire.ClientMessageEncoder;
+import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.server.session.SessionGroup;
@@ -12,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,12 +26,13 @@ class SessionGuardTest implements Connection {
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
-  private final ConnectionHandler session =
-      new SessionGroup(node.process.createLoop(), node.process.createLoop(), node, Limits.DEFAULT)
-          .acceptConnection(this);
+  private final SessionGroup group =
+      new SessionGroup(node.process.createLoop(), node.process.createLoop(), node, Limits.DEFAULT);
+  private final ConnectionHandler session = group.acceptConnection(this);
   private final List<String> sentFrames = new ArrayList<>();
   private long pendingBytes;
   private boolean closed;
+  private int maxFrameBytes;
 
   @ParameterizedTest
   @CsvSource({
@@ -55,6 +59,34 @@ class SessionGuardTest implements Connection {
     receiveFrame(PING);
     assertThat(closed).isTrue();
     assertThat(sentFrames).isEmpty();
+  }
+
+  @Test
+  void recordsBeyondThePayloadBudgetAreRefusedAndPermitsAreReleased() {
+    Semaphore budget = new Semaphore(3);
+    group.setSharedPayloadBudget(budget);
+    receiveFrame(HELLO);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    encoder.writeRequest(0, ChannelFixture.createAppend(0), 0);
+    encoder.writeRequest(1, ChannelFixture.createAppend(1), 0);
+    encoder.flush();
+    cluster.runForMillis(100);
+
+    assertThat(String.join("", sentFrames)).containsOnlyOnce("cannot hold another 2 bytes");
+    assertThat(budget.availablePermits()).isEqualTo(3);
+  }
+
+  @Test
+  void framesAfterTheHelloAreBoundedByTheRequestLimit() {
+    receiveFrame(HELLO);
+
+    int requestBytes = Limits.DEFAULT.maxRequestBytes();
+    assertThat(maxFrameBytes).isBetween(requestBytes, requestBytes + (1 << 20));
+  }
+
+  @Override
+  public void setMaxFrameBytes(int byteCount) {
+    maxFrameBytes = byteCount;
   }
 
   private void receiveFrame(String hex) {
