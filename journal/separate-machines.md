@@ -32,4 +32,4 @@ A second run of 90 s connected readers to two nodes only, and then paused, parti
 led two of six shards. Its worst window was 246 ms, with no violation. One of the two surviving nodes was the replaced
 machine, so its rebuilt replicas were part of every majority during those faults.
 
-Still unexplained: the first power loss reset its connections, so readers should not have needed the whole timeout.
+A reader only receives, so it gets no reset from a machine that lost power, and needs the timeout there too.
