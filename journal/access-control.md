@@ -25,7 +25,10 @@ Only the chosen options were built; the others were rejected by reasoning.
   listener replayed the first bytes from the head of the pipeline, where the TLS handler took the plaintext for
   ciphertext. Nodes were spared, because their handshake leaves no bytes to replay.
 - A comparison of plaintext, tokens and TLS on `saltgrove.toml --scale 0.02` gave no usable figure: the 32-core machine
-  had a load average of 200, and all three runs hit a 120 s limit. The cost of tokens and TLS is therefore unmeasured.
+  had a load average of 200, and all three runs hit a 120 s limit. At a load average of 40 to 70, TLS reached a
+  commit p99 of 10 and 14 s in two of three runs, while the other modes stayed under 1 s. In a profile, most of
+  the top frames were the JIT compiler's. Its threads run at low priority, which may leave the cipher code uncompiled on
+  a busy host; that is unconfirmed. A quiet machine did not show it, and gave the figures in `docs/performance.md`.
   TLS uses the JDK's provider; netty-tcnative is the first thing to try if it is too slow.
   Single 10 s runs at scale 0.002 (465 appends/s) had no violation in any mode, but were too short and noisy to compare.
 - Sixty concurrent 4 MB uploads ended a node with a 256 MiB heap with an `OutOfMemoryError`. The body budget was 32 MiB for

@@ -26,6 +26,17 @@ are invalid, because the generator lagged by more than 5 ms, and both miss laten
 columns is not evidence about the Raft cores: the generator's thread count and the host's load changed too. For a ratio,
 run the baseline again, alternately with the candidate.
 
+## On a quiet machine
+
+Three valid runs of `baseline` with `--warmup 25 --duration 15`, on the same kind of machine with nothing else running.
+None had a violation, and each missed at least one limit.
+
+| Appends/s | Server cores | Commit p99 | Worst window | Provisional p99 |
+| --- | --- | --- | --- | --- |
+| 16,585 | 3.96 | 38.7 ms | 109 ms | 33.5 ms |
+| 16,584 | 4.03 | 32.4 ms | 39.4 ms | 28.5 ms |
+| 16,581 | 3.78 | 19.5 ms | 23.7 ms | 23.0 ms |
+
 ## Why not `575581f`
 
 It was the first commit to run the command without a violation, but it lacks the demo, and the demo's first run found a

@@ -69,3 +69,9 @@ version. The request thus survives a crash and does not undo a later removal. Wi
 
 One limit remains. If all replicas crash between a removal and its checkpoint, and the removed node never returns, they
 need a forced recovery, as they would have just before the removal.
+
+## An unexplained stall
+
+At commit `ebd6eea`, 29,000 seeds gave no wrong answer and one failure. In seed 26312 a shard's move stalls for about
+30 s and then completes, after the workflows have timed out. The cause is unknown. The copy slot timeout and the idle
+peer disconnect are both 30 s.
