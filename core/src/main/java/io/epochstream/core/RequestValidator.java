@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
@@ -77,11 +78,34 @@ public final class RequestValidator {
     }
   }
 
+  /** Returns the refusal of all commands of {@code attempt}, or null if its names are valid. */
+  public @Nullable Refused validateAttemptId(AttemptId attempt) {
+    try {
+      checkAttemptId(attempt);
+      return null;
+    } catch (ViolationException violation) {
+      return violation.toRefusal();
+    }
+  }
+
+  /** Like {@link #validate}, for a command whose attempt has passed {@link #validateAttemptId}. */
+  public @Nullable Refused validateWithoutAttemptId(Command.AttemptCommand command) {
+    try {
+      checkAttemptCommand(command);
+      return null;
+    } catch (ViolationException violation) {
+      return violation.toRefusal();
+    }
+  }
+
   private void checkCommand(Command command) throws ViolationException {
-    checkName("stream", command.stream());
     if (command instanceof Command.AttemptCommand attemptCommand) {
+      checkAttemptId(attemptCommand.attempt());
       checkAttemptCommand(attemptCommand);
-    } else if (command instanceof Command.PlainAppend append) {
+      return;
+    }
+    checkName("stream", command.stream());
+    if (command instanceof Command.PlainAppend append) {
       checkPlainAppend(append);
     } else if (command instanceof Command.Create create) {
       checkContentType(create.contentType());
@@ -98,9 +122,13 @@ public final class RequestValidator {
     }
   }
 
+  private void checkAttemptId(AttemptId attempt) throws ViolationException {
+    checkName("stream", attempt.stream());
+    checkName("producer", attempt.producer());
+    checkName("writer", attempt.writer());
+  }
+
   private void checkAttemptCommand(Command.AttemptCommand command) throws ViolationException {
-    checkName("producer", command.attempt().producer());
-    checkName("writer", command.attempt().writer());
     if (command instanceof Command.Append append) {
       checkAtLeast("sequence", append.sequence(), 0);
       checkRecords(append.records());

@@ -5,6 +5,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that this node's replica of one shard serves. All calls and callbacks are on the
@@ -16,6 +17,20 @@ public interface ShardService {
    * leads. Commands for one stream take effect in call order.
    */
   void submit(Request request, Consumer<Response> callback);
+
+  /**
+   * Like {@link #submit(Request, Consumer)}, with what the caller already knows of the request.
+   *
+   * @param routingHash the value of {@link Request#getRoutingHash}
+   * @param handle the handle that the caller keeps for the request's attempt, or null
+   */
+  default void submit(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      Consumer<Response> callback) {
+    submit(request, callback);
+  }
 
   Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
 
