@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 
 /** An ordered, bidirectional sequence of frames. All methods may be called from any thread. */
 public interface Connection {
-  /** Returns an empty buffer for {@link #send}. */
+  /** Returns an empty buffer, whose indexes need not be 0. {@link #send} accepts no other. */
   ByteBuf allocateFrame();
 
   /**

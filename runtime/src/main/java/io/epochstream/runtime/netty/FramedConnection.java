@@ -1,5 +1,6 @@
 package io.epochstream.runtime.netty;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.runtime.Connection;
@@ -7,6 +8,7 @@ import io.epochstream.runtime.ConnectionHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
@@ -69,11 +71,15 @@ public final class FramedConnection implements Connection {
 
   @Override
   public ByteBuf allocateFrame() {
-    return ByteBufAllocator.DEFAULT.ioBuffer();
+    // Reserves the length prefix, so that a frame is one buffer.
+    return ByteBufAllocator.DEFAULT.ioBuffer().setIndex(Integer.BYTES, Integer.BYTES);
   }
 
   @Override
   public void send(ByteBuf frame) {
+    checkArgument(
+        frame.readerIndex() == Integer.BYTES,
+        "the frame must be an unread buffer from allocateFrame");
     pendingBytes.addAndGet(frame.readableBytes());
     if (loop.isCurrentThread()) {
       writeFrame(frame);
@@ -90,8 +96,12 @@ public final class FramedConnection implements Connection {
     } else if (channel == null) {
       framesBeforeConnect.add(frame);
     } else {
-      channel.write(channel.alloc().ioBuffer(Integer.BYTES).writeInt(size), channel.voidPromise());
-      channel.writeAndFlush(frame).addListener(future -> pendingBytes.addAndGet(-size));
+      ChannelFuture write = channel.writeAndFlush(frame.setInt(0, size).readerIndex(0));
+      if (write.isDone()) {
+        pendingBytes.addAndGet(-size);
+      } else {
+        write.addListener(future -> pendingBytes.addAndGet(-size));
+      }
     }
   }
 

@@ -2,8 +2,9 @@ package io.epochstream.runtime.netty;
 
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -19,6 +20,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+  /** How long tasks may run before sockets and timers are polled. Netty's default is one second. */
+  private static final long TASK_QUANTUM_MS = 2;
+
   private final io.netty.channel.EventLoop delegate;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -32,11 +36,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     delegate =
-        new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory(threadName, true),
-                NettyTransport.createIoHandlerFactory())
-            .next();
+        new SingleThreadIoEventLoop(
+            /* parent= */ null,
+            new DefaultThreadFactory(threadName, true),
+            NettyTransport.createIoHandlerFactory(),
+            /* maxPendingTasks= */ Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MS);
   }
 
   /** Returns the Netty loop, with which channels register. */

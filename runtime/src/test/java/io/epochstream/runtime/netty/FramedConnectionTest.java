@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.HostAndPort;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.InProcessConnection;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -93,6 +94,24 @@ class FramedConnectionTest {
       handler.closed.await();
       assertThat(connection.getPendingBytes()).isZero();
     }
+  }
+
+  @Test
+  void inProcessConnectionDeliversEarlierFramesBeforeItsClose() throws InterruptedException {
+    RecordingHandler client = new RecordingHandler();
+    RecordingHandler server = new RecordingHandler();
+    serverLoop.execute(
+        () -> {
+          Connection connection =
+              InProcessConnection.connect(serverLoop, client, accepted -> server);
+          connection.send(connection.allocateFrame().writeByte(1));
+          connection.close();
+          connection.send(connection.allocateFrame().writeByte(2));
+        });
+    client.closed.await();
+    server.closed.await();
+    serverLoop.close();
+    assertThat(server.frames).containsExactly(new byte[] {1});
   }
 
   @Test

@@ -1,10 +1,13 @@
 package io.epochstream.server.node;
 
+import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.protocol.Limits;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.InProcessConnection;
+import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.FramedConnection;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
@@ -60,7 +63,7 @@ final class IoWorker implements AutoCloseable {
     channel =
         new RoutingChannel(
             loop,
-            decorator.decorateGatewayNetwork(loop, new NettyNetwork(loop, security.getTransport())),
+            decorator.decorateGatewayNetwork(loop, createNetwork(options.getAdvertisedAddress())),
             List.of(options.getAdvertisedAddress()),
             GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
@@ -72,6 +75,15 @@ final class IoWorker implements AutoCloseable {
         Access.Action.ADMIN,
         new MetricsEndpoint(node, shardLoop, options.dataDirectory, security)::sendMetrics);
     new NodeEndpoints(node, shardLoop, options.dataDirectory).addRoutes(gateway);
+  }
+
+  /** Returns a network that reaches this node's own sessions without a socket. */
+  private Network createNetwork(HostAndPort ownAddress) {
+    Network sockets = new NettyNetwork(loop, security.getTransport());
+    return (address, service, handler) ->
+        address.equals(ownAddress)
+            ? InProcessConnection.connect(loop, handler, sessions::acceptConnection)
+            : sockets.connect(address, service, handler);
   }
 
   Endpoint getClientEndpoint() {
