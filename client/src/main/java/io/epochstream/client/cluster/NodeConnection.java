@@ -140,7 +140,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   long addSubscription(Subscription subscription, String stream, boolean provisional) {
     long id = nextSubscriptionId++;
     subscriptions.put(id, subscription);
-    encoder.writeSubscribe(id, stream, provisional);
+    if (!encoder.writeSubscribe(id, stream, provisional)) {
+      loop.execute(() -> onSubscriptionEnd(id, createOversizeRefusal()));
+    }
     scheduleFlush();
     return id;
   }
@@ -192,13 +194,15 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   /** Answers locally, because the node would close the connection and the request be resent. */
   private void refuseOversizedRequest(long requestId) {
-    Response refusal =
-        new Response.Refused(
-            ErrorCode.LIMIT_EXCEEDED,
-            "the encoded request exceeds the node's limit of "
-                + encoder.getMaxMessageBytes()
-                + " bytes");
-    loop.execute(() -> onResponse(requestId, refusal));
+    loop.execute(() -> onResponse(requestId, createOversizeRefusal()));
+  }
+
+  private Response createOversizeRefusal() {
+    return new Response.Refused(
+        ErrorCode.LIMIT_EXCEEDED,
+        "the encoded request exceeds the node's limit of "
+            + encoder.getMaxMessageBytes()
+            + " bytes");
   }
 
   /**

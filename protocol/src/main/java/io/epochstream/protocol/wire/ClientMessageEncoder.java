@@ -80,11 +80,13 @@ public final class ClientMessageEncoder {
         + 64;
   }
 
-  public void writeSubscribe(long subscriptionId, String stream, boolean provisional) {
+  /** Returns false if the subscription exceeds the message limit and was not written. */
+  public boolean writeSubscribe(long subscriptionId, String stream, boolean provisional) {
     ByteBuf output = frames.startMessage(WireProtocol.SUBSCRIBE);
     writeVarLong(output, subscriptionId);
     writeString(output, stream);
     output.writeBoolean(provisional);
+    return !frames.discardOversizedMessage(maxMessageBytes);
   }
 
   public void writeUnsubscribe(long subscriptionId) {

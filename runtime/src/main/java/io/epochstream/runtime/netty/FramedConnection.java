@@ -10,12 +10,9 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -30,14 +27,20 @@ public final class FramedConnection implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
 
   private final NettyEventLoop loop;
+  private final FrameDecoder decoder;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ArrayDeque<ByteBuf> framesBeforeConnect = new ArrayDeque<>(1);
   private @Nullable ConnectionHandler handler;
   private @Nullable Channel channel;
   private boolean closed;
-  private volatile int maxFrameBytes = MAX_FRAME_BYTES;
 
-  FramedConnection(NettyEventLoop loop, @Nullable ConnectionHandler handler) {
+  FramedConnection(NettyEventLoop loop, ConnectionHandler handler) {
+    this(loop, handler, null);
+  }
+
+  private FramedConnection(
+      NettyEventLoop loop, @Nullable ConnectionHandler handler, @Nullable ReceiveBudget budget) {
+    this.decoder = new FrameDecoder(budget, this::deliverFrame);
     this.loop = loop;
     this.handler = handler;
   }
@@ -45,12 +48,15 @@ public final class FramedConnection implements Connection {
   /**
    * Serves an accepted {@code channel} whose preamble has been read. Must be called on {@code
    * loop}.
+   *
+   * @param budget bounds incomplete frames; null for a connection from another node
    */
   public static void accept(
       NettyEventLoop loop,
       Channel channel,
+      @Nullable ReceiveBudget budget,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    FramedConnection connection = new FramedConnection(loop, null);
+    FramedConnection connection = new FramedConnection(loop, null, budget);
     connection.handler = handlerFactory.apply(connection);
     connection.attachChannel(channel);
   }
@@ -61,7 +67,7 @@ public final class FramedConnection implements Connection {
       return;
     }
     channel = connectedChannel;
-    connectedChannel.pipeline().addLast(new FrameDecoder(), new FrameDispatcher());
+    connectedChannel.pipeline().addLast(decoder, new FailureHandler());
     connectedChannel.closeFuture().addListener(future -> close());
     while (!framesBeforeConnect.isEmpty()) {
       writeFrame(framesBeforeConnect.remove());
@@ -107,7 +113,7 @@ public final class FramedConnection implements Connection {
 
   @Override
   public void setMaxFrameBytes(int byteCount) {
-    maxFrameBytes = byteCount;
+    decoder.setMaxFrameBytes(byteCount);
   }
 
   @Override
@@ -134,31 +140,13 @@ public final class FramedConnection implements Connection {
     loop.execute(() -> requireNonNull(handler).onClose());
   }
 
-  /** Checks each length against the current limit before the frame is buffered. */
-  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
-    FrameDecoder() {
-      super(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-    }
-
-    @Override
-    protected long getUnadjustedFrameLength(
-        ByteBuf input, int offset, int length, ByteOrder order) {
-      long frameBytes = super.getUnadjustedFrameLength(input, offset, length, order);
-      if (frameBytes > maxFrameBytes) {
-        throw new TooLongFrameException(
-            "the frame has " + frameBytes + " bytes, the limit is " + maxFrameBytes);
-      }
-      return frameBytes;
+  private void deliverFrame(ByteBuf frame) {
+    if (!closed) {
+      requireNonNull(handler).onFrame(frame);
     }
   }
 
-  private final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-      if (!closed) {
-        requireNonNull(handler).onFrame(frame);
-      }
-    }
+  private final class FailureHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {

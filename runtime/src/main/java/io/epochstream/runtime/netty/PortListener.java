@@ -46,7 +46,8 @@ public final class PortListener implements AutoCloseable {
   public record Endpoint(NettyEventLoop loop, Consumer<Channel> initializer) {
     public static Endpoint ofFramed(
         NettyEventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {
-      return new Endpoint(loop, channel -> FramedConnection.accept(loop, channel, handlerFactory));
+      return new Endpoint(
+          loop, channel -> FramedConnection.accept(loop, channel, null, handlerFactory));
     }
   }
 

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.netty.ReceiveBudget;
+import io.epochstream.runtime.netty.ReceiveReservation;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -41,6 +44,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable ChannelHandlerContext context;
   private @Nullable IncomingRequest partialRequest;
   private @Nullable HttpExchange exchange;
+
+  /** Covers the oldest unanswered request, if it is large. Later requests wait unread. */
+  private @Nullable ReceiveReservation reservation;
+
+  private int partialLineBytes;
   private Cancellable timeoutTimer = () -> {};
   private long idleSinceNanos;
   private boolean continueExpected;
@@ -68,12 +76,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     closing = true;
     timeoutTimer.cancel();
     gateway.removeConnection(this);
-    queuedRequests.forEach(this::releaseBody);
-    if (partialRequest != null) {
-      releaseBody(partialRequest);
-    }
+    releaseReservation();
     if (exchange != null) {
-      releaseBody(exchange.getRequest());
       exchange.markFinished();
     }
   }
@@ -85,6 +89,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (message instanceof HttpRequest head) {
       partialRequest = new IncomingRequest(head);
+      partialLineBytes = 0;
+      if (!hasUnansweredRequest()) {
+        releaseReservation(); // It covered the request line.
+      }
     }
     IncomingRequest request = partialRequest;
     if (request == null) {
@@ -117,20 +125,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!checkBodySize(request, (long) request.getBodySize() + size)) {
       return;
     }
-    if (!gateway.tryReserveBodyBytes(size)) {
-      refuseRequest(
-          request,
-          ErrorCode.OVERLOADED,
-          "request bodies in progress exceed the node's heap budget, or "
-              + gateway.getSettings().getMaxBufferedBodyBytes()
-              + " bytes on one I/O thread");
-      return;
-    }
+
     request.appendBody(content.content());
     if (content instanceof LastHttpContent) {
-      partialRequest = null;
-      queuedRequests.add(request);
+      enqueueRequest(request);
     }
+  }
+
+  private void enqueueRequest(IncomingRequest request) {
+    if (reservation != null && reservation.isGranted()) {
+      reservation.markReceived();
+    } else {
+      releaseReservation();
+    }
+    partialRequest = null;
+    queuedRequests.add(request);
   }
 
   /** Keeps requests without a valid token from using the body budget that all writers share. */
@@ -167,10 +176,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       HttpUtil.setKeepAlive(request.getHead(), false);
       continueExpected = false;
     }
-    releaseBody(request);
+    request.discardBody();
     request.setRefusal(new Response.Refused(code, detail));
-    partialRequest = null;
-    queuedRequests.add(request);
+    enqueueRequest(request);
   }
 
   private void dispatchRequests() {
@@ -182,17 +190,64 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         && !closing
         && !queuedRequests.isEmpty()
         && getContext().channel().isWritable()) {
-      exchange = new HttpExchange(gateway, this, queuedRequests.remove());
+      IncomingRequest request = queuedRequests.remove();
+      if (request.getMethod().equals(HttpMethod.GET)) {
+        releaseBody(request); // A tail would hold it indefinitely.
+      }
+      exchange = new HttpExchange(gateway, this, request);
       exchange.start();
     }
     dispatching = false;
-    if (continueExpected && exchange == null && queuedRequests.isEmpty()) {
+    if (continueExpected && !hasUnansweredRequest()) {
       continueExpected = false;
       getContext()
           .writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    getContext().channel().config().setAutoRead(queuedRequests.isEmpty());
+  }
+
+  /** Follows each socket read of {@code byteCount} bytes, once its messages have been handled. */
+  void onBytesDecoded(int byteCount, int undecodedBytes) {
+    partialLineBytes = undecodedBytes;
+    if (reservation != null) {
+      reservation.recordProgress(byteCount);
+    }
+    updateReading();
+  }
+
+  /** Pauses reads behind a queued request, and while a large one lacks a reservation. */
+  private void updateReading() {
+    int requiredBytes = getRequiredReservationBytes();
+    boolean mayRead =
+        queuedRequests.isEmpty() && (requiredBytes == 0 || (exchange == null && !closing));
+    if (mayRead && requiredBytes > 0) {
+      if (reservation == null) {
+        reservation =
+            new ReceiveReservation(
+                gateway.getReceiveBudget(),
+                requiredBytes,
+                getContext().channel(),
+                this::updateReading);
+      }
+      mayRead = reservation.isGranted();
+    }
+    getContext().channel().config().setAutoRead(mayRead);
+  }
+
+  /** Returns the size that the incomplete line or body can reach, or 0 while it is small. */
+  private int getRequiredReservationBytes() {
+    HttpSettings settings = gateway.getSettings();
+    int bodyBytes = partialRequest == null ? 0 : partialRequest.getBodySize();
+    if (partialLineBytes + bodyBytes <= ReceiveBudget.UNRESERVED_BYTES) {
+      return 0;
+    }
+    return partialRequest == null
+        ? settings.getMaxRequestLineBytes()
+        : HttpUtil.getContentLength(partialRequest.getHead(), settings.limits().maxRequestBytes());
+  }
+
+  private boolean hasUnansweredRequest() {
+    return exchange != null || !queuedRequests.isEmpty();
   }
 
   /** Writes the last part of the current response, and starts the next request. */
@@ -207,6 +262,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     exchange = null;
     idleSinceNanos = gateway.getLoop().nanoTime();
     dispatchRequests();
+    updateReading();
   }
 
   void shutDown() {
@@ -223,6 +279,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       exchange.onWritabilityChanged();
     }
     dispatchRequests();
+    updateReading();
   }
 
   @Override
@@ -234,7 +291,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void releaseBody(IncomingRequest request) {
-    gateway.releaseBodyBytes(request.discardBody());
+    request.discardBody();
+    releaseReservation();
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.release();
+      reservation = null;
+    }
   }
 
   private void checkTimeout() {

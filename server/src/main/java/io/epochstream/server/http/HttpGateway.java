@@ -8,10 +8,9 @@ import io.epochstream.client.tail.TailHub;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -34,8 +33,7 @@ public final class HttpGateway {
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private Access.Policy accessPolicy = (exchange, access) -> null;
-  private Semaphore sharedBodyBudget = new Semaphore(Integer.MAX_VALUE);
-  private long bufferedBodyBytes;
+  private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
   private boolean closed;
 
   public HttpGateway(EventLoop loop, ClusterChannel channel, HttpSettings settings) {
@@ -89,23 +87,16 @@ public final class HttpGateway {
     this.accessPolicy = accessPolicy;
   }
 
-  /**
-   * Also charges request bodies to {@code budget}, one permit per byte, which several gateways may
-   * share.
-   */
-  public void setSharedBodyBudget(Semaphore budget) {
-    sharedBodyBudget = budget;
+  /** Bounds the memory of requests by {@code budget}, which several gateways may share. */
+  public void setReceiveBudget(ReceiveBudget budget) {
+    receiveBudget = budget;
   }
 
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
-    HttpDecoderConfig config =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(settings.getMaxRequestLineBytes())
-            .setMaxHeaderSize(settings.getMaxHeaderBytes())
-            .setMaxChunkSize(64 << 10);
+    HttpConnection connection = new HttpConnection(this);
     pipeline.addLast(
-        new HttpRequestDecoder(config), new HttpResponseEncoder(), new HttpConnection(this));
+        new RequestDecoder(settings, connection), new HttpResponseEncoder(), connection);
   }
 
   /** Ends all tails and closes all connections, so that readers move to another node. */
@@ -145,18 +136,8 @@ public final class HttpGateway {
     connections.remove(connection);
   }
 
-  boolean tryReserveBodyBytes(int byteCount) {
-    if (bufferedBodyBytes + byteCount > settings.getMaxBufferedBodyBytes()
-        || !sharedBodyBudget.tryAcquire(byteCount)) {
-      return false;
-    }
-    bufferedBodyBytes += byteCount;
-    return true;
-  }
-
-  void releaseBodyBytes(int byteCount) {
-    bufferedBodyBytes -= byteCount;
-    sharedBodyBudget.release(byteCount);
+  ReceiveBudget getReceiveBudget() {
+    return receiveBudget;
   }
 
   void routeRequest(HttpExchange exchange) {
@@ -165,8 +146,10 @@ public final class HttpGateway {
     var handlers =
         routes.get(path.startsWith(StreamHeaders.PATH_PREFIX) ? StreamHeaders.PATH_PREFIX : path);
     if (handlers == null) {
-      exchange.sendRefusal(
-          404, new Response.Refused(ErrorCode.INVALID_REQUEST, "no endpoint has the path " + path));
+      String detail =
+          "no endpoint has the path %s; the paths are %s"
+              .formatted(path, Joiner.on(" ").join(new TreeSet<>(routes.keySet())));
+      exchange.sendRefusal(404, new Response.Refused(ErrorCode.INVALID_REQUEST, detail));
       return;
     }
     Consumer<HttpExchange> handler = handlers.get(method);

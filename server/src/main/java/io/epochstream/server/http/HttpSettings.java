@@ -36,9 +36,4 @@ public record HttpSettings(
   int getMaxHeaderBytes() {
     return 16_384 + limits.maxStreamsPerEventsConnection() * 32;
   }
-
-  /** Returns the bound on the request bodies that one gateway holds at a time. */
-  long getMaxBufferedBodyBytes() {
-    return Math.max(2L * limits.maxRequestBytes(), 32 << 20);
-  }
 }

@@ -108,11 +108,8 @@ public final class IncomingRequest {
     body.writeBytes(content);
   }
 
-  /** Drops the body and returns its size. */
-  int discardBody() {
-    int discardedSize = getBodySize();
+  void discardBody() {
     body.clear().capacity(0);
-    return discardedSize;
   }
 
   /** Returns why the request was refused while it was being received, or null. */

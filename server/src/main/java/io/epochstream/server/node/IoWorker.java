@@ -52,7 +52,6 @@ final class IoWorker implements AutoCloseable {
       EventLoop shardLoop,
       ServerOptions options,
       NodeSecurity security,
-      Semaphore bodyBudget,
       Semaphore payloadBudget,
       RuntimeDecorator decorator) {
     this.loop = loop;
@@ -67,7 +66,7 @@ final class IoWorker implements AutoCloseable {
             List.of(options.getAdvertisedAddress()),
             GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
-    gateway.setSharedBodyBudget(bodyBudget);
+    gateway.setReceiveBudget(security.getBodyBudget());
     gateway.setAccessPolicy(security.createHttpPolicy());
     gateway.addRoute(
         HttpMethod.GET,
@@ -94,6 +93,7 @@ final class IoWorker implements AutoCloseable {
             FramedConnection.accept(
                 loop,
                 socket,
+                security.getFrameBudget(),
                 connection ->
                     sessions.acceptConnection(connection, security.getAuthenticator(socket)));
           } else {

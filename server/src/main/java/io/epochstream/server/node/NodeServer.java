@@ -131,15 +131,14 @@ public final class NodeServer implements AutoCloseable {
 
   private void listen(Node startedNode, NettyEventLoop shardLoop, NodeSecurity security)
       throws IOException {
-    // A body is copied several times on its way to the store, so bodies get a small part of the
+    // Records are copied several times on their way to the store, so they get a small part of the
     // heap.
-    Semaphore bodyBudget =
+    Semaphore payloadBudget =
         new Semaphore(
             Math.max(
                 options.streams.createLimits().maxRequestBytes(),
                 Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
-    // Separate, because an HTTP body keeps its permits while its binary request is in flight.
-    Semaphore payloadBudget = new Semaphore(bodyBudget.availablePermits());
+
     List<IoWorker> workers = new ArrayList<>();
     for (int i = 0; i < options.ioThreadCount; i++) {
       IoWorker worker =
@@ -149,7 +148,6 @@ public final class NodeServer implements AutoCloseable {
               shardLoop,
               options,
               security,
-              bodyBudget,
               payloadBudget,
               decorator);
       resources.register(worker::close);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.nimbusds.jose.jwk.JWKSet;
 import io.epochstream.runtime.netty.PortListener;
+import io.epochstream.runtime.netty.ReceiveBudget;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.server.http.Access;
 import io.epochstream.server.session.Permissions;
@@ -28,16 +29,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's keys and connection limit. It rereads the secret and JWKS files periodically.
- * Thread-safe.
+ * A node's keys, and its limits on connections and their memory. It rereads the secret and JWKS
+ * files periodically. Thread-safe.
  */
 public final class NodeSecurity implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
   private static final long RELOAD_INTERVAL_SECONDS = 5;
 
+  /**
+   * A small part of the heap, because a request is copied several times on its way to the store.
+   */
+  private static final long RECEIVE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final SecurityOptions options;
   private final TransportSecurity transport;
   private final Semaphore connectionPermits;
+  private final ReceiveBudget frameBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
+
+  /** Separate, because a body stays reserved while its request travels in a frame. */
+  private final ReceiveBudget bodyBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
+
   private final ScheduledExecutorService reloadExecutor =
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setNameFormat("key-reload").setDaemon(true).build());
@@ -94,6 +105,16 @@ public final class NodeSecurity implements AutoCloseable {
     }
     socket.closeFuture().addListener(closed -> connectionPermits.release());
     return true;
+  }
+
+  /** Returns the budget for the incomplete frames of binary clients. */
+  public ReceiveBudget getFrameBudget() {
+    return frameBudget;
+  }
+
+  /** Returns the budget for unanswered HTTP requests. */
+  public ReceiveBudget getBodyBudget() {
+    return bodyBudget;
   }
 
   public int getConnectionCount() {

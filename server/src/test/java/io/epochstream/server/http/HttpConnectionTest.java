@@ -12,6 +12,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -19,7 +20,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ class HttpConnectionTest {
   private static final Response.Refused NO_LEADER =
       new Response.Refused(ErrorCode.UNAVAILABLE, "no leader");
   private static final Epoch EPOCH = new Epoch(0, 1, 1);
+  private static final int UPLOAD_PREFIX_BYTES = ReceiveBudget.UNRESERVED_BYTES + 1;
 
   private final EmbeddedChannel socket = new EmbeddedChannel();
   private final ScriptedCluster cluster = new ScriptedCluster();
@@ -102,31 +104,59 @@ class HttpConnectionTest {
   }
 
   @Test
-  void bodiesInProgressAreBoundedAcrossConnections() {
-    int size = Limits.DEFAULT.maxRequestBytes();
-    List<EmbeddedChannel> uploads = List.of(new EmbeddedChannel(), new EmbeddedChannel());
-    for (EmbeddedChannel upload : uploads) {
-      gateway.installHandlers(upload.pipeline());
-      upload.writeInbound(
-          Unpooled.copiedBuffer("POST / HTTP/1.1\r\nContent-Length: " + size + "\r\n\r\n", UTF_8),
-          Unpooled.wrappedBuffer(new byte[size - 1]));
-    }
-    String request = "POST /missing HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc";
+  void largeBodyWaitsForTheBudgetWhileSmallerOnesPass() {
+    EmbeddedChannel holder = exhaustBudget();
+    EmbeddedChannel waiter = startUpload(1 << 20);
+    assertThat(waiter.config().isAutoRead()).isFalse();
+    assertThat(startUpload(100_000).config().isAutoRead()).isTrue();
+    assertThat(sendText("POST /missing HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc"))
+        .startsWith("HTTP/1.1 404");
 
-    assertThat(sendText(request)).startsWith("HTTP/1.1 429");
-    uploads.forEach(EmbeddedChannel::finishAndReleaseAll);
-    assertThat(sendText(request)).startsWith("HTTP/1.1 404");
+    holder.writeInbound(Unpooled.wrappedBuffer(new byte[(1 << 20) - UPLOAD_PREFIX_BYTES]));
+    waiter.runPendingTasks();
+    assertThat(waiter.config().isAutoRead()).isTrue();
   }
 
   @Test
-  void bodiesAreChargedToTheSharedBudget() {
-    Semaphore budget = new Semaphore(2);
-    gateway.setSharedBodyBudget(budget);
-    assertThat(sendText("POST /missing HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc"))
-        .startsWith("HTTP/1.1 429");
-    assertThat(sendText("POST /missing HTTP/1.1\r\nContent-Length: 2\r\n\r\nab"))
-        .startsWith("HTTP/1.1 404");
-    assertThat(budget.availablePermits()).isEqualTo(2);
+  void stalledUploadIsClosedOnlyWhenAnotherWaits() {
+    EmbeddedChannel holder = exhaustBudget();
+    holder.advanceTimeBy(10, TimeUnit.SECONDS);
+    holder.runPendingTasks();
+    assertThat(holder.isOpen()).isTrue();
+
+    EmbeddedChannel waiter = startUpload(1 << 20);
+    holder.advanceTimeBy(2, TimeUnit.SECONDS);
+    holder.runPendingTasks();
+    waiter.runPendingTasks();
+    assertThat(holder.isOpen()).isFalse();
+    assertThat(waiter.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void uploadBehindATailReservesNothing() {
+    gateway.setReceiveBudget(new ReceiveBudget(1 << 20));
+    openTail();
+    sendText(
+        "POST / HTTP/1.1\r\nContent-Length: 1048576\r\n\r\n" + "x".repeat(UPLOAD_PREFIX_BYTES));
+
+    assertThat(socket.config().isAutoRead()).isFalse();
+    assertThat(startUpload(1 << 20).config().isAutoRead()).isTrue();
+  }
+
+  private EmbeddedChannel exhaustBudget() {
+    gateway.setReceiveBudget(new ReceiveBudget(1 << 20));
+    return startUpload(1 << 20);
+  }
+
+  private EmbeddedChannel startUpload(int bodyBytes) {
+    EmbeddedChannel upload = new EmbeddedChannel();
+    upload.freezeTime();
+    gateway.installHandlers(upload.pipeline());
+    upload.writeInbound(
+        Unpooled.copiedBuffer(
+            "POST / HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n\r\n", UTF_8),
+        Unpooled.wrappedBuffer(new byte[UPLOAD_PREFIX_BYTES]));
+    return upload;
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
 import io.epochstream.server.node.EmbeddedCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -49,6 +50,7 @@ class OpenApiTest {
             .as(url)
             .containsExactlyInAnyOrderElementsOf(methods);
       }
+      assertThat(listServedPaths(base)).containsExactlyInAnyOrderElementsOf(listFieldNames(paths));
       assertThat(sendRequest("GET", base + "/metrics", "").body().lines())
           .contains(
               "epochstream_committed_attempts_total 1",
@@ -56,6 +58,17 @@ class OpenApiTest {
               "epochstream_ready 1")
           .allMatch(line -> line.matches("# TYPE \\w+ \\w+|\\w+(\\{\\w+=\"[^\"]+\"})? [-0-9.E]+"));
     }
+  }
+
+  /** Returns the API paths in the routing table, which the refusal of an unknown path lists. */
+  private List<String> listServedPaths(String base) throws Exception {
+    String detail =
+        MAPPER.readTree(sendRequest("GET", base + "/unknown", "").body()).get("detail").asText();
+    return Splitter.on(' ')
+        .splitToStream(detail.replaceFirst(".*the paths are ", ""))
+        .filter(path -> !path.equals("/") && !path.startsWith("/page/"))
+        .map(path -> path.endsWith("/") ? path + "{name}" : path)
+        .toList();
   }
 
   private void checkOperation(String method, String url, JsonNode operation) throws Exception {

@@ -1,0 +1,120 @@
+package io.epochstream.runtime.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a channel's bytes into frames that each follow a four-byte length. A frame that one read
+ * contains is delivered without a copy. Any other gets a buffer of its exact size.
+ *
+ * <p>Netty's {@code LengthFieldBasedFrameDecoder} cannot keep a budget: it requests reads while a
+ * frame is incomplete, and keeps a large frame's buffer for the start of the next one.
+ */
+final class FrameDecoder extends ChannelInboundHandlerAdapter {
+  private final @Nullable ReceiveBudget budget;
+  private final Consumer<ByteBuf> frameConsumer;
+  private volatile int maxFrameBytes = FramedConnection.MAX_FRAME_BYTES;
+
+  /** The current frame's length, of which {@link #lengthByteCount} bytes have arrived. */
+  private int frameBytes;
+
+  private int lengthByteCount;
+  private @Nullable ByteBuf partialFrame;
+  private @Nullable ReceiveReservation reservation;
+
+  /** A frame is valid only during the call to {@code frameConsumer}. */
+  FrameDecoder(@Nullable ReceiveBudget budget, Consumer<ByteBuf> frameConsumer) {
+    this.budget = budget;
+    this.frameConsumer = frameConsumer;
+  }
+
+  void setMaxFrameBytes(int byteCount) {
+    maxFrameBytes = byteCount;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      while (input.isReadable() && readLength(input)) {
+        if (partialFrame == null && input.readableBytes() >= frameBytes) {
+          lengthByteCount = 0;
+          frameConsumer.accept(input.readSlice(frameBytes));
+        } else {
+          assembleFrame(context, input);
+        }
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  /** Returns whether the current frame's length is complete. */
+  private boolean readLength(ByteBuf input) {
+    for (; lengthByteCount < Integer.BYTES; lengthByteCount++) {
+      if (!input.isReadable()) {
+        return false;
+      }
+      frameBytes = (frameBytes << Byte.SIZE) | input.readUnsignedByte();
+    }
+    if (Integer.compareUnsigned(frameBytes, maxFrameBytes) > 0) {
+      throw new TooLongFrameException(
+          "the frame has %d bytes, the limit is %d"
+              .formatted(Integer.toUnsignedLong(frameBytes), maxFrameBytes));
+    }
+    return true;
+  }
+
+  private void assembleFrame(ChannelHandlerContext context, ByteBuf input) {
+    if (partialFrame == null) {
+      if (budget != null && frameBytes > ReceiveBudget.UNRESERVED_BYTES) {
+        var config = context.channel().config();
+        reservation =
+            new ReceiveReservation(
+                budget, frameBytes, context.channel(), () -> config.setAutoRead(true));
+        config.setAutoRead(reservation.isGranted());
+      }
+      partialFrame =
+          context.alloc().ioBuffer(isPaused() ? input.readableBytes() : frameBytes, frameBytes);
+    }
+    ByteBuf frame = isPaused() ? partialFrame : partialFrame.capacity(frameBytes);
+    int byteCount = Math.min(input.readableBytes(), frame.maxWritableBytes());
+    frame.writeBytes(input, byteCount);
+    if (reservation != null) {
+      reservation.recordProgress(byteCount);
+    }
+    if (frame.readableBytes() == frameBytes) {
+      context.channel().config().setAutoRead(true);
+      lengthByteCount = 0;
+      try {
+        frameConsumer.accept(frame);
+      } finally {
+        releaseFrame();
+      }
+    }
+  }
+
+  private boolean isPaused() {
+    return reservation != null && !reservation.isGranted();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releaseFrame();
+  }
+
+  private void releaseFrame() {
+    if (partialFrame != null) {
+      partialFrame.release();
+      partialFrame = null;
+    }
+    if (reservation != null) {
+      reservation.release();
+      reservation = null;
+    }
+  }
+}
