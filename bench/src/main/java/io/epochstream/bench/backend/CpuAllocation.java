@@ -83,11 +83,12 @@ public final class CpuAllocation {
   }
 
   /**
-   * Returns the generator's command prefix, which is empty if too few CPUs remain for its threads.
+   * Returns the generator's command prefix, which is empty if less than half a CPU remains per
+   * thread.
    */
   public List<String> getGeneratorPrefix(int threadCount) {
     List<Integer> remaining = cpus.subList(getServerCpuCount(), cpus.size());
-    return remaining.size() > threadCount ? createPrefix(remaining) : List.of();
+    return 2 * remaining.size() >= threadCount ? createPrefix(remaining) : List.of();
   }
 
   private static List<String> createPrefix(List<Integer> cpus) {

@@ -263,7 +263,7 @@ final class Partition implements EngineListener {
   }
 
   @Override
-  public void onTimerLag(long lagNanos) {
-    recorder.recordLatency(Latency.GENERATOR_LAG, loop.nanoTime() - lagNanos, lagNanos);
+  public void onTimerLag(long scheduledNanos, long lagNanos) {
+    recorder.recordLatency(Latency.GENERATOR_LAG, scheduledNanos, lagNanos);
   }
 }

@@ -71,6 +71,10 @@ public final class Summary {
         formatNumber(report.serverCoresUsed()),
         environment.serverCoreLimit() == 0 ? "no limit" : "limit " + environment.serverCoreLimit());
     addLine(
+        "CPU in us per append: servers %s, generator %s",
+        formatCpuPerAppend(report.serverCoresUsed(), report),
+        formatCpuPerAppend(report.generatorCoresUsed(), report));
+    addLine(
         "p99 in ms: commit visibility %s steady, %s in the worst window; provisional %s",
         formatNumber(report.commitVisibilityP99Ms()),
         formatNumber(report.worstWindowP99Ms()),
@@ -86,6 +90,13 @@ public final class Summary {
         formatNumber(report.durationSeconds()),
         report.violationCount(),
         report.getMissedLimits().size());
+  }
+
+  private static String formatCpuPerAppend(@Nullable Double coresUsed, Report report) {
+    return formatNumber(
+        coresUsed == null || report.appendsPerSecond() == 0
+            ? null
+            : 1e6 * coresUsed / report.appendsPerSecond());
   }
 
   @FormatMethod

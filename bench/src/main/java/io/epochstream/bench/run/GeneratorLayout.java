@@ -17,7 +17,18 @@ import java.util.stream.IntStream;
  * on the workload, because it is an input of the schedule.
  */
 final class GeneratorLayout {
-  private static final double APPENDS_PER_SECOND_PER_THREAD = 4000;
+  /** The planned utilization of a thread. The remainder absorbs bursts. */
+  private static final double THREAD_UTILIZATION = 0.6;
+
+  private static final double SECONDS_PER_APPEND = 2e-6;
+  private static final double SECONDS_PER_STEP = 20e-6;
+  private static final double SECONDS_PER_ROUND_TRIP = 15e-6;
+  private static final double SECONDS_PER_DELIVERY = 8e-6;
+
+  /** A client's linger limits how often a busy connection sends. */
+  private static final double MAX_ROUND_TRIPS_PER_WORKER_SECOND = 400;
+
+  private static final double DELIVERIES_PER_READER_SECOND = 2.5;
   private static final double SOCKETS_PER_THREAD = 8000;
   private static final int MAX_THREADS_FOR_RATE = 20;
   private static final int ASSUMED_SERVERS_PER_WORKER = 3;
@@ -66,9 +77,7 @@ final class GeneratorLayout {
 
   private static int computeThreadCount(Workload workload, int partCount) {
     double forRate =
-        Math.min(
-            MAX_THREADS_FOR_RATE,
-            workload.getAppendsPerSecond() / partCount / APPENDS_PER_SECOND_PER_THREAD);
+        Math.min(MAX_THREADS_FOR_RATE, estimateCores(workload) / partCount / THREAD_UTILIZATION);
     double forSockets =
         countSockets(workload, ASSUMED_SERVERS_PER_WORKER) / partCount / SOCKETS_PER_THREAD;
     return Math.max(
@@ -76,6 +85,16 @@ final class GeneratorLayout {
         Math.min(
             workload.engine().workers() / partCount,
             (int) Math.ceil(Math.max(forRate, forSockets))));
+  }
+
+  private static double estimateCores(Workload workload) {
+    double appendsPerSecond = workload.getAppendsPerSecond();
+    double roundTripsPerSecond =
+        Math.min(appendsPerSecond, MAX_ROUND_TRIPS_PER_WORKER_SECOND * workload.engine().workers());
+    return SECONDS_PER_APPEND * appendsPerSecond
+        + SECONDS_PER_STEP * workload.getStepsPerSecond()
+        + SECONDS_PER_ROUND_TRIP * roundTripsPerSecond
+        + SECONDS_PER_DELIVERY * DELIVERIES_PER_READER_SECOND * workload.getReaderCount();
   }
 
   private static double countSockets(Workload workload, int serverCount) {

@@ -47,7 +47,7 @@ final class StepArrivals {
     weights = new double[pool.getSize()];
     Arrays.setAll(weights, rank -> pool.getZipfWeight(rank, group.zipfExponent()));
     freeSlots = new WeightedSampler(weights.length, this::getFreeWeight);
-    double stepsPerSecond = StepRates.getStepsPerSecond(group);
+    double stepsPerSecond = group.getStepsPerSecond();
     double wakeRate = idlePool.getGlobalSize() == 0 ? 0 : group.idleWakeRate();
     activeStepsPerSecond =
         stepsPerSecond * (1 - wakeRate) * StepRates.getPartitionShare(group, pool.getPartition());

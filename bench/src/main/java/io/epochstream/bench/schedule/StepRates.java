@@ -11,10 +11,6 @@ final class StepRates {
 
   private StepRates() {}
 
-  static double getStepsPerSecond(ProducerGroup group) {
-    return group.appendsPerSecond() / group.recordsPerAttempt().getRoundedMean();
-  }
-
   /**
    * Returns the fraction of the group's steps that one global scheduler would give to the streams
    * of {@code partition}.
@@ -30,7 +26,7 @@ final class StepRates {
             + group.completeDelayMs().getMean()
             + group.thinkMs().getMean();
     double busyStreams =
-        getStepsPerSecond(group)
+        group.getStepsPerSecond()
             * (1 - group.idleWakeRate())
             * holdMs
             / 1000

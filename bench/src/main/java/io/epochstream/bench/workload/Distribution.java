@@ -40,6 +40,9 @@ public final class Distribution {
     while (quantile > QUANTILES[index + 1]) {
       index++;
     }
+    if (points[index] == points[index + 1]) {
+      return points[index];
+    }
     double fraction = (quantile - QUANTILES[index]) / (QUANTILES[index + 1] - QUANTILES[index]);
     double value =
         Math.exp(logPoints[index] + fraction * (logPoints[index + 1] - logPoints[index])) - 1;

@@ -38,4 +38,8 @@ public record ProducerGroup(
             closeRate,
             preloadRecords);
   }
+
+  public double getStepsPerSecond() {
+    return appendsPerSecond / recordsPerAttempt.getRoundedMean();
+  }
 }

@@ -54,4 +54,8 @@ public record Workload(
   public double getAppendsPerSecond() {
     return producers.stream().mapToDouble(ProducerGroup::appendsPerSecond).sum();
   }
+
+  public double getStepsPerSecond() {
+    return producers.stream().mapToDouble(ProducerGroup::getStepsPerSecond).sum();
+  }
 }

@@ -8,6 +8,7 @@ import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.EpochStreamException;
 import io.epochstream.testkit.history.HistoryEvent;
 import io.epochstream.testkit.history.Payloads;
+import io.epochstream.testkit.history.WriterHistory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,14 @@ final class AttemptExecution implements AttemptListener {
   private final HistoryEvent.AttemptStarted start;
   private final WorkerPool.Worker worker;
   private final long startedAtMs;
+  private final WriterHistory history;
+
+  // Copies of what each record needs. Reading them through their owners costs cache misses.
+  private final long writerId;
+  private final RecordSource records;
+  private final double duplicateRate;
+  private final EngineListener listener;
+
   private @Nullable AsyncAttemptWriter writer;
   private int sentRecordCount;
   private int acknowledgedRecordCount;
@@ -39,10 +48,15 @@ final class AttemptExecution implements AttemptListener {
     this.start = start;
     this.worker = worker;
     startedAtMs = context.loop.currentTimeMillis();
+    history = context.history.startAttempt(start);
+    writerId = start.writer();
+    records = attempt.script.profile().records();
+    duplicateRate = step.isScripted() ? 0 : context.options.faults().duplicateAppendRate();
+    listener = step.getListener();
   }
 
   long getWriterId() {
-    return start.writer();
+    return writerId;
   }
 
   /** Catches up with the schedule, as far as the client's buffer allows. */
@@ -73,18 +87,16 @@ final class AttemptExecution implements AttemptListener {
 
   private boolean appendDueRecords(AsyncAttemptWriter writer) {
     while (sentRecordCount < attempt.getDueRecordCount()) {
-      byte[] record =
-          attempt.script.profile().records().createRecord(start.writer(), sentRecordCount);
+      byte[] record = records.createRecord(writerId, sentRecordCount);
       if (!writer.tryAppend(record)) {
         return false;
       }
-      if (!step.isScripted()
-          && context.drawBoolean(context.options.faults().duplicateAppendRate())) {
+      if (context.drawBoolean(duplicateRate)) {
         context.extraWrites.scheduleDuplicate(
             worker.client, writer.getId(), sentRecordCount, record);
       }
       sentRecordCount++;
-      context.history.add(new HistoryEvent.AppendSent(start.writer(), sentRecordCount));
+      history.onAppendSent(sentRecordCount);
       context.counters.increment(EngineCounter.RECORDS_APPENDED);
     }
     return true;
@@ -126,10 +138,9 @@ final class AttemptExecution implements AttemptListener {
 
   @Override
   public void onAcknowledged(long nextSequence) {
-    context.history.add(new HistoryEvent.AppendAcknowledged(start.writer(), nextSequence));
+    history.onAppendAcknowledged(nextSequence);
     if (!attempt.isResumed()) {
-      step.getListener()
-          .onAppendsAcknowledged(attempt.schedule, acknowledgedRecordCount, (int) nextSequence);
+      listener.onAppendsAcknowledged(attempt.schedule, acknowledgedRecordCount, (int) nextSequence);
     }
     acknowledgedRecordCount = (int) nextSequence;
   }

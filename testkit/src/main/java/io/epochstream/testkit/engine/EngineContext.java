@@ -58,7 +58,7 @@ final class EngineContext {
     this.history = history;
     this.listener = listener;
     this.workers = workers;
-    timers = new TimerQueue(loop, listener::onTimerLag);
+    timers = new TimerQueue(loop, listener);
     scheduleRandom = new SplittableRandom(options.seed());
     executionRandom = scheduleRandom.split();
     attemptFailureRate = options.faults().attemptFailureRate();

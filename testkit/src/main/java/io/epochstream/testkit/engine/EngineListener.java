@@ -36,6 +36,6 @@ public interface EngineListener {
 
   default void onWriteRefused(AttemptId attempt, Response.Refused refusal) {}
 
-  /** A scheduled action ran {@code lagNanos} after its time. */
-  default void onTimerLag(long lagNanos) {}
+  /** A scheduled action ran {@code lagNanos} after {@code scheduledNanos}. */
+  default void onTimerLag(long scheduledNanos, long lagNanos) {}
 }

@@ -143,7 +143,7 @@ final class StepExecution {
             concurrentTasks,
             predecessorCount,
             false);
-    context.history.add(start);
+
     attempt.execution = new AttemptExecution(context, step, attempt, start, worker);
     attempt.execution.sendDueWrites();
     if (drawFault(context.options.faults().secondWriterRate())) {

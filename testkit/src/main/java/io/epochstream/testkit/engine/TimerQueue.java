@@ -2,84 +2,71 @@ package io.epochstream.testkit.engine;
 
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs actions in the order of their scheduled times, however late the loop is, on one loop timer.
  * That order is what makes a seed's schedule reproducible on a real clock.
  */
 final class TimerQueue {
-  /** The shortest sleep. It bounds the loop's wake-ups when actions are microseconds apart. */
-  private static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+  /** The shortest interval between wake-ups, which cost more than the actions that they run. */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private record Entry(long timeNanos, long order, Runnable action) implements Comparable<Entry> {
-    @Override
-    public int compareTo(Entry other) {
-      return timeNanos != other.timeNanos
-          ? Long.compare(timeNanos, other.timeNanos)
-          : Long.compare(order, other.order);
-    }
-  }
+  /** Lets the loop serve its sockets while it works off a backlog. */
+  private static final int MAX_ACTIONS_PER_TASK = 4096;
 
   private final EventLoop loop;
-  private final LongConsumer lagListener;
-  private final PriorityQueue<Entry> entries = new PriorityQueue<>();
-  private long nextOrder;
+  private final EngineListener listener;
+  private final TimerWheel wheel;
   private Cancellable timer = () -> {};
   private long timerNanos = AttemptSchedule.NEVER;
-  private @Nullable Entry runningEntry;
+  private long runningActionNanos = AttemptSchedule.NEVER;
   private boolean closed;
 
-  TimerQueue(EventLoop loop, LongConsumer lagListener) {
+  TimerQueue(EventLoop loop, EngineListener listener) {
     this.loop = loop;
-    this.lagListener = lagListener;
+    this.listener = listener;
+    wheel = new TimerWheel(loop.nanoTime());
   }
 
   void schedule(long timeNanos, Runnable action) {
     if (!closed) {
-      entries.add(new Entry(timeNanos, nextOrder++, action));
-      if (runningEntry == null && timeNanos < timerNanos) {
-        setTimer(timeNanos);
+      wheel.addAction(timeNanos, action);
+      if (runningActionNanos == AttemptSchedule.NEVER && timeNanos < timerNanos) {
+        setTimer(Math.max(timeNanos, loop.nanoTime() + MIN_INTERVAL_NANOS));
       }
     }
   }
 
   /** Returns the scheduled time of the running action, or the current time outside an action. */
   long getScheduledNanos() {
-    return runningEntry == null ? loop.nanoTime() : runningEntry.timeNanos();
+    return runningActionNanos == AttemptSchedule.NEVER ? loop.nanoTime() : runningActionNanos;
   }
 
   void close() {
     closed = true;
-    entries.clear();
     timer.cancel();
   }
 
-  private void setTimer(long timeNanos) {
-    long nowNanos = loop.nanoTime();
-    long wakeNanos = Math.max(timeNanos, nowNanos + MIN_DELAY_NANOS);
-    if (wakeNanos < timerNanos) {
+  private void setTimer(long wakeNanos) {
+    if (wakeNanos < timerNanos && !closed) {
       timer.cancel();
       timerNanos = wakeNanos;
-      timer = loop.schedule(wakeNanos - nowNanos, this::runDueActions);
+      timer = loop.schedule(Math.max(0, wakeNanos - loop.nanoTime()), this::runDueActions);
     }
   }
 
   private void runDueActions() {
     timerNanos = AttemptSchedule.NEVER;
-    long deadlineNanos = loop.nanoTime();
-    while (!entries.isEmpty() && entries.element().timeNanos() <= deadlineNanos) {
-      Entry entry = entries.remove();
-      runningEntry = entry;
-      lagListener.accept(loop.nanoTime() - entry.timeNanos());
-      entry.action().run();
+    long startNanos = loop.nanoTime();
+    long nextNanos = wheel.advanceTo(startNanos);
+    for (int i = 0; i < MAX_ACTIONS_PER_TASK && nextNanos <= startNanos && !closed; i++) {
+      runningActionNanos = nextNanos;
+      listener.onTimerLag(nextNanos, loop.nanoTime() - nextNanos);
+      wheel.removeDueAction().run();
+      nextNanos = wheel.advanceTo(startNanos);
     }
-    runningEntry = null;
-    if (!entries.isEmpty()) {
-      setTimer(entries.element().timeNanos());
-    }
+    runningActionNanos = AttemptSchedule.NEVER;
+    setTimer(Math.max(nextNanos, startNanos + MIN_INTERVAL_NANOS));
   }
 }

@@ -40,12 +40,31 @@ public final class History {
   }
 
   public void add(HistoryEvent event) {
+    checker.checkEvent(recordEvent(event), event);
+  }
+
+  /** Adds {@code start}, and returns the handle for the attempt's appends. */
+  public WriterHistory startAttempt(HistoryEvent.AttemptStarted start) {
+    add(start);
+    return new WriterHistory(this, checker.getAttempt(start.writer()), start.writer());
+  }
+
+  void addWriterEvent(AttemptModel attempt, HistoryEvent.WriterEvent event) {
+    checker.checkWriterEvent(recordEvent(event), attempt, event);
+  }
+
+  void addReaderEvent(ReaderChecker reader, HistoryEvent.ReaderEvent event) {
+    checker.checkReaderEvent(recordEvent(event), reader, event);
+  }
+
+  /** Passes {@code event} to the file and the listener, and returns its time. */
+  private long recordEvent(HistoryEvent event) {
     long timeNanos = nanoClock.getAsLong();
     if (file != null) {
       file.writeEvent(timeNanos, event);
     }
     listener.accept(event);
-    checker.checkEvent(timeNanos, event);
+    return timeNanos;
   }
 
   /**
@@ -67,7 +86,7 @@ public final class History {
   public ReaderHistory startReader(String stream, boolean provisional, long offset) {
     long reader = readerCount++;
     add(new HistoryEvent.ReaderStarted(reader, stream, provisional, offset));
-    return new ReaderHistory(this, reader);
+    return new ReaderHistory(this, checker.getReader(reader), reader);
   }
 
   /** Returns the highest tail offset that a commit acknowledgement or a delivery has shown. */
@@ -82,10 +101,6 @@ public final class History {
 
   public boolean isCloseAcknowledged(String stream) {
     return checker.getStream(stream).closeAcknowledged;
-  }
-
-  boolean isReaderComplete(long reader) {
-    return checker.getReader(reader).isComplete();
   }
 
   /** Returns the number of violations so far. */

@@ -30,9 +30,9 @@ final class HistoryChecker {
    */
   void checkEvent(long timeNanos, HistoryEvent event) {
     if (event instanceof HistoryEvent.WriterEvent writerEvent) {
-      checkWriterEvent(timeNanos, writerEvent);
+      checkWriterEvent(timeNanos, getAttempt(writerEvent.writer()), writerEvent);
     } else if (event instanceof HistoryEvent.ReaderEvent readerEvent) {
-      checkReaderEvent(timeNanos, readerEvent);
+      checkReaderEvent(timeNanos, getReader(readerEvent.reader()), readerEvent);
     } else if (event instanceof HistoryEvent.AttemptStarted start) {
       AttemptModel attempt = new AttemptModel(start, getStream(start.stream()));
       checkArgument(
@@ -54,9 +54,7 @@ final class HistoryChecker {
     }
   }
 
-  private void checkWriterEvent(long timeNanos, HistoryEvent.WriterEvent event) {
-    AttemptModel attempt = attempts.get(event.writer());
-    checkArgument(attempt != null, "writer %s has not started", event.writer());
+  void checkWriterEvent(long timeNanos, AttemptModel attempt, HistoryEvent.WriterEvent event) {
     if (event instanceof HistoryEvent.AppendSent sent) {
       attempt.lastSentWrite =
           Math.max(attempt.lastSentWrite, AttemptModel.getAppendWrite(sent.nextSequence()));
@@ -145,8 +143,8 @@ final class HistoryChecker {
     attempt.stream.fenceAttempts(Promise.FENCING, attempt::equals);
   }
 
-  private void checkReaderEvent(long timeNanos, HistoryEvent.ReaderEvent event) {
-    getReader(event.reader()).checkEvent(timeNanos, event);
+  void checkReaderEvent(long timeNanos, ReaderChecker reader, HistoryEvent.ReaderEvent event) {
+    reader.checkEvent(timeNanos, event);
     if (event instanceof HistoryEvent.ProvisionalReceived provisional) {
       receivedRecordCount += provisional.range().recordCount();
     } else if (event instanceof HistoryEvent.RecordsReceived records) {
@@ -158,6 +156,12 @@ final class HistoryChecker {
 
   boolean hasWriter(long writer) {
     return attempts.containsKey(writer);
+  }
+
+  AttemptModel getAttempt(long writer) {
+    AttemptModel attempt = attempts.get(writer);
+    checkArgument(attempt != null, "writer %s has not started", writer);
+    return attempt;
   }
 
   ReaderChecker getReader(long id) {

@@ -10,9 +10,11 @@ public final class ReaderHistory {
   public static final long FROM_TAIL = -1;
 
   private final History history;
+  private final ReaderChecker checker;
   private final long reader;
 
-  ReaderHistory(History history, long reader) {
+  ReaderHistory(History history, ReaderChecker checker, long reader) {
+    this.checker = checker;
     this.history = history;
     this.reader = reader;
   }
@@ -20,7 +22,8 @@ public final class ReaderHistory {
   public void onRecords(long offset, String producer, Epoch epoch, RecordRanges records) {
     long rangeOffset = offset;
     for (Range range : records.toList()) {
-      history.add(new HistoryEvent.RecordsReceived(reader, rangeOffset, producer, epoch, range));
+      history.addReaderEvent(
+          checker, new HistoryEvent.RecordsReceived(reader, rangeOffset, producer, epoch, range));
       rangeOffset += range.recordCount();
     }
   }
@@ -28,18 +31,20 @@ public final class ReaderHistory {
   public void onProvisional(String producer, Epoch epoch, long sequence, RecordRanges records) {
     long rangeSequence = sequence;
     for (Range range : records.toList()) {
-      history.add(
+      history.addReaderEvent(
+          checker,
           new HistoryEvent.ProvisionalReceived(reader, producer, epoch, rangeSequence, range));
       rangeSequence += range.recordCount();
     }
   }
 
   public void onCommit(String producer, Epoch epoch, long offset, long recordCount) {
-    history.add(new HistoryEvent.CommitReceived(reader, producer, epoch, offset, recordCount));
+    history.addReaderEvent(
+        checker, new HistoryEvent.CommitReceived(reader, producer, epoch, offset, recordCount));
   }
 
   public void onWithdraw(String producer, Epoch epoch) {
-    history.add(new HistoryEvent.WithdrawReceived(reader, producer, epoch));
+    history.addReaderEvent(checker, new HistoryEvent.WithdrawReceived(reader, producer, epoch));
   }
 
   /**
@@ -47,20 +52,20 @@ public final class ReaderHistory {
    * delete explains.
    */
   public void onRefusal(ErrorCode code) {
-    history.add(new HistoryEvent.ReadRefused(reader, code));
+    history.addReaderEvent(checker, new HistoryEvent.ReadRefused(reader, code));
   }
 
   public void onReset() {
-    history.add(new HistoryEvent.ResetReceived(reader));
+    history.addReaderEvent(checker, new HistoryEvent.ResetReceived(reader));
   }
 
   public void onEnd(long offset) {
-    history.add(new HistoryEvent.EndReceived(reader, offset));
+    history.addReaderEvent(checker, new HistoryEvent.EndReceived(reader, offset));
   }
 
   /** Exempts the attempts that completed while the reader was offline from the visibility check. */
   public void onResume() {
-    history.add(new HistoryEvent.ReaderResumed(reader));
+    history.addReaderEvent(checker, new HistoryEvent.ReaderResumed(reader));
   }
 
   /**
@@ -68,16 +73,16 @@ public final class ReaderHistory {
    * ended.
    */
   public boolean isComplete() {
-    return history.isReaderComplete(reader);
+    return checker.isComplete();
   }
 
   /** Requires the reader to be {@link #isComplete complete}. */
   public void onFinalTail() {
-    history.add(new HistoryEvent.FinalTailReached(reader));
+    history.addReaderEvent(checker, new HistoryEvent.FinalTailReached(reader));
   }
 
   /** Frees the reader's state. No call may follow. */
   public void stop() {
-    history.add(new HistoryEvent.ReaderStopped(reader));
+    history.addReaderEvent(checker, new HistoryEvent.ReaderStopped(reader));
   }
 }

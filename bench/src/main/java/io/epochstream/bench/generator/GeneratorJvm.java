@@ -1,0 +1,98 @@
+package io.epochstream.bench.generator;
+
+import com.google.common.base.Splitter;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
+import io.epochstream.bench.workload.Workload;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The command line of a generator process. See journal/load-generator.md for the choices. */
+final class GeneratorJvm {
+  private static final double MAX_MEMORY_SHARE = 0.35;
+  private static final double BASE_HEAP_BYTES = 256 << 20;
+  private static final double HEAP_BYTES_PER_STREAM = 1500;
+  private static final double HEAP_BYTES_PER_SOCKET = 10_000;
+  private static final double HEAP_BYTES_PER_APPEND_PER_SECOND = 6000;
+
+  /** Above this size the JVM needs 8 bytes for each reference. */
+  private static final long MAX_HEAP_MEBIBYTES = 31 << 10;
+
+  private static final int GENERATIONAL_SHENANDOAH_VERSION = 25;
+
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+DisplayVMOutputToStderr",
+          "-Xlog:disable",
+          "-Xlog:all=error:stderr",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  private GeneratorJvm() {}
+
+  /** Returns the command for one of the {@code processCount} processes on this machine. */
+  static List<String> createCommand(GeneratorPlan plan, int processCount) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(COMMON_OPTIONS);
+    command.addAll(createCollectorOptions());
+    command.addAll(createHeapOptions(plan, processCount));
+    command.addAll(
+        Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToList(System.getenv().getOrDefault("GENERATOR_JAVA_OPTS", "")));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), GeneratorMain.class.getName()));
+    return command;
+  }
+
+  /** Selects a concurrent collector, because a pause would count as scheduling lag. */
+  private static List<String> createCollectorOptions() {
+    return Runtime.version().feature() >= GENERATIONAL_SHENANDOAH_VERSION
+            && hasOption("ShenandoahGCMode")
+        ? List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
+        : List.of("-XX:+UseZGC");
+  }
+
+  private static boolean hasOption(String name) {
+    try {
+      return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name)
+          != null;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Touches the expected heap at the start and asks the collector to stay within it, because a
+   * growing heap takes its page faults on the partitions' threads.
+   */
+  private static List<String> createHeapOptions(GeneratorPlan plan, int processCount) {
+    Workload workload = plan.workload();
+    double loadShare = (double) plan.partitionIndexes().size() / plan.partitionCount();
+    double loadBytes =
+        HEAP_BYTES_PER_STREAM * workload.openStreams()
+            + HEAP_BYTES_PER_SOCKET
+                * (workload.getReaderCount()
+                    + (double) workload.engine().workers() * plan.urls().size())
+            + HEAP_BYTES_PER_APPEND_PER_SECOND * workload.getAppendsPerSecond();
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long maxMebibytes =
+        Math.min(MAX_HEAP_MEBIBYTES, (long) (MAX_MEMORY_SHARE * memoryBytes / processCount) >> 20);
+    long expectedMebibytes =
+        Math.min(maxMebibytes, (long) (BASE_HEAP_BYTES + loadShare * loadBytes) >> 20);
+    return List.of(
+        "-Xmx" + maxMebibytes + "m",
+        "-Xms" + expectedMebibytes + "m",
+        "-XX:SoftMaxHeapSize=" + expectedMebibytes + "m",
+        "-XX:+AlwaysPreTouch");
+  }
+}
