@@ -1,49 +1,34 @@
 package io.epochstream.protocol;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.util.List;
 
 /**
- * A versioned copy of the cluster's placement. It is a cache: each shard is the authority on its
- * own range and leader.
+ * The routes of some shards. It is a cache: each shard is the authority on its own range and
+ * leader.
  *
- * @param shards ranges that cover the hash space, in ascending order
+ * <p>A node pushes the table of its own replicas to its clients. They request the others by
+ * <em>region</em>, which is a fixed share of the hash space, so no message holds a whole cluster.
+ *
+ * @param nodes the members of those shards
  */
-public record RoutingTable(
-    String clusterId, long version, List<NodeInfo> nodes, List<ShardRoute> shards) {
+public record RoutingTable(String clusterId, List<NodeInfo> nodes, List<Entry> entries) {
+  public static final int REGION_COUNT = 256;
+  private static final long REGION_HASH_COUNT = StreamHash.END / REGION_COUNT;
+
+  /** One shard's route. Of two entries for a shard, the one with the higher version is newer. */
+  public record Entry(ShardRoute route, long version) {}
+
   public RoutingTable {
     nodes = List.copyOf(nodes);
-    shards = List.copyOf(shards);
-    long expectedStart = 0;
-    for (ShardRoute shard : shards) {
-      checkArgument(
-          shard.startHash() == expectedStart,
-          "shard %s starts at hash %s, expected %s",
-          shard.id(),
-          shard.startHash(),
-          expectedStart);
-      expectedStart = shard.endHash();
-    }
-    checkArgument(
-        expectedStart == StreamHash.END,
-        "shards end at hash %s, expected %s",
-        expectedStart,
-        StreamHash.END);
+    entries = List.copyOf(entries);
   }
 
-  /** Returns the shard whose range contains {@code hash}. */
-  public ShardRoute findShard(long hash) {
-    int low = 0;
-    int high = shards.size() - 1;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (hash < shards.get(middle).endHash()) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return shards.get(low);
+  /** Returns the region that contains {@code hash}. */
+  public static int getRegion(long hash) {
+    return (int) (hash / REGION_HASH_COUNT);
+  }
+
+  public List<ShardRoute> listRoutes() {
+    return entries.stream().map(Entry::route).toList();
   }
 }

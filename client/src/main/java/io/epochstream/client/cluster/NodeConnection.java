@@ -226,6 +226,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     }
   }
 
+  void requestRoutes(int region) {
+    encoder.writeRouteRequest(region);
+    scheduleFlush();
+  }
+
   void sendPing() {
     encoder.writePing();
     scheduleFlush();

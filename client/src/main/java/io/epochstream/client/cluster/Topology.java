@@ -1,29 +1,28 @@
 package io.epochstream.client.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.net.HostAndPort;
+import io.epochstream.client.cluster.RouteCache.CachedShard;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
-import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A channel's knowledge of the cluster: the routing table, each shard's leader and the connections.
+ * A channel's knowledge of the cluster: the routes, each shard's leader and the connections.
+ *
+ * <p>A node pushes the routes of its own replicas. Other routes are requested from any connected
+ * node when they are missing or seem outdated.
  *
  * <p>Every replica pushes leader changes to all its clients. A channel therefore learns of a new
  * leader from the replicas that elected it, and never has to decide that the old one is dead. It
@@ -45,30 +44,24 @@ final class Topology {
     void onRejected(Response.Refused refusal);
   }
 
-  private static final class ShardState {
-    List<Endpoint> replicas = List.of();
-    @Nullable Endpoint leader;
-    long term = -1;
-
-    /** Whether {@link #leader} has answered that it does not lead. */
-    boolean leaderRefused;
-
-    boolean subscribed;
-  }
-
   private final EventLoop loop;
   private final Network network;
   private final List<HostAndPort> seeds;
   private final ChannelOptions options;
   private final Listener listener;
-  private final Map<HostAndPort, Endpoint> endpoints = new HashMap<>();
+  private final RouteCache routes = new RouteCache();
   private final List<NodeConnection> connections = new ArrayList<>();
-  private final Int2ObjectMap<Endpoint> nodes = new Int2ObjectOpenHashMap<>(4);
-  private Int2ObjectMap<ShardState> shards = new Int2ObjectOpenHashMap<>(0);
-  private @Nullable RoutingTable table;
+  private final Set<CachedShard> subscribedShards = new LinkedHashSet<>();
+
+  /** The regions of the hash space whose routes were requested since the last tick. */
+  private final BitSet requestedRegions = new BitSet(0);
+
+  /** Null until a node has welcomed this channel. */
+  private @Nullable String clusterId;
+
   private long tickCount;
   private boolean discoveryNeeded;
-  private boolean seedContacted;
+
   private boolean closed;
 
   Topology(
@@ -92,12 +85,12 @@ final class Topology {
     if (closed) {
       return null;
     }
-    ShardState shard = findShard(hash);
+    CachedShard shard = routes.findShardByHash(hash);
     if (shard == null) {
-      if (!seedContacted) {
-        seedContacted = true;
-        openConnection(getEndpoint(seeds.get(loop.getRandom().nextInt(seeds.size()))));
+      if (connections.isEmpty()) {
+        openConnection(routes.getEndpoint(seeds.get(loop.getRandom().nextInt(seeds.size()))));
       }
+      requestRoutes(hash);
       return null;
     }
     NodeConnection connection = shard.leader == null ? null : openConnection(shard.leader);
@@ -112,122 +105,108 @@ final class Topology {
    * Connects to the nodes that may know a better leader for work that has waited {@code waitNanos}.
    */
   void searchLeader(long hash, long waitNanos) {
-    ShardState shard = findShard(hash);
+    CachedShard shard = routes.findShardByHash(hash);
     if (shard != null) {
       shard.replicas.forEach(this::openConnection);
     }
-    if (shard == null || waitNanos > SEED_FALLBACK_NANOS) {
+    if (shard == null || !shard.hasUsableLeader() || waitNanos > SEED_FALLBACK_NANOS) {
+      requestRoutes(hash);
+    }
+    if (waitNanos > SEED_FALLBACK_NANOS || (shard == null && drawReadyConnection() == null)) {
       discoveryNeeded = true;
     }
   }
 
   /** Keeps all replicas for {@code hash} connected. Must be repeated after each route change. */
   void watchShard(long hash) {
-    ShardState shard = findShard(hash);
+    CachedShard shard = routes.findShardByHash(hash);
     if (shard != null) {
-      shard.subscribed = true;
+      subscribedShards.add(shard);
     }
   }
 
   void onNotLeader(long hash, NodeConnection source) {
-    ShardState shard = requireNonNull(findShard(hash));
-    shard.leaderRefused |= shard.leader == source.getEndpoint();
-    shard.replicas.forEach(this::openConnection);
+    CachedShard shard = routes.findShardByHash(hash);
+    if (shard != null) {
+      shard.leaderRefused |= shard.leader == source.getEndpoint();
+      shard.replicas.forEach(this::openConnection);
+    }
+    requestRoutes(hash);
   }
 
   /** Runs on each tick of the channel: replaces lost connections and probes silent ones. */
   void checkConnections(boolean requestStalled, boolean hasSubscriptions) {
     tickCount++;
+    requestedRegions.clear();
     if (discoveryNeeded) {
       discoveryNeeded = false;
       connectSeeds();
-      if (table != null
-          && !table.nodes().isEmpty()
-          && tickCount % RANDOM_NODE_INTERVAL_TICKS == 0) {
+      Collection<Endpoint> nodes = routes.getNodes();
+      if (!nodes.isEmpty() && tickCount % RANDOM_NODE_INTERVAL_TICKS == 0) {
         // The seeds may have left the cluster too.
-        openConnection(
-            getEndpoint(
-                table.nodes().get(loop.getRandom().nextInt(table.nodes().size())).address()));
+        openConnection(List.copyOf(nodes).get(loop.getRandom().nextInt(nodes.size())));
       }
     }
     if (hasSubscriptions) {
-      for (ShardState shard : shards.values()) {
-        if (shard.subscribed) {
-          shard.replicas.forEach(this::openConnection);
-        }
-      }
+      subscribedShards.forEach(shard -> shard.replicas.forEach(this::openConnection));
     }
     for (NodeConnection connection : connections) {
       connection.checkLiveness(requestStalled || hasSubscriptions);
     }
     if (tickCount % NodeConnection.CLOSE_UNUSED_AFTER_TICKS == 0) {
       // The subscriptions that still exist mark their shards again.
-      shards.values().forEach(shard -> shard.subscribed = false);
+      subscribedShards.clear();
       listener.onRoutesChanged();
     }
   }
 
   /** Explains, for an error message, where requests for {@code hash} go. */
   String describeRoute(long hash) {
-    ShardState shard = findShard(hash);
+    CachedShard shard = routes.findShardByHash(hash);
     if (shard == null) {
-      return "no seed has answered as a cluster member: "
-          + seeds.stream().map(this::getEndpoint).toList();
+      return (clusterId == null
+              ? "no seed has answered as a cluster member: "
+              : "no node has sent a route; the seeds are ")
+          + seeds.stream().map(routes::getEndpoint).toList();
     }
     return shard.leader == null || shard.leaderRefused
         ? "no leader is known among " + shard.replicas
         : "the last known leader is " + shard.leader;
   }
 
-  /** Returns whether a node of {@code clusterId} may serve this channel. */
-  boolean acceptWelcome(String clusterId) {
+  /** Returns whether a node of {@code nodeClusterId} may serve this channel. */
+  boolean acceptWelcome(String nodeClusterId) {
     listener.onRoutesChanged();
-    return table == null || table.clusterId().equals(clusterId);
+    if (clusterId == null) {
+      clusterId = nodeClusterId;
+    }
+    return clusterId.equals(nodeClusterId);
   }
 
   void onReject(Response.Refused refusal) {
     // Once the cluster has accepted this client, one incompatible node is only unreachable.
-    if (table == null || refusal.code() == ErrorCode.UNAUTHENTICATED) {
+    if (clusterId == null || refusal.code() == ErrorCode.UNAUTHENTICATED) {
       listener.onRejected(refusal);
     }
   }
 
   void onRoutingTable(RoutingTable update) {
-    if (table != null && update.version() <= table.version()) {
-      return;
+    if (routes.mergeTable(update)) {
+      listener.onRoutesChanged();
     }
-    table = update;
-    nodes.clear();
-    for (NodeInfo node : update.nodes()) {
-      nodes.put(node.id(), getEndpoint(node.address()));
-    }
-    Int2ObjectMap<ShardState> previous = shards;
-    shards = new Int2ObjectOpenHashMap<>(update.shards().size());
-    for (ShardRoute route : update.shards()) {
-      ShardState shard = previous.getOrDefault(route.id(), new ShardState());
-      shard.replicas =
-          route.replicaNodeIds().stream()
-              .map(nodeId -> nodes.get(nodeId.intValue()))
-              .filter(Objects::nonNull)
-              .toList();
-      shards.put(route.id(), shard);
-    }
-    listener.onRoutesChanged();
   }
 
   void onLeader(ShardLeader report, Endpoint source) {
-    ShardState shard = shards.get(report.shardId());
-    Endpoint leader = nodes.get(report.nodeId());
+    CachedShard shard = routes.findShardById(report.shardId());
+    Endpoint leader = routes.findNode(report.nodeId());
     // A report without a leader is ignored: an isolated replica's high term must not hide a leader.
     if (shard == null || leader == null) {
       return;
     }
     // A node's own claim of a lower term counts only if the known leader is of no use, because a
     // shard that an operator recovered from an old replica may continue at a lower term.
-    boolean leaderUsable =
-        shard.leader != null && !shard.leaderRefused && !shard.leader.hasFailed();
     if (report.term() > shard.term
-        || (leader == source && (report.term() == shard.term || !leaderUsable))) {
+        || (leader == source && (report.term() == shard.term || !shard.hasUsableLeader()))) {
       shard.leader = leader;
       shard.term = report.term();
       shard.leaderRefused = false;
@@ -243,7 +222,7 @@ final class Topology {
 
   void onConnectionClosed(NodeConnection connection) {
     connections.remove(connection);
-    if (table == null) {
+    if (clusterId == null) {
       connectSeeds();
     }
     listener.onRoutesChanged();
@@ -258,16 +237,32 @@ final class Topology {
     connections.forEach(connection -> connection.close(RoutingChannel.CLOSED.detail()));
   }
 
-  private @Nullable ShardState findShard(long hash) {
-    return table == null ? null : shards.get(table.findShard(hash).id());
+  /**
+   * Asks a random node, at most once per region and tick, so a silent or lagging node costs one
+   * tick.
+   */
+  private void requestRoutes(long hash) {
+    int region = RoutingTable.getRegion(hash);
+    NodeConnection connection = requestedRegions.get(region) ? null : drawReadyConnection();
+    if (connection != null) {
+      requestedRegions.set(region);
+      connection.requestRoutes(region);
+    }
   }
 
-  private Endpoint getEndpoint(HostAndPort address) {
-    return endpoints.computeIfAbsent(address, Endpoint::new);
+  private @Nullable NodeConnection drawReadyConnection() {
+    int firstIndex = loop.getRandom().nextInt(Math.max(1, connections.size()));
+    for (int i = 0; i < connections.size(); i++) {
+      NodeConnection connection = connections.get((firstIndex + i) % connections.size());
+      if (connection.isReady()) {
+        return connection;
+      }
+    }
+    return null;
   }
 
   private void connectSeeds() {
-    seeds.forEach(seed -> openConnection(getEndpoint(seed)));
+    seeds.forEach(seed -> openConnection(routes.getEndpoint(seed)));
   }
 
   /** Returns the current or a new connection to {@code endpoint}, or null during its backoff. */
@@ -276,11 +271,7 @@ final class Topology {
     if (current != null) {
       current.markUsed();
     } else if (!closed && endpoint.mayConnect(loop.nanoTime())) {
-      Hello hello =
-          new Hello(
-              options.token().get(),
-              !options.linger().isZero(),
-              table == null ? -1 : table.version());
+      Hello hello = new Hello(options.token().get(), !options.linger().isZero());
       NodeConnection connection =
           new NodeConnection(loop, network, this, endpoint, hello, options.linger().toNanos());
       endpoint.setConnection(connection);

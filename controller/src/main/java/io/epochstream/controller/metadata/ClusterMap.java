@@ -6,19 +6,17 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.RoutingTable;
-import io.epochstream.protocol.ShardRoute;
-import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -36,14 +34,11 @@ public final class ClusterMap {
 
   public static final int DIGEST_BUCKET_COUNT = 128;
 
-  private static final int SEQUENCE_BITS = 20;
-
   private final NavigableMap<Integer, NodeRecord> nodes = new TreeMap<>();
   private final Map<Integer, ShardDescriptor> shards = new HashMap<>();
   private final Map<Integer, ShardPlan> plans = new HashMap<>();
   private final long[] digest = new long[DIGEST_BUCKET_COUNT];
   private final Set<Consumer<MetadataRecord>> listeners = new LinkedHashSet<>();
-  private long routingVersion = 1;
 
   /**
    * Stores {@code record} unless the map has that version or a later one, and returns whether it
@@ -64,22 +59,19 @@ public final class ClusterMap {
       if (!record.version().isAfter(previous.version())) {
         return false;
       }
-      addToSummaries(previous, -1);
+      addToDigest(previous, -1);
     }
     records.put(record.id(), record);
-    addToSummaries(record, 1);
+    addToDigest(record, 1);
     listeners.forEach(listener -> listener.accept(record));
     return true;
   }
 
-  private void addToSummaries(MetadataRecord record, int sign) {
-    long rank = (record.version().term() << SEQUENCE_BITS) + record.version().sequence();
+  private void addToDigest(MetadataRecord record, int sign) {
+    long rank = record.version().toRank();
     long type = record instanceof NodeRecord ? 1 : record instanceof ShardPlan ? 2 : 3;
     long keyHash = Hashing.murmur3_128().hashLong(type << Integer.SIZE | record.id()).asLong();
     digest[getBucket(record)] += sign * Hashing.murmur3_128().hashLong(keyHash + rank).asLong();
-    if (!(record instanceof ShardPlan)) {
-      routingVersion += sign * rank;
-    }
   }
 
   private static int getBucket(MetadataRecord record) {
@@ -179,25 +171,30 @@ public final class ClusterMap {
         .toList();
   }
 
-  /**
-   * Builds the table for clients. Each shard extends to the start of the next known one, so the
-   * table has no gap while only one half of a split is known. Its version is a sum of record
-   * versions, and so rises with each merge without a central counter.
-   */
-  public RoutingTable createRoutingTable(String clusterId) {
-    List<ShardDescriptor> ordered =
-        shards.values().stream()
-            .filter(shard -> shard.id() != CONTROLLER_GROUP_ID)
-            .sorted(Comparator.comparingLong(ShardDescriptor::startHash))
-            .toList();
-    List<ShardRoute> routes = new ArrayList<>(ordered.size());
-    for (int i = 0; i < ordered.size(); i++) {
-      ShardDescriptor shard = ordered.get(i);
-      long endHash = i + 1 < ordered.size() ? ordered.get(i + 1).startHash() : StreamHash.END;
-      routes.add(
-          new ShardRoute(shard.id(), shard.startHash(), endHash, shard.membership().voters()));
-    }
+  /** Returns the shards that overlap {@code region} of the hash space. */
+  public List<ShardDescriptor> listShardsInRegion(int region) {
+    return getShards().stream()
+        .filter(
+            shard ->
+                shard.id() != CONTROLLER_GROUP_ID
+                    && RoutingTable.getRegion(shard.startHash()) <= region
+                    && region <= RoutingTable.getRegion(shard.endHash() - 1))
+        .toList();
+  }
+
+  /** Builds the table that lets a client reach {@code listedShards}. */
+  public RoutingTable createRoutingTable(String clusterId, List<ShardDescriptor> listedShards) {
     return new RoutingTable(
-        clusterId, routingVersion, streamMembers().map(NodeRecord::info).toList(), routes);
+        clusterId,
+        listedShards.stream()
+            .flatMap(shard -> shard.membership().getMembers().stream())
+            .distinct()
+            .map(this::findNode)
+            .filter(Objects::nonNull)
+            .map(NodeRecord::info)
+            .toList(),
+        listedShards.stream()
+            .map(shard -> new RoutingTable.Entry(shard.toRoute(), shard.version().toRank()))
+            .toList());
   }
 }

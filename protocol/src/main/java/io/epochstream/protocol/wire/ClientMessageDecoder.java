@@ -10,6 +10,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.StreamHash;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -31,6 +32,9 @@ public final class ClientMessageDecoder {
     void onUnsubscribe(long subscriptionId);
 
     void onPing();
+
+    /** Asks for the routes of the shards that overlap {@code region} of the hash space. */
+    void onRouteRequest(int region);
   }
 
   private record BoundAttempt(AttemptId id, long routingHash) {}
@@ -73,6 +77,7 @@ public final class ClientMessageDecoder {
             handler.onSubscribe(readVarLong(frame), readString(frame), readBoolean(frame));
         case WireProtocol.UNSUBSCRIBE -> handler.onUnsubscribe(readVarLong(frame));
         case WireProtocol.PING -> handler.onPing();
+        case WireProtocol.ROUTE_REQUEST -> decodeRouteRequest(frame);
         case WireProtocol.HELLO -> decodeHello(frame);
         default -> throw new MalformedDataException("unknown client message type " + type);
       }
@@ -83,11 +88,20 @@ public final class ClientMessageDecoder {
     int version = readVarInt(frame);
     if (version == WireProtocol.VERSION) {
       helloReceived = true;
-      handler.onHello(new Hello(readString(frame), readBoolean(frame), readVarLong(frame)));
+      handler.onHello(new Hello(readString(frame), readBoolean(frame)));
     } else {
       frame.skipBytes(frame.readableBytes());
       handler.onUnsupportedVersion(version);
     }
+  }
+
+  private void decodeRouteRequest(ByteBuf frame) {
+    int region = readVarInt(frame);
+    if (region >= RoutingTable.REGION_COUNT) {
+      throw new MalformedDataException(
+          "region " + region + " is not below " + RoutingTable.REGION_COUNT);
+    }
+    handler.onRouteRequest(region);
   }
 
   private void decodeBinding(ByteBuf frame) {

@@ -31,7 +31,6 @@ public final class ClientMessageEncoder {
     writeVarLong(output, WireProtocol.VERSION);
     writeString(output, hello.credential());
     output.writeBoolean(hello.delayedAcks());
-    writeVarLong(output, hello.routingTableVersion());
   }
 
   /**
@@ -91,6 +90,10 @@ public final class ClientMessageEncoder {
 
   public void writeUnsubscribe(long subscriptionId) {
     writeVarLong(frames.startMessage(WireProtocol.UNSUBSCRIBE), subscriptionId);
+  }
+
+  public void writeRouteRequest(int region) {
+    writeVarLong(frames.startMessage(WireProtocol.ROUTE_REQUEST), region);
   }
 
   public void writePing() {

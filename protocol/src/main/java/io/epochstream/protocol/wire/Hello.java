@@ -5,16 +5,11 @@ package io.epochstream.protocol.wire;
  *
  * @param credential an access token, or empty
  * @param delayedAcks whether the server may delay append acknowledgements to save packets
- * @param routingTableVersion the version that the client holds, or -1
  */
-public record Hello(String credential, boolean delayedAcks, long routingTableVersion) {
+public record Hello(String credential, boolean delayedAcks) {
   /** Omits the credential, so that it cannot reach a log. */
   @Override
   public String toString() {
-    return "Hello[delayedAcks="
-        + delayedAcks
-        + ", routingTableVersion="
-        + routingTableVersion
-        + "]";
+    return "Hello[delayedAcks=" + delayedAcks + "]";
   }
 }

@@ -162,18 +162,25 @@ public final class ValueCodec {
 
   public static void writeRoutingTable(ByteBuf output, RoutingTable table) {
     writeString(output, table.clusterId());
-    writeVarLong(output, table.version());
+
     writeList(output, table.nodes(), ValueCodec::writeNode);
-    writeList(output, table.shards(), ValueCodec::writeShardRoute);
+    writeList(
+        output,
+        table.entries(),
+        (buffer, entry) -> {
+          writeShardRoute(buffer, entry.route());
+          writeVarLong(buffer, entry.version());
+        });
   }
 
   public static RoutingTable readRoutingTable(ByteBuf input) {
     try {
       return new RoutingTable(
           readString(input),
-          readVarLong(input),
           readList(input, ValueCodec::readNode),
-          readList(input, ValueCodec::readShardRoute));
+          readList(
+              input,
+              buffer -> new RoutingTable.Entry(readShardRoute(buffer), readVarLong(buffer))));
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("invalid routing table: " + e.getMessage());
     }

@@ -29,6 +29,7 @@ public final class WireProtocol {
   static final int SUBSCRIBE = 5;
   static final int UNSUBSCRIBE = 6;
   static final int PING = 7;
+  static final int ROUTE_REQUEST = 8;
 
   // Message types from the server.
   static final int WELCOME = 65;

@@ -58,11 +58,11 @@ final class RandomValues {
       long splitHash = random.nextLong(1, StreamHash.END);
       return new RoutingTable(
           createValue(String.class),
-          random.nextLong(),
           List.of(new NodeInfo(1, HostAndPort.fromParts("::1", 4437), "machine", "zone")),
           List.of(
-              new ShardRoute(0, 0, splitHash, List.of(1)),
-              new ShardRoute(7, splitHash, StreamHash.END, List.of(1))));
+              new RoutingTable.Entry(new ShardRoute(0, 0, splitHash, List.of(1)), 0),
+              new RoutingTable.Entry(
+                  new ShardRoute(7, splitHash, StreamHash.END, List.of(1)), random.nextLong())));
     }
     Class<?> rawType = (Class<?>) type;
     if (rawType.isEnum()) {

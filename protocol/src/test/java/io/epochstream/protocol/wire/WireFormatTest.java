@@ -26,7 +26,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class WireFormatTest {
-  private static final Hello HELLO = new Hello("secret", true, 3);
+  private static final Hello HELLO = new Hello("secret", true);
 
   private final List<byte[]> frames = new ArrayList<>();
   private final FrameWriter frameWriter =
@@ -65,7 +65,7 @@ class WireFormatTest {
 
   @Test
   void versionOneBytesAreStable() {
-    client.writeHello(new Hello("t", true, 3));
+    client.writeHello(new Hello("t", true));
     AttemptId attempt = new AttemptId("s", "p", new Epoch(1, 2, 3), "w");
     client.writeRequest(0, new Command.Append(attempt, 0, RecordBatch.ofStrings("1")), 0);
     client.writeRequest(1, new Command.Append(attempt, 1, RecordBatch.ofStrings("2")), 0);
@@ -77,7 +77,7 @@ class WireFormatTest {
     assertThat(frames)
         .map(ByteBufUtil::hexDump)
         .containsExactly(
-            "010101740103" + "0300017301700102030177" + "04000000020131" + "04010001020132",
+            "0101017401" + "0300017301700102030177" + "04000000020131" + "04010001020132",
             "460064");
   }
 
@@ -182,11 +182,13 @@ class WireFormatTest {
     client.writeSubscribe(5, "s", true);
     client.writeUnsubscribe(5);
     client.writePing();
+    client.writeRouteRequest(255);
     expectedCalls.addAll(
         List.of(
             List.of("onSubscribe", 5L, "s", true),
             List.of("onUnsubscribe", 5L),
-            List.of("onPing")));
+            List.of("onPing"),
+            List.of("onRouteRequest", 255)));
     client.flush();
   }
 

@@ -4,8 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
-import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
@@ -19,17 +18,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The routing table, replicas and known leaders of one node. Owned by the shard loop. */
 final class LocalShardDirectory implements ShardDirectory {
-  /**
-   * Building a table costs time in proportion to its size, so changes elsewhere are batched in
-   * proportion too.
-   */
-  private static final long REFRESH_DELAY_NANOS_PER_RECORD = 50_000;
 
   private final NodeIdentity identity;
   private final EventLoop loop;
@@ -43,13 +38,13 @@ final class LocalShardDirectory implements ShardDirectory {
   private ShardReplica[] replicas = {};
 
   private RoutingTable routingTable;
-  private @Nullable Cancellable refreshTimer;
+  private boolean refreshScheduled;
 
   LocalShardDirectory(NodeIdentity identity, EventLoop loop, ClusterMap map) {
     this.identity = identity;
     this.loop = loop;
     this.map = map;
-    routingTable = map.createRoutingTable(identity.clusterId());
+    routingTable = map.createRoutingTable(identity.clusterId(), List.of());
     map.addListener(this::onRecordChanged);
   }
 
@@ -96,6 +91,11 @@ final class LocalShardDirectory implements ShardDirectory {
     return routingTable;
   }
 
+  @Override
+  public RoutingTable findRoutes(int region) {
+    return map.createRoutingTable(identity.clusterId(), map.listShardsInRegion(region));
+  }
+
   /** Uses the replicas' own ranges, because the routing table may be ahead of them or behind. */
   @Override
   public @Nullable ShardService findReplica(long hash) {
@@ -118,25 +118,35 @@ final class LocalShardDirectory implements ShardDirectory {
   private void copyReplicas() {
     startHashes = replicasByStartHash.keySet().stream().mapToLong(Long::longValue).toArray();
     replicas = replicasByStartHash.values().toArray(ShardReplica[]::new);
+    scheduleRefresh();
   }
 
   private void onRecordChanged(MetadataRecord record) {
-    if (refreshTimer == null && !(record instanceof ShardPlan)) {
-      refreshTimer =
-          loop.schedule(map.getRecordCount() * REFRESH_DELAY_NANOS_PER_RECORD, this::refreshTable);
+    if (record instanceof NodeRecord
+        || Arrays.stream(replicas).anyMatch(replica -> replica.getRoute().id() == record.id())) {
+      scheduleRefresh();
     }
-    if (record instanceof ShardDescriptor shard
-        && (shard.membership().contains(identity.nodeId()) || leaders.containsKey(shard.id()))) {
+  }
+
+  private void scheduleRefresh() {
+    if (!refreshScheduled) {
+      refreshScheduled = true;
       loop.execute(this::refreshTable);
     }
   }
 
   private void refreshTable() {
-    if (refreshTimer != null) {
-      refreshTimer.cancel();
-      refreshTimer = null;
-      routingTable = map.createRoutingTable(identity.clusterId());
-      List.copyOf(listeners).forEach(listener -> listener.onRoutingTableChanged(routingTable));
+    refreshScheduled = false;
+    RoutingTable table =
+        map.createRoutingTable(
+            identity.clusterId(),
+            Arrays.stream(replicas)
+                .map(replica -> map.findShard(replica.getRoute().id()))
+                .filter(Objects::nonNull)
+                .toList());
+    if (!table.equals(routingTable)) {
+      routingTable = table;
+      List.copyOf(listeners).forEach(listener -> listener.onRoutingTableChanged(table));
     }
   }
 }

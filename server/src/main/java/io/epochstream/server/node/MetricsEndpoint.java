@@ -54,7 +54,7 @@ final class MetricsEndpoint {
     appendReplicationMetrics(text);
     RoutingTable table = node.getDirectory().getRoutingTable();
     CompletableFuture<Long> maxIdleMs = CompletableFuture.completedFuture(0L);
-    for (ShardRoute shard : table == null ? List.<ShardRoute>of() : table.shards()) {
+    for (ShardRoute shard : table == null ? List.<ShardRoute>of() : table.listRoutes()) {
       CompletableFuture<Long> shardIdleMs = new CompletableFuture<>();
       scanAttempts(
           shard,

@@ -22,6 +22,7 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.server.shard.ShardService;
 import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -62,11 +63,12 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final FlushScheduler.Target flushTarget = new FlushScheduler.Target(this::flushMessages);
   private final Map<Long, SessionSubscription> subscriptions = new HashMap<>();
   private final Function<String, Permissions> authenticator;
+  private final BitSet requestedRegions = new BitSet(0);
   private Permissions permissions =
       request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
   private Cancellable closeTimer = () -> {};
   private boolean delayedAcks;
-  private long clientTableVersion;
+  private @Nullable RoutingTable pushedTable;
   private int inFlightCount;
   private long inFlightBytes;
   private long delayedAckBytes;
@@ -137,7 +139,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       closeTimer = scheduleClose(granted.getExpiresAtMs() - nowMs);
     }
     delayedAcks = hello.delayedAcks();
-    clientTableVersion = hello.routingTableVersion();
+
     group.addSession(this);
   }
 
@@ -250,6 +252,21 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     getUrgentEncoder().writePong();
   }
 
+  @Override
+  public void onRouteRequest(int region) {
+    if (welcomed && !requestedRegions.get(region)) {
+      requestedRegions.set(region);
+      group.fetchRoutes(
+          region,
+          table -> {
+            requestedRegions.clear(region);
+            if (!closed) {
+              getUrgentEncoder().writeRoutingTable(table);
+            }
+          });
+    }
+  }
+
   void pushChange(long subscriptionId, StreamChange change) {
     if (!closed) {
       getUrgentEncoder().writeChange(subscriptionId, change);
@@ -268,8 +285,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       getUrgentEncoder().writeMessageLimit(WireProtocol.getMaxMessageBytes(group.limits));
       getUrgentEncoder().writeWelcome(table.clusterId());
     }
-    if (table.version() > clientTableVersion) {
-      clientTableVersion = table.version();
+    if (!table.equals(pushedTable)) {
+      pushedTable = table;
       getUrgentEncoder().writeRoutingTable(table);
     }
     leaders.forEach(getUrgentEncoder()::writeLeader);

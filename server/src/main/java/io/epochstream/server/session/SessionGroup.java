@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,15 @@ public final class SessionGroup {
     if (table != null) {
       session.pushRoutes(table, leaders.values());
     }
+  }
+
+  /** Passes the routes of {@code region} to {@code callback} on the I/O loop. */
+  void fetchRoutes(int region, Consumer<RoutingTable> callback) {
+    toShardLoop.execute(
+        () -> {
+          RoutingTable routes = directory.findRoutes(region);
+          toIoLoop.execute(() -> callback.accept(routes));
+        });
   }
 
   void removeSession(ClientSession session) {

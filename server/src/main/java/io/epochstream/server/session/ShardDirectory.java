@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 public interface ShardDirectory {
   int getLocalNodeId();
 
-  /** Returns null until the node belongs to a cluster. */
+  /** Returns the routes of the local replicas, or null until the node belongs to a cluster. */
   @Nullable RoutingTable getRoutingTable();
+
+  /** Returns the routes of all known shards that overlap {@code region} of the hash space. */
+  RoutingTable findRoutes(int region);
 
   /** Returns the local replica whose range contains {@code hash}, or null. */
   @Nullable ShardService findReplica(long hash);

@@ -3,6 +3,8 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.BlockingExecutor;
@@ -47,9 +49,10 @@ final class ReplicaAudit {
     cluster.pollCondition(
         "the shutdown",
         () -> cluster.nodes.stream().noneMatch(node -> node.getProcess().isAlive()));
-    for (ShardRoute route :
-        cluster.placement.map.createRoutingTable(SimulatedCluster.CLUSTER_ID).shards()) {
-      checkShard(route, requireNonNull(commitIndexes.get(route.id())));
+    for (ShardDescriptor shard : cluster.placement.map.getShards()) {
+      if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
+        checkShard(shard.toRoute(), requireNonNull(commitIndexes.get(shard.id())));
+      }
     }
     cluster.checkHistory();
   }

@@ -119,27 +119,36 @@ class ChannelFailoverTest extends ChannelFixture {
 
   @Test
   void subscriptionWatchesTheReplicasOfItsNewShardAfterASplit() {
-    List<ShardRoute> whole = List.of(new ShardRoute(0, 0, StreamHash.END, List.of(1)));
-    List<ShardRoute> split =
+    List<RoutingTable.Entry> whole =
+        List.of(new RoutingTable.Entry(new ShardRoute(0, 0, StreamHash.END, List.of(1)), 2));
+    List<RoutingTable.Entry> split =
         List.of(
-            new ShardRoute(0, 0, 1, List.of(1)),
-            new ShardRoute(1, 1, StreamHash.END, List.of(1, 2, 3)));
+            new RoutingTable.Entry(new ShardRoute(0, 0, 1, List.of(1)), 3),
+            new RoutingTable.Entry(new ShardRoute(1, 1, StreamHash.END, List.of(1, 2, 3)), 0));
     cluster.nodes.forEach(
         node ->
-            node.setRoutingTable(
-                new RoutingTable("cluster", 2, cluster.getTable().nodes(), whole)));
+            node.setRoutingTable(new RoutingTable("cluster", cluster.getTable().nodes(), whole)));
     subscribeToStream("s");
     cluster.runForMillis(70_000);
     assertThat(cluster.connectCount - cluster.closeCount).isEqualTo(1);
     cluster.nodes.forEach(
         node ->
-            node.setRoutingTable(
-                new RoutingTable("cluster", 9, cluster.getTable().nodes(), split)));
+            node.setRoutingTable(new RoutingTable("cluster", cluster.getTable().nodes(), split)));
     cluster.runForMillis(100);
     injectFault(LeaderFault.PAUSED);
     cluster.electLeader(1, 1, 2);
     cluster.runForMillis(10);
     assertThat(cluster.nodes.get(1).subscribers).hasSize(1);
+  }
+
+  @Test
+  void missingRouteIsRequestedOnceForAllWaitingRequests() {
+    cluster.nodes.forEach(
+        node -> node.setRoutingTable(new RoutingTable("cluster", List.of(), List.of())));
+    sendRequests(OPEN, createAppend(0));
+    cluster.runForMillis(40);
+    assertThat(cluster.routeRequestCount).isEqualTo(1);
+    assertThat(cluster.connectCount).as("connections to the replicas of the route").isEqualTo(3);
   }
 
   @Test
@@ -160,7 +169,7 @@ class ChannelFailoverTest extends ChannelFixture {
   void nodeOfAnotherClusterGetsNoRequests() {
     openAttempt();
     cluster.replaceNode(
-        0, new RoutingTable("other", 5, cluster.getTable().nodes(), cluster.getTable().shards()));
+        0, new RoutingTable("other", cluster.getTable().nodes(), cluster.getTable().entries()));
     cluster.electLeader(0, 0);
     sendRequests(createAppend(0));
     cluster.runForMillis(31_000);

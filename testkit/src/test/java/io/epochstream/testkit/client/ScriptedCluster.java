@@ -63,6 +63,7 @@ final class ScriptedCluster {
 
   int connectCount;
   int closeCount;
+  int routeRequestCount;
 
   private final RoutingTable table;
   private long term;
@@ -74,13 +75,12 @@ final class ScriptedCluster {
     table =
         new RoutingTable(
             "cluster",
-            1,
             ids.stream()
                 .map(
                     id ->
                         new NodeInfo(id, HostAndPort.fromParts("node" + id, 1), "machine" + id, ""))
                 .toList(),
-            List.of(new ShardRoute(0, 0, StreamHash.END, ids)));
+            List.of(new RoutingTable.Entry(new ShardRoute(0, 0, StreamHash.END, ids), 1)));
     ids.forEach(id -> nodes.add(new FakeNode(id, table)));
     electLeader(0, 0, 1, 2);
   }
@@ -258,13 +258,19 @@ final class ScriptedCluster {
     }
 
     @Override
+    public RoutingTable findRoutes(int region) {
+      routeRequestCount++;
+      return table;
+    }
+
+    @Override
     public ShardService findReplica(long hash) {
       return this;
     }
 
     @Override
     public List<ShardLeader> getLeaders() {
-      return nodeTable.shards().stream()
+      return nodeTable.listRoutes().stream()
           .map(shard -> new ShardLeader(shard.id(), leader.term(), leader.nodeId()))
           .toList();
     }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Feeds raw frames to a session, over an in-memory connection. */
 class SessionGuardTest implements Connection {
-  private static final String HELLO = "0101000001";
+  private static final String HELLO = "01010000";
   private static final String PING = "07";
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
@@ -39,6 +39,7 @@ class SessionGuardTest implements Connection {
     "0102, protocol version 2",
     PING + ", expected exactly one HELLO",
     HELLO + "3f, unknown client message type 63",
+    HELLO + "088002, region 256 is not below 256",
     HELLO + "0400050000, attempt handle 5 is not bound",
     HELLO + "0200407f, length 127 exceeds",
     HELLO + "05000173000500017300, subscription id 0 is in use"

@@ -1,0 +1,112 @@
+package io.epochstream.client.cluster;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardRoute;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that one channel has received, which need not cover the hash space. */
+final class RouteCache {
+  /** A shard's route, with what {@link Topology} knows about its leader. */
+  static final class CachedShard {
+    List<Endpoint> replicas = List.of();
+    @Nullable Endpoint leader;
+    long term = -1;
+
+    /** Whether {@link #leader} has answered that it does not lead. */
+    boolean leaderRefused;
+
+    private long endHash;
+    private long version = Long.MIN_VALUE;
+
+    boolean hasUsableLeader() {
+      return leader != null && !leaderRefused && !leader.hasFailed();
+    }
+  }
+
+  private final Map<HostAndPort, Endpoint> endpointsByAddress = new HashMap<>();
+  private final Int2ObjectMap<Endpoint> endpointsByNodeId = new Int2ObjectOpenHashMap<>(4);
+  private final Int2ObjectMap<CachedShard> shardsById = new Int2ObjectOpenHashMap<>(0);
+
+  // Parallel lists in ascending order. A shard's start hash never changes.
+  private final LongArrayList startHashes = new LongArrayList();
+  private final List<CachedShard> shards = new ArrayList<>();
+
+  /**
+   * Stores the entries of {@code table} that are not outdated, and returns whether a route changed.
+   */
+  boolean mergeTable(RoutingTable table) {
+    for (NodeInfo node : table.nodes()) {
+      endpointsByNodeId.put(node.id(), getEndpoint(node.address()));
+    }
+    boolean changed = false;
+    for (RoutingTable.Entry entry : table.entries()) {
+      ShardRoute route = entry.route();
+      CachedShard shard = getOrAddShard(route);
+      if (entry.version() >= shard.version) {
+        List<Endpoint> replicas =
+            route.replicaNodeIds().stream().map(this::findNode).filter(Objects::nonNull).toList();
+        changed |= shard.endHash != route.endHash() || !shard.replicas.equals(replicas);
+        shard.version = entry.version();
+        shard.endHash = route.endHash();
+        shard.replicas = replicas;
+      }
+    }
+    return changed;
+  }
+
+  /** Returns the shard whose range contains {@code hash}, or null if none is cached. */
+  @Nullable CachedShard findShardByHash(long hash) {
+    int result = searchStartHash(hash);
+    int index = result >= 0 ? result : -result - 2;
+    return index >= 0 && hash < shards.get(index).endHash ? shards.get(index) : null;
+  }
+
+  @Nullable CachedShard findShardById(int shardId) {
+    return shardsById.get(shardId);
+  }
+
+  @Nullable Endpoint findNode(int nodeId) {
+    return endpointsByNodeId.get(nodeId);
+  }
+
+  Collection<Endpoint> getNodes() {
+    return endpointsByNodeId.values();
+  }
+
+  /** Returns the only endpoint for {@code address}, which may be a seed of unknown id. */
+  Endpoint getEndpoint(HostAndPort address) {
+    return endpointsByAddress.computeIfAbsent(address, Endpoint::new);
+  }
+
+  private CachedShard getOrAddShard(ShardRoute route) {
+    CachedShard shard = shardsById.get(route.id());
+    if (shard == null) {
+      shard = new CachedShard();
+      shardsById.put(route.id(), shard);
+      int result = searchStartHash(route.startHash());
+      if (result >= 0) {
+        shards.set(result, shard);
+      } else {
+        startHashes.add(-result - 1, route.startHash());
+        shards.add(-result - 1, shard);
+      }
+    }
+    return shard;
+  }
+
+  private int searchStartHash(long hash) {
+    return Arrays.binarySearch(startHashes.elements(), 0, startHashes.size(), hash);
+  }
+}
