@@ -1,6 +1,9 @@
 package io.epochstream.core;
 
 import com.google.common.base.Utf8;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /**
@@ -15,6 +18,11 @@ final class JsonSyntax {
 
   /** Leaves room for the envelope of an event below the 1,000 levels that common parsers accept. */
   static final int MAX_DEPTH = 512;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = LOW_BITS << 7;
 
   private JsonSyntax() {}
 
@@ -86,7 +94,7 @@ final class JsonSyntax {
   private static int skipString(byte[] bytes, int start, int end) {
     boolean isAscii = true;
     int index = start + 1;
-    while (index < end) {
+    while ((index = skipPlainWords(bytes, index, end)) < end) {
       byte next = bytes[index];
       if (next == '"') {
         return isAscii || Utf8.isWellFormed(bytes, start, index - start) ? index + 1 : ~start;
@@ -103,10 +111,33 @@ final class JsonSyntax {
           return ~index;
         }
         isAscii = false;
+        while (index + 1 < end && bytes[index + 1] < 0) {
+          index++;
+        }
       }
       index++;
     }
     return ~end;
+  }
+
+  /**
+   * Skips ASCII characters that need no escape, eight at a time. May stop up to seven bytes before
+   * {@code end}.
+   */
+  private static int skipPlainWords(byte[] bytes, int start, int end) {
+    int index = start;
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, index);
+      // A subtraction sets a byte's high bit if it borrows. The first such byte is exact.
+      long quotes = (word ^ (LOW_BITS * '"')) - LOW_BITS;
+      long backslashes = (word ^ (LOW_BITS * '\\')) - LOW_BITS;
+      long controls = word - LOW_BITS * ' ';
+      long matches = (quotes | backslashes | controls | word) & HIGH_BITS;
+      if (matches != 0) {
+        return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+      }
+    }
+    return index;
   }
 
   private static int skipEscape(byte[] bytes, int start, int end) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestValidator {
   /** Content types are sent back in an HTTP header, so they are limited to printable ASCII. */
-  private static final CharMatcher HEADER_TEXT = CharMatcher.inRange(' ', '~');
+  private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
 
   /** Carries the first violation out of the nested checks. It never leaves this class. */
   private static final class ViolationException extends Exception {
@@ -232,7 +232,7 @@ public final class RequestValidator {
 
   private void checkContentType(String contentType) throws ViolationException {
     checkName("contentType", contentType);
-    if (!HEADER_TEXT.matchesAllOf(contentType) || contentType.charAt(0) == ' ') {
+    if (!PRINTABLE_ASCII.matchesAllOf(contentType) || contentType.charAt(0) == ' ') {
       throw new ViolationException(
           "contentType '" + contentType + "' must be printable ASCII without a leading space");
     }
@@ -244,6 +244,9 @@ public final class RequestValidator {
   private void checkName(String field, String name) throws ViolationException {
     if (name.isEmpty()) {
       throw new ViolationException(field + " must not be empty");
+    }
+    if (name.length() <= limits.maxNameBytes() && PRINTABLE_ASCII.matchesAllOf(name)) {
+      return;
     }
     checkText(field, name);
     for (int index = 0; index < name.length(); index++) {

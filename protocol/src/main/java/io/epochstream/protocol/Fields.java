@@ -21,6 +21,11 @@ public final class Fields {
     output.writeByte((int) remaining);
   }
 
+  /** Returns the number of bytes that {@link #writeVarLong} writes for {@code value}. */
+  public static int getVarLongSize(long value) {
+    return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
   public static long readVarLong(ByteBuf input) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && input.isReadable(); shift += 7) {
@@ -72,7 +77,8 @@ public final class Fields {
   }
 
   public static String readString(ByteBuf input) {
-    return new String(readBytes(input), UTF_8);
+    int length = readLength(input);
+    return length == 0 ? "" : input.readString(length, UTF_8);
   }
 
   public static void writeEpoch(ByteBuf output, Epoch epoch) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,24 +13,42 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable sequence of records, packed into one array with a varint length before each. The
- * same bytes travel through the wire, the log and the chunks without an object per record.
+ * An immutable sequence of records, packed into a range of one array with a varint length before
+ * each. The same bytes travel through the wire, the log and the chunks without an object per
+ * record.
  */
 public final class RecordBatch {
   public static final RecordBatch EMPTY = new RecordBatch(new byte[0], 0);
 
-  private final byte[] encoded;
+  private final byte[] array;
+  private final int arrayOffset;
+  private final int sizeBytes;
   private final int recordCount;
 
-  private RecordBatch(byte[] encoded, int recordCount) {
-    this.encoded = encoded;
+  private RecordBatch(byte[] array, int recordCount) {
+    this(array, 0, array.length, recordCount);
+  }
+
+  private RecordBatch(byte[] array, int arrayOffset, int sizeBytes, int recordCount) {
+    this.array = array;
+    this.arrayOffset = arrayOffset;
+    this.sizeBytes = sizeBytes;
     this.recordCount = recordCount;
+  }
+
+  /**
+   * Returns a view of a range of {@code array}, which must never change. The range is not parsed:
+   * it must hold the bytes of batches with {@code recordCount} records in total.
+   */
+  public static RecordBatch wrap(byte[] array, int arrayOffset, int sizeBytes, int recordCount) {
+    Objects.checkFromIndexSize(arrayOffset, sizeBytes, array.length);
+    return new RecordBatch(array, arrayOffset, sizeBytes, recordCount);
   }
 
   public static RecordBatch of(List<byte[]> records) {
     int size = 0;
     for (byte[] record : records) {
-      size += (38 - Integer.numberOfLeadingZeros(record.length | 1)) / 7 + record.length;
+      size += Fields.getVarLongSize(record.length) + record.length;
     }
     byte[] encoded = new byte[size];
     ByteBuf output = Unpooled.wrappedBuffer(encoded).clear();
@@ -50,35 +69,33 @@ public final class RecordBatch {
     int size = 0;
     int recordCount = 0;
     for (RecordBatch batch : batches) {
-      size += batch.encoded.length;
+      size += batch.sizeBytes;
       recordCount += batch.recordCount;
     }
     byte[] encoded = new byte[size];
     int position = 0;
     for (RecordBatch batch : batches) {
-      System.arraycopy(batch.encoded, 0, encoded, position, batch.encoded.length);
-      position += batch.encoded.length;
+      System.arraycopy(batch.array, batch.arrayOffset, encoded, position, batch.sizeBytes);
+      position += batch.sizeBytes;
     }
     return new RecordBatch(encoded, recordCount);
   }
 
   /** Reads what {@link #writeTo} wrote, and checks each record's length. */
   public static RecordBatch readFrom(ByteBuf input) {
-    int size = Fields.readLength(input);
-    int start = input.readerIndex();
+    byte[] encoded = Fields.readBytes(input);
     int recordCount = 0;
-    while (input.readerIndex() < start + size) {
-      input.skipBytes(Fields.readLength(input));
+    for (Cursor cursor = new Cursor(encoded, 0, encoded.length);
+        cursor.hasRecord();
+        cursor.skipRecord()) {
       recordCount++;
     }
-    if (input.readerIndex() != start + size) {
-      throw new MalformedDataException("the last record overruns its batch of " + size + " bytes");
-    }
-    return new RecordBatch(ByteBufUtil.getBytes(input, start, size), recordCount);
+    return new RecordBatch(encoded, recordCount);
   }
 
   public void writeTo(ByteBuf output) {
-    Fields.writeBytes(output, encoded);
+    Fields.writeVarLong(output, sizeBytes);
+    output.writeBytes(array, arrayOffset, sizeBytes);
   }
 
   public int getRecordCount() {
@@ -87,7 +104,23 @@ public final class RecordBatch {
 
   /** Returns the size of the records with their length prefixes. */
   public int getSizeBytes() {
-    return encoded.length;
+    return sizeBytes;
+  }
+
+  /** Returns the array that holds the records, which the caller must not modify. */
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getArrayOffset() {
+    return arrayOffset;
+  }
+
+  /** Returns an equal batch that keeps no larger array in memory. */
+  public RecordBatch compact() {
+    return sizeBytes == array.length
+        ? this
+        : copyRange(arrayOffset, arrayOffset + sizeBytes, recordCount);
   }
 
   /** Returns the records in {@code [fromIndex, toIndex)}. */
@@ -96,25 +129,23 @@ public final class RecordBatch {
     if (toIndex - fromIndex == recordCount) {
       return this;
     }
-    ByteBuf input = Unpooled.wrappedBuffer(encoded);
-    int start = skipRecords(input, fromIndex);
-    int end = skipRecords(input, toIndex - fromIndex);
-    return new RecordBatch(Arrays.copyOfRange(encoded, start, end), toIndex - fromIndex);
+    Cursor cursor = createCursor();
+    int start = cursor.skipRecords(fromIndex);
+    return copyRange(start, cursor.skipRecords(toIndex - fromIndex), toIndex - fromIndex);
   }
 
-  private static int skipRecords(ByteBuf input, int count) {
-    for (int i = 0; i < count; i++) {
-      input.skipBytes(Fields.readLength(input));
-    }
-    return input.readerIndex();
+  private RecordBatch copyRange(int start, int end, int count) {
+    return new RecordBatch(Arrays.copyOfRange(array, start, end), count);
+  }
+
+  private Cursor createCursor() {
+    return new Cursor(array, arrayOffset, arrayOffset + sizeBytes);
   }
 
   public void forEachRecord(RecordVisitor visitor) {
-    ByteBuf input = Unpooled.wrappedBuffer(encoded);
-    while (input.isReadable()) {
-      int length = Fields.readLength(input);
-      visitor.visitRecord(encoded, input.readerIndex(), length);
-      input.skipBytes(length);
+    for (Cursor cursor = createCursor(); cursor.hasRecord(); ) {
+      int length = cursor.skipRecord();
+      visitor.visitRecord(array, cursor.position - length, length);
     }
   }
 
@@ -122,23 +153,67 @@ public final class RecordBatch {
   public List<byte[]> toList() {
     List<byte[]> records = new ArrayList<>(recordCount);
     forEachRecord(
-        (array, offset, length) -> records.add(Arrays.copyOfRange(array, offset, offset + length)));
+        (bytes, offset, length) -> records.add(Arrays.copyOfRange(bytes, offset, offset + length)));
     return records;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RecordBatch batch && Arrays.equals(encoded, batch.encoded);
+    return other instanceof RecordBatch batch && asByteBuffer().equals(batch.asByteBuffer());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(encoded);
+    return asByteBuffer().hashCode();
+  }
+
+  private ByteBuffer asByteBuffer() {
+    return ByteBuffer.wrap(array, arrayOffset, sizeBytes);
   }
 
   @Override
   public String toString() {
-    return "RecordBatch[" + recordCount + " records, " + encoded.length + " bytes]";
+    return "RecordBatch[" + recordCount + " records, " + sizeBytes + " bytes]";
+  }
+
+  /** Steps through encoded records. Unlike a {@link ByteBuf}, the compiler need not allocate it. */
+  private static final class Cursor {
+    private final byte[] array;
+    private final int end;
+    int position;
+
+    Cursor(byte[] array, int position, int end) {
+      this.array = array;
+      this.position = position;
+      this.end = end;
+    }
+
+    boolean hasRecord() {
+      return position < end;
+    }
+
+    /** Returns the length of the skipped record. */
+    int skipRecord() {
+      long length = 0;
+      byte next = -1;
+      for (int shift = 0; next < 0 && shift < Integer.SIZE && position < end; shift += 7) {
+        next = array[position++];
+        length |= (next & 0x7FL) << shift;
+      }
+      if (next < 0 || length > end - position) {
+        throw new MalformedDataException("a record overruns its batch, which ends at byte " + end);
+      }
+      position += (int) length;
+      return (int) length;
+    }
+
+    /** Returns the position after the skipped records. */
+    int skipRecords(int count) {
+      for (int i = 0; i < count; i++) {
+        skipRecord();
+      }
+      return position;
+    }
   }
 
   /** Packs records as they are added, without an object for each. */

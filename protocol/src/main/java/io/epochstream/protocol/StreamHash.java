@@ -14,6 +14,7 @@ public final class StreamHash {
   private StreamHash() {}
 
   public static long hashName(String name) {
-    return Integer.toUnsignedLong(Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt());
+    return Integer.toUnsignedLong(
+        Hashing.murmur3_32_fixed().hashBytes(name.getBytes(UTF_8)).asInt());
   }
 }
