@@ -36,7 +36,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 2;
+  static final int WIRE_VERSION = 3;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -75,7 +75,7 @@ final class MessageCodec {
           reply.commitIndex());
       reply.membership().write(output);
       reply.committedMembership().write(output);
-      output.writeBoolean(reply.hasState());
+      output.writeBoolean(reply.hasState()).writeBoolean(reply.leading());
     } else if (message instanceof FetchLog fetch) {
       writeNumbers(
           output, FETCH_LOG, fetch.nonce(), fetch.previous().term(), fetch.previous().index());
@@ -139,6 +139,7 @@ final class MessageCodec {
               readVarLong(input),
               Membership.read(input),
               Membership.read(input),
+              readBoolean(input),
               readBoolean(input));
       case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input));
       case LOG_BATCH -> new LogBatch(readVarLong(input), readVarLong(input), readEntries(input));

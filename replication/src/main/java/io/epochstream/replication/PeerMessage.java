@@ -36,7 +36,9 @@ sealed interface PeerMessage {
   record TransferRequired(long term) implements RaftMessage {}
 
   /** A request that any replica answers, outside Raft. */
-  sealed interface TransferRequest extends PeerMessage {}
+  sealed interface TransferRequest extends PeerMessage {
+    long nonce();
+  }
 
   /** The answer to the {@link TransferRequest} with the same random nonce. */
   sealed interface TransferReply extends PeerMessage {
@@ -45,6 +47,7 @@ sealed interface PeerMessage {
 
   record Probe(long nonce) implements TransferRequest {}
 
+  /** The sender's log. It is {@code leading} if it is the leader of {@code term}. */
   record ProbeReply(
       long nonce,
       long term,
@@ -52,7 +55,8 @@ sealed interface PeerMessage {
       long commitIndex,
       Membership membership,
       Membership committedMembership,
-      boolean hasState)
+      boolean hasState,
+      boolean leading)
       implements TransferReply {}
 
   /** Asks for the entries after {@code previous}. */

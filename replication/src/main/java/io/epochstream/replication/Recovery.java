@@ -26,9 +26,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The members are those named by the most up-to-date log reported, so an old membership leads to
  * the current one. Learners, and voters whose removal has not committed, are probed as well: either
- * may be a candidate under a membership that this replica has forgotten. A running replica that has
- * fallen behind the leader's retained log uses the same steps, but has forgotten nothing and needs
- * only one source.
+ * may be a candidate under a membership that this replica has forgotten. A learner is not awaited
+ * while the group has an {@linkplain #hasEstablishedLeader established leader}. A running replica
+ * that has fallen behind the leader's retained log uses the same steps, but has forgotten nothing
+ * and needs only one source.
  */
 final class Recovery {
   private static final Logger logger = LoggerFactory.getLogger(Recovery.class);
@@ -81,11 +82,13 @@ final class Recovery {
     nonce = node.loop().getRandom().nextLong();
   }
 
+  /** Also asks the nodes that have answered, because they may remove a member that has not. */
   void sendProbes() {
     Set<Integer> nodeIds = new TreeSet<>(seedNodeIds);
     nodeIds.addAll(getAwaitedNodeIds());
+    nodeIds.addAll(replies.keySet());
     for (int nodeId : nodeIds) {
-      if (nodeId != node.nodeId() && !replies.containsKey(nodeId)) {
+      if (nodeId != node.nodeId()) {
         node.transport().send(nodeId, log.getGroupId(), new Probe(nonce));
       }
     }
@@ -153,18 +156,44 @@ final class Recovery {
 
   List<Integer> getAwaitedNodeIds() {
     ProbeReply best = getReply(findBestNodeId());
-    Set<Integer> nodeIds = new TreeSet<>(best.membership().getMembers());
+    Set<Integer> nodeIds =
+        new TreeSet<>(
+            hasEstablishedLeader() ? best.membership().voters() : best.membership().getMembers());
     nodeIds.addAll(nodeIds.isEmpty() ? seedNodeIds : best.committedMembership().voters());
     nodeIds.remove(node.nodeId());
     nodeIds.removeAll(replies.keySet());
     return List.copyOf(nodeIds);
   }
 
+  /**
+   * Returns whether another node leads the highest term, and a majority of the voters without this
+   * one holds an entry of that term. No learner can then become leader: the leader would know of a
+   * promotion in its own term, and that majority refuses a log that ends in an earlier term.
+   */
+  private boolean hasEstablishedLeader() {
+    long term = getHighestTerm();
+    return replies.values().stream()
+        .filter(reply -> reply.leading() && reply.term() == term)
+        .anyMatch(
+            leader ->
+                leader
+                    .membership()
+                    .hasQuorum(
+                        nodeId ->
+                            replies.containsKey(nodeId) && getReply(nodeId).last().term() == term));
+  }
+
+  private long getHighestTerm() {
+    return replies.values().stream()
+        .mapToLong(ProbeReply::term)
+        .reduce(log.getCurrentTerm(), Math::max);
+  }
+
   private ProbeReply getReply(int nodeId) {
     ProbeReply reply = replies.get(nodeId);
     return reply != null
         ? reply
-        : TransferSource.answerProbe(new Probe(nonce), log, driver.hasState());
+        : TransferSource.answerProbe(new Probe(nonce), log, driver.hasState(), false);
   }
 
   /** Returns the node with the most up-to-date log, which is this node in a tie. */
@@ -217,10 +246,7 @@ final class Recovery {
       return;
     }
     if (mayHaveForgotten) {
-      long term =
-          replies.values().stream()
-              .mapToLong(ProbeReply::term)
-              .reduce(log.getCurrentTerm(), Math::max);
+      long term = getHighestTerm();
       log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
     }
     transfer = new StateTransfer(node, log, driver, sourceId, target, this::finishTransfer);

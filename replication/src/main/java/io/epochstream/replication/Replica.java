@@ -142,7 +142,10 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   void handleMessage(int peerId, PeerMessage message) {
     if (message instanceof TransferRequest request) {
       if (recovery != null || consensus != null) {
-        source.handleRequest(peerId, request);
+        source.handleRequest(peerId, request, getLeadership() != null);
+      } else {
+        node.transport()
+            .send(peerId, log.getGroupId(), new PeerMessage.Unavailable(request.nonce()));
       }
     } else if (message instanceof TransferReply reply) {
       if (recovery != null) {

@@ -35,7 +35,7 @@ final class TransferSource {
     this.driver = driver;
   }
 
-  static ProbeReply answerProbe(Probe probe, ReplicaLog log, boolean hasState) {
+  static ProbeReply answerProbe(Probe probe, ReplicaLog log, boolean hasState, boolean leading) {
     return new ProbeReply(
         probe.nonce(),
         log.getCurrentTerm(),
@@ -43,7 +43,8 @@ final class TransferSource {
         log.getCommitIndex(),
         log.getMembership(),
         log.getCommittedMembership(),
-        hasState);
+        hasState,
+        leading);
   }
 
   /**
@@ -63,15 +64,17 @@ final class TransferSource {
       log.loadMemberships(
           marker.index(),
           () -> hasReplica.getAsBoolean() || !marker.equals(node.wal().getSnapshotMarker(groupId)),
-          () -> node.transport().send(peerId, groupId, answerProbe(probe, log, false)));
+          () -> node.transport().send(peerId, groupId, answerProbe(probe, log, false, false)));
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
+    } else {
+      node.transport().send(peerId, groupId, new Unavailable(request.nonce()));
     }
   }
 
-  void handleRequest(int peerId, TransferRequest request) {
+  void handleRequest(int peerId, TransferRequest request, boolean leading) {
     if (request instanceof Probe probe) {
-      send(peerId, answerProbe(probe, log, driver.hasState()));
+      send(peerId, answerProbe(probe, log, driver.hasState(), leading));
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {
@@ -104,8 +107,14 @@ final class TransferSource {
 
   void closeSnapshot(int peerId) {
     PinnedSnapshot snapshot = snapshotsByPeer.remove(peerId);
-    if (snapshot != null && snapshot.idleReader != null) {
+    if (snapshot == null) {
+      return;
+    }
+    if (snapshot.idleReader != null) {
       snapshot.idleReader.close();
+    } else if (!snapshot.exhausted) {
+      // The operation in progress will send no reply.
+      send(peerId, new Unavailable(snapshot.nonce));
     }
   }
 
@@ -168,6 +177,8 @@ final class TransferSource {
     /** Null while an operation owns the reader, and after the last page. */
     @Nullable SnapshotReader idleReader;
 
+    boolean exhausted;
+
     PinnedSnapshot(int peerId, long nonce) {
       this.peerId = peerId;
       this.nonce = nonce;
@@ -181,6 +192,7 @@ final class TransferSource {
             SnapshotPage reply = new SnapshotPage(nonce, page);
             if (page.length == 0) {
               // The log stays pinned until the idle timeout, while the peer flushes its store.
+              exhausted = true;
               reader.close();
               send(peerId, reply);
             } else {

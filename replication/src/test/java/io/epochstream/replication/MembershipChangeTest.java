@@ -7,6 +7,8 @@ import io.epochstream.replication.GroupStatus.Role;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipChangeTest {
   private final TestCluster cluster = new TestCluster(1, 3, 1).start();
@@ -113,6 +115,37 @@ class MembershipChangeTest {
     cluster.awaitProgress();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void restartedVoterDoesNotWaitForADeadLearner(int nodeId) {
+    addDeadLearner();
+    cluster.restartNode(nodeId);
+    assertThat(cluster.waitUntil("recovery", cluster.getNode(nodeId)::isRecovered)).isLessThan(500);
+    cluster.awaitProgress();
+  }
+
+  /** The former leader may have sent a promotion to the learner alone. */
+  @Test
+  void coldStartWaitsForALearner() {
+    addDeadLearner();
+    List.of(1, 2, 3).forEach(cluster::restartNode);
+    cluster.runMillis(3000);
+    assertThat(cluster.getNode(1).getStatus(0).awaitedNodeIds()).containsExactly(4);
+    cluster.getNode(4).boot();
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void recoveryStopsWaitingForAVoterThatTheGroupRemoves() {
+    TestCluster large = new TestCluster(1, 5, 1).start();
+    large.getNode(5).crash();
+    large.restartNode(4);
+    large.runMillis(1000);
+    assertThat(large.getNode(4).getStatus(0).awaitedNodeIds()).containsExactly(5);
+    large.waitUntil("the removal", () -> TestController.reconcile(large, 0, List.of(1, 2, 3, 4)));
+    large.waitUntil("recovery", large.getNode(4)::isRecovered);
+  }
+
   @Test
   void refusesUnsafeChanges() {
     cluster.runMillis(500);
@@ -164,6 +197,13 @@ class MembershipChangeTest {
     moveGroup(List.of(1, 4, 5));
     cluster.runMillis(500);
     return oldDisk;
+  }
+
+  private void addDeadLearner() {
+    TestNode leader = cluster.getNode(1);
+    leader.service.changeMembership(
+        0, leader.getStatus(0).membership().withLearner(cluster.addNode().id));
+    cluster.runMillis(500);
   }
 
   private void moveGroup(List<Integer> targetIds) {

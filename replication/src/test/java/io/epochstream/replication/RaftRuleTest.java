@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.FetchPage;
+import io.epochstream.replication.PeerMessage.OpenSnapshot;
 import io.epochstream.replication.PeerMessage.Resignation;
 import io.epochstream.replication.PeerMessage.StaleTerm;
+import io.epochstream.replication.PeerMessage.Unavailable;
 import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
@@ -72,6 +75,19 @@ class RaftRuleTest {
     cluster.runMillis(1000);
     assertThat(node.getStatus(0).role()).isEqualTo(GroupStatus.Role.LEADER);
     assertThat(node.getStatus(0).commitIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void answersSnapshotRequestsDuringAndAfterTheDeletionOfItsReplica() {
+    startNode();
+    node.syncNanos = 100 * Scheduler.MILLISECOND;
+    second.send(new OpenSnapshot(1));
+    node.deleteReplica(0);
+    second.send(new OpenSnapshot(2));
+    second.send(new FetchPage(3));
+    assertThat(second.getReceived(Unavailable.class))
+        .extracting(Unavailable::nonce)
+        .containsExactly(1L, 2L, 3L);
   }
 
   private void startNode() {

@@ -63,6 +63,7 @@ final class ScriptedPeer implements PeerTransport.Listener {
               0,
               Membership.NONE,
               Membership.NONE,
+              false,
               false));
     }
   }

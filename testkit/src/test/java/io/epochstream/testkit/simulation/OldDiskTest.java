@@ -2,6 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
@@ -13,12 +14,14 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.GroupStatus.Role;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The only replica that holds a commit is cut off, and the other two have no trace of it. */
+/** Scripts in which replica B returns with an old disk, each with and without a planted bug. */
 class OldDiskTest {
   private static final String STREAM = "stream";
 
@@ -39,6 +42,68 @@ class OldDiskTest {
     PlantedBug.NO_RECOVERY_RULE.runPlanted(() -> assertThat(runScript(1).withoutA()).isEqualTo(1));
   }
 
+  @Test
+  void forgottenVoteLosesNoCommit() {
+    assertThat(runForgottenVoteScript()).isEqualTo(2);
+  }
+
+  @Test
+  void forgottenVoteLosesACommitWithoutTermAdoption() throws Exception {
+    PlantedBug.NO_TERM_ADOPTION.runPlanted(() -> assertThat(runForgottenVoteScript()).isEqualTo(1));
+  }
+
+  /**
+   * C holds B's vote, and waits for the fsync of its own. B forgets that vote, and commits a second
+   * record with the old leader A before C wins. Returns the final tail offset.
+   */
+  private static long runForgottenVoteScript() {
+    Scheduler scheduler = new Scheduler(1);
+    try (Trace trace = new Trace(scheduler, null)) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+      SimulatedClient client = cluster.addClient("client");
+      commitRecord(cluster, client, 1);
+      cluster.runFor(Duration.ofSeconds(3));
+      List<Integer> voters = getShardStatus(cluster.getNode(1)).membership().voters();
+      SimulatedNode nodeA = cluster.getNode(voters.get(0));
+      SimulatedNode nodeC = cluster.getNode(voters.get(1));
+      SimulatedNode nodeB = cluster.getNode(voters.get(2));
+      NodeStorage oldStorage = nodeB.getStorage().copy();
+
+      nodeC.getProcess().setDiskStalled(true);
+      nodeA.getProcess().setPaused(true);
+      setDisconnected(cluster, nodeA, nodeC.getHost(), true);
+      cluster.awaitCondition("C's campaign", () -> getShardStatus(nodeC).role() == Role.CANDIDATE);
+      cluster.runFor(Duration.ofMillis(80));
+
+      nodeB.replaceStorage(oldStorage);
+      nodeB.start();
+      cluster.awaitCondition(
+          "C's probe reply",
+          () ->
+              nodeB.hasRole(Role.RECOVERING)
+                  && getShardStatus(nodeB).awaitedNodeIds().equals(List.of(nodeA.getId())));
+      setDisconnected(cluster, nodeB, nodeC.getHost(), true);
+      nodeA.getProcess().setPaused(false);
+      commitRecord(cluster, client, 2);
+
+      setIsolated(cluster, nodeA, true);
+      setDisconnected(cluster, nodeB, nodeC.getHost(), false);
+      cluster.network.resetConnections(nodeB.getHost(), 1);
+      cluster.network.resetConnections(nodeC.getHost(), 1);
+      nodeC.getProcess().setDiskStalled(false);
+      cluster.runFor(Duration.ofSeconds(1));
+      setIsolated(cluster, nodeA, false);
+      return readTailOffset(cluster, client);
+    }
+  }
+
+  private static GroupStatus getShardStatus(SimulatedNode node) {
+    return Iterables.getLast(node.getGroupStatuses());
+  }
+
+  /** The only replica that holds a commit is cut off, and the other two have no trace of it. */
   private static TailOffsets runScript(long seed) {
     Scheduler scheduler = new Scheduler(seed);
     try (Trace trace = new Trace(scheduler, null)) {
@@ -69,9 +134,14 @@ class OldDiskTest {
 
   private static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {
     for (String host : cluster.getHosts()) {
-      cluster.network.getLink(node.getHost(), host).setConditions(isolated ? 1 : 0, 0);
-      cluster.network.getLink(host, node.getHost()).setConditions(isolated ? 1 : 0, 0);
+      setDisconnected(cluster, node, host, isolated);
     }
+  }
+
+  private static void setDisconnected(
+      SimulatedCluster cluster, SimulatedNode node, String host, boolean disconnected) {
+    cluster.network.getLink(node.getHost(), host).setConditions(disconnected ? 1 : 0, 0);
+    cluster.network.getLink(host, node.getHost()).setConditions(disconnected ? 1 : 0, 0);
   }
 
   private static void commitRecord(SimulatedCluster cluster, SimulatedClient client, long task) {

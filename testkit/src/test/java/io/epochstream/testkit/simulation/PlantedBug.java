@@ -23,6 +23,12 @@ record PlantedBug(
           "hasEnoughReplies",
           Advice.to(ReturnTrue.class));
 
+  /** Needs a rollback in the middle of an election, which only {@link OldDiskTest} arranges. */
+  static final PlantedBug NO_TERM_ADOPTION =
+      new PlantedBug(
+          "no term adoption", "replication.Recovery", "evaluateReplies", removeCalls("saveTerm"));
+
+  /** Returns the bugs that random seeds must expose. */
   static List<PlantedBug> listBugs() {
     return List.of(
         new PlantedBug("no fsync", "storage.wal.BlockWriter", "writeBlock", removeCalls("sync")),
