@@ -107,6 +107,11 @@ public final class AsyncAttemptWriter {
     return true;
   }
 
+  /** Sends the queued appends without further linger. */
+  public void flush() {
+    client.getChannel().flush();
+  }
+
   /**
    * Seals the attempt, after delivering the known outcomes of the stream's other prepared attempts.
    * Report completion to the engine only after the future succeeds.

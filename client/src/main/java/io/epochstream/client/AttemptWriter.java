@@ -101,6 +101,7 @@ public final class AttemptWriter {
     thread.runOperation(
         () -> {
           CompletableFuture<Void> result = new CompletableFuture<>();
+          getDelegate().flush();
           ackWaiters.add(new AckWaiter(getDelegate().getRecordCount(), result));
           completeAckWaiters();
           return result;

@@ -187,7 +187,8 @@ public final class EpochStreamClient implements AutoCloseable {
     }
 
     /**
-     * Sets how long an append on a busy connection waits to share a packet. The default is 5 ms.
+     * Limits how long a command waits to share a packet while its node is loaded. The default is 25
+     * ms.
      */
     public Builder linger(Duration linger) {
       options = options.withLinger(linger);

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 /**
  * The settings of a {@link RoutingChannel}.
  *
- * @param linger how long an append on a busy connection waits to share a packet. Zero also asks
- *     servers not to delay append acknowledgements
+ * @param linger the longest time that a command waits to share a packet, in whole milliseconds.
+ *     Each node advises the actual delay from its load, and an idle one advises none
  * @param requestTimeout how long a request is resent before it fails with {@code UNAVAILABLE}
  * @param overloadTimeout how long a request is resent after {@code OVERLOADED}
  * @param subscriptionTimeout how long a subscription may be without a responsive leader
@@ -24,7 +24,7 @@ public record ChannelOptions(
     Supplier<String> token) {
   public static final ChannelOptions DEFAULT =
       new ChannelOptions(
-          Duration.ofMillis(5),
+          Duration.ofMillis(25),
           Duration.ofSeconds(30),
           Duration.ofSeconds(30),
           Duration.ofSeconds(5),

@@ -21,6 +21,9 @@ public interface ClusterChannel {
    */
   void send(Request request, Consumer<Response> callback);
 
+  /** Sends the requests that wait to share a packet, because a caller now waits for them. */
+  default void flush() {}
+
   /** Follows {@code stream}, which need not exist, and resubscribes after each failover. */
   Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
 

@@ -5,12 +5,12 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.ServerMessageDecoder;
 import io.epochstream.protocol.wire.WireProtocol;
-import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
@@ -31,16 +31,12 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** The slowest transfer of one large message that does not count as silence: 160 KiB/s. */
   private static final int MIN_BYTES_PER_TICK = 8 << 10;
 
-  /** An append does not linger on a connection that has sent nothing for this long. */
-  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private final EventLoop loop;
   private final Topology topology;
   private final Endpoint endpoint;
-  private final long lingerNanos;
   private final Connection connection;
   private final ClientMessageEncoder encoder;
-  private final Runnable flushTask = this::flushMessages;
+  private final FlushTimer flushTimer;
 
   /** By id. Those from {@link #nextUnsentId} on form the send queue. */
   private final Long2ObjectMap<PendingRequest> requests = new Long2ObjectOpenHashMap<>(16);
@@ -49,13 +45,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private long nextRequestId;
   private long nextUnsentId;
   private long nextSubscriptionId;
-  private long lingeringBytes;
   private int inFlightCount;
   private long inFlightBytes;
   private int largestInFlightBytes;
-  private long lastFlushNanos;
-  private @Nullable Cancellable lingerTimer;
-  private boolean flushScheduled;
   private boolean windowFull;
 
   /** Counts ticks and not time, so that a pause of this process is not blamed on the node. */
@@ -67,17 +59,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private @Nullable String closeReason;
 
   NodeConnection(
-      EventLoop loop,
-      Network network,
-      Topology topology,
-      Endpoint endpoint,
-      Hello hello,
-      long lingerNanos) {
+      EventLoop loop, Network network, Topology topology, Endpoint endpoint, Hello hello) {
     this.loop = loop;
     this.topology = topology;
     this.endpoint = endpoint;
-    this.lingerNanos = lingerNanos;
-    this.lastFlushNanos = loop.nanoTime() - IDLE_NANOS;
+    this.flushTimer = new FlushTimer(loop, this::flushMessages);
     this.connection = network.connect(endpoint.getAddress(), Service.CLIENT, this);
     this.encoder =
         new ClientMessageEncoder(new FrameWriter(connection::allocateFrame, connection::send));
@@ -106,19 +92,19 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     request.sent = false;
     request.id = nextRequestId++;
     requests.put(request.id, request);
-    if (!mayLinger || lingerNanos == 0 || request.startNanos - lastFlushNanos >= IDLE_NANOS) {
-      scheduleFlush();
-    } else if (lingerTimer == null && !flushScheduled) {
-      lingerTimer = loop.schedule(lingerNanos, flushTask);
-    }
-    addLingeringBytes(request.getCostBytes());
+    flushTimer.addRequest(request.startNanos, mayLinger);
+    flushTimer.addQueuedBytes(request.getCostBytes());
   }
 
-  /** Ends the linger early once the queued appends fill a frame. */
+  /** Accounts for records that were merged into a queued append. */
   void addLingeringBytes(int byteCount) {
-    lingeringBytes += byteCount;
-    if (lingeringBytes >= WireProtocol.TARGET_FRAME_BYTES) {
-      scheduleFlush();
+    flushTimer.addQueuedBytes(byteCount);
+  }
+
+  /** Ends the delay of the queued requests. */
+  void flushRequests() {
+    if (nextUnsentId < nextRequestId) {
+      flushTimer.scheduleImmediateFlush();
     }
   }
 
@@ -132,7 +118,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         largestInFlightBytes = 0;
       }
       if (windowFull) {
-        scheduleFlush();
+        flushTimer.scheduleImmediateFlush();
       }
     }
   }
@@ -143,33 +129,19 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     if (!encoder.writeSubscribe(id, stream, provisional)) {
       loop.execute(() -> onSubscriptionEnd(id, createOversizeRefusal()));
     }
-    scheduleFlush();
+    flushTimer.scheduleImmediateFlush();
     return id;
   }
 
   void removeSubscription(long id) {
     if (subscriptions.remove(id) != null && isReady()) {
       encoder.writeUnsubscribe(id);
-      scheduleFlush();
-    }
-  }
-
-  /** Flushes after the loop's current tasks, whose messages thus share the frame. */
-  private void scheduleFlush() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.execute(flushTask);
+      flushTimer.scheduleImmediateFlush();
     }
   }
 
   private void flushMessages() {
-    flushScheduled = false;
-    lingeringBytes = 0;
-    if (lingerTimer != null) {
-      lingerTimer.cancel();
-      lingerTimer = null;
-    }
-    lastFlushNanos = loop.nanoTime();
+    long nowNanos = flushTimer.startFlush();
     for (; nextUnsentId < nextRequestId && isReady(); nextUnsentId++) {
       windowFull =
           inFlightCount >= WireProtocol.WINDOW_REQUESTS
@@ -179,7 +151,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       }
       PendingRequest request = requests.get(nextUnsentId);
       if (request != null) {
-        if (!encoder.writeRequest(request.id, request.buildRequest(), lastFlushNanos)) {
+        if (!encoder.writeRequest(request.id, request.buildRequest(), nowNanos)) {
           refuseOversizedRequest(request.id);
           continue;
         }
@@ -228,12 +200,12 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   void requestRoutes(int region) {
     encoder.writeRouteRequest(region);
-    scheduleFlush();
+    flushTimer.scheduleImmediateFlush();
   }
 
   void sendPing() {
     encoder.writePing();
-    scheduleFlush();
+    flushTimer.scheduleImmediateFlush();
   }
 
   void close(String reason) {
@@ -266,6 +238,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   @Override
   public void onMessageLimit(long maxMessageBytes) {
     encoder.setMaxMessageBytes(maxMessageBytes);
+  }
+
+  @Override
+  public void onBatchingAdvice(BatchingAdvice advice) {
+    flushTimer.setAdvice(advice);
   }
 
   @Override

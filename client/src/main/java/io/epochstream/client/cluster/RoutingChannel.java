@@ -53,6 +53,11 @@ public final class RoutingChannel implements ClusterChannel {
   }
 
   @Override
+  public void flush() {
+    topology.flushRequests();
+  }
+
+  @Override
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
     Cancellable subscription = subscriptions.addSubscription(stream, provisional, subscriber);
     scheduleTick();

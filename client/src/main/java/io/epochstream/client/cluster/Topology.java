@@ -228,6 +228,10 @@ final class Topology {
     listener.onRoutesChanged();
   }
 
+  void flushRequests() {
+    connections.forEach(NodeConnection::flushRequests);
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -271,9 +275,8 @@ final class Topology {
     if (current != null) {
       current.markUsed();
     } else if (!closed && endpoint.mayConnect(loop.nanoTime())) {
-      Hello hello = new Hello(options.token().get(), !options.linger().isZero());
-      NodeConnection connection =
-          new NodeConnection(loop, network, this, endpoint, hello, options.linger().toNanos());
+      Hello hello = new Hello(options.token().get(), (int) options.linger().toMillis());
+      NodeConnection connection = new NodeConnection(loop, network, this, endpoint, hello);
       endpoint.setConnection(connection);
       connections.add(connection);
     }

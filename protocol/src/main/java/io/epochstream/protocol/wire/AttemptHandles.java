@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
  * attempt, so the protocol needs no release message, and an abandoned attempt leaks nothing.
  */
 final class AttemptHandles {
-  static final int UNBOUND = -1;
 
   private static final long REUSE_AFTER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -28,11 +27,14 @@ final class AttemptHandles {
   private final Object2ObjectLinkedOpenHashMap<AttemptId, Binding> bindings =
       new Object2ObjectLinkedOpenHashMap<>(4);
 
-  /** Returns the handle of {@code attempt} and marks it as used, or returns {@link #UNBOUND}. */
+  /**
+   * Returns the handle of {@code attempt} and marks it as used, or returns {@link
+   * WireProtocol#NO_HANDLE}.
+   */
   int findHandle(AttemptId attempt, long nowNanos) {
     Binding binding = bindings.getAndMoveToLast(attempt);
     if (binding == null) {
-      return UNBOUND;
+      return WireProtocol.NO_HANDLE;
     }
     binding.lastUseNanos = nowNanos;
     return binding.handle;

@@ -6,15 +6,13 @@ import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 
 import io.epochstream.protocol.AttemptId;
-import io.epochstream.protocol.Command;
 import io.epochstream.protocol.MalformedDataException;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.RoutingTable;
-import io.epochstream.protocol.StreamHash;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Decodes what a client sends on one connection. Not thread-safe. */
 public final class ClientMessageDecoder {
@@ -25,7 +23,11 @@ public final class ClientMessageDecoder {
     /** The client speaks another version, so the rest of its frame was skipped. */
     void onUnsupportedVersion(int version);
 
-    void onRequest(long requestId, Request request, long routingHash);
+    /** Binds the next unused handle, or rebinds one. Later requests share {@code attempt}. */
+    void onBind(int handle, AttemptId attempt);
+
+    /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
+    void onRequest(long requestId, Request request, int handle);
 
     void onSubscribe(long subscriptionId, String stream, boolean provisional);
 
@@ -37,11 +39,11 @@ public final class ClientMessageDecoder {
     void onRouteRequest(int region);
   }
 
-  private record BoundAttempt(AttemptId id, long routingHash) {}
-
   private final Handler handler;
   private final int maxNameLength;
-  private final List<BoundAttempt> boundAttempts = new ArrayList<>();
+  private final List<AttemptId> boundAttempts = new ArrayList<>();
+  private final Function<ByteBuf, AttemptId> attemptReader = this::readBoundAttempt;
+  private int requestHandle;
   private boolean helloReceived;
 
   /**
@@ -66,12 +68,12 @@ public final class ClientMessageDecoder {
             "expected exactly one HELLO first, got message type " + type);
       }
       switch (type) {
-        case WireProtocol.APPEND -> decodeAppend(frame);
         case WireProtocol.BIND_HANDLE -> decodeBinding(frame);
         case WireProtocol.REQUEST -> {
           long requestId = readVarLong(frame);
-          Request request = RequestCodec.readRequest(frame);
-          handler.onRequest(requestId, request, request.getRoutingHash());
+          requestHandle = WireProtocol.NO_HANDLE;
+          Request request = RequestCodec.readRequest(frame, attemptReader);
+          handler.onRequest(requestId, request, requestHandle);
         }
         case WireProtocol.SUBSCRIBE ->
             handler.onSubscribe(readVarLong(frame), readString(frame), readBoolean(frame));
@@ -88,7 +90,7 @@ public final class ClientMessageDecoder {
     int version = readVarInt(frame);
     if (version == WireProtocol.VERSION) {
       helloReceived = true;
-      handler.onHello(new Hello(readString(frame), readBoolean(frame)));
+      handler.onHello(new Hello(readString(frame), readVarInt(frame)));
     } else {
       frame.skipBytes(frame.readableBytes());
       handler.onUnsupportedVersion(version);
@@ -111,34 +113,29 @@ public final class ClientMessageDecoder {
           "cannot bind handle " + handle + " with " + boundAttempts.size() + " handles in use");
     }
     AttemptId id = ValueCodec.readAttemptId(frame);
-    BoundAttempt attempt =
-        new BoundAttempt(
-            new AttemptId(
-                truncateName(id.stream()),
-                truncateName(id.producer()),
-                id.epoch(),
-                truncateName(id.writer())),
-            StreamHash.hashName(id.stream()));
+    AttemptId attempt =
+        new AttemptId(
+            truncateName(id.stream()),
+            truncateName(id.producer()),
+            id.epoch(),
+            truncateName(id.writer()));
     if (handle == boundAttempts.size()) {
       boundAttempts.add(attempt);
     } else {
       boundAttempts.set(handle, attempt);
     }
+    handler.onBind(handle, attempt);
   }
 
   private String truncateName(String name) {
     return name.length() > maxNameLength ? name.substring(0, maxNameLength + 1) : name;
   }
 
-  private void decodeAppend(ByteBuf frame) {
-    long requestId = readVarLong(frame);
-    int handle = readVarInt(frame);
-    if (handle >= boundAttempts.size()) {
-      throw new MalformedDataException("attempt handle " + handle + " is not bound");
+  private AttemptId readBoundAttempt(ByteBuf frame) {
+    requestHandle = readVarInt(frame);
+    if (requestHandle >= boundAttempts.size()) {
+      throw new MalformedDataException("attempt handle " + requestHandle + " is not bound");
     }
-    BoundAttempt attempt = boundAttempts.get(handle);
-    Request append =
-        new Command.Append(attempt.id(), readVarLong(frame), RecordBatch.readFrom(frame));
-    handler.onRequest(requestId, append, attempt.routingHash());
+    return boundAttempts.get(requestHandle);
   }
 }

@@ -30,7 +30,7 @@ public final class ClientMessageEncoder {
     ByteBuf output = frames.startMessage(WireProtocol.HELLO);
     writeVarLong(output, WireProtocol.VERSION);
     writeString(output, hello.credential());
-    output.writeBoolean(hello.delayedAcks());
+    writeVarLong(output, hello.maxDelayMs());
   }
 
   /**
@@ -39,36 +39,35 @@ public final class ClientMessageEncoder {
    * @return false if the request exceeds the message limit and was not written
    */
   public boolean writeRequest(long requestId, Request request, long nowNanos) {
-    if (request instanceof Command.Append append) {
-      return writeAppend(requestId, append, nowNanos);
-    }
-    if (request instanceof Command.Prepare prepare) {
-      handles.releaseHandle(prepare.attempt());
+    int handle = WireProtocol.NO_HANDLE;
+    if (request instanceof Command.AttemptCommand command) {
+      handle = resolveHandle(command.attempt(), nowNanos);
+      if (handle == WireProtocol.NO_HANDLE) {
+        return false;
+      }
+      if (command instanceof Command.Commit || command instanceof Command.Abort) {
+        handles.releaseHandle(command.attempt());
+      }
     }
     ByteBuf output = frames.startMessage(WireProtocol.REQUEST);
     writeVarLong(output, requestId);
-    RequestCodec.writeRequest(output, request);
+    int boundHandle = handle;
+    RequestCodec.writeRequest(
+        output, request, (buffer, attempt) -> writeVarLong(buffer, boundHandle));
     return !frames.discardOversizedMessage(maxMessageBytes);
   }
 
-  private boolean writeAppend(long requestId, Command.Append append, long nowNanos) {
-    int handle = handles.findHandle(append.attempt(), nowNanos);
-    if (handle == AttemptHandles.UNBOUND) {
-      // A binding cannot be discarded: both ends must agree on the handle's attempt.
-      if (getMaxBindingBytes(append.attempt()) > maxMessageBytes) {
-        return false;
-      }
-      handle = handles.bindHandle(append.attempt(), nowNanos);
+  /** Finds or binds the handle of {@code attempt}. It has none if its names are oversized. */
+  private int resolveHandle(AttemptId attempt, long nowNanos) {
+    int handle = handles.findHandle(attempt, nowNanos);
+    // A binding cannot be discarded: both ends must agree on the handle's attempt.
+    if (handle == WireProtocol.NO_HANDLE && getMaxBindingBytes(attempt) <= maxMessageBytes) {
+      handle = handles.bindHandle(attempt, nowNanos);
       ByteBuf binding = frames.startMessage(WireProtocol.BIND_HANDLE);
       writeVarLong(binding, handle);
-      ValueCodec.writeAttemptId(binding, append.attempt());
+      ValueCodec.writeAttemptId(binding, attempt);
     }
-    ByteBuf output = frames.startMessage(WireProtocol.APPEND);
-    writeVarLong(output, requestId);
-    writeVarLong(output, handle);
-    writeVarLong(output, append.sequence());
-    append.records().writeTo(output);
-    return !frames.discardOversizedMessage(maxMessageBytes);
+    return handle;
   }
 
   /** Allows three UTF-8 bytes for each char, and 64 bytes for the type and the varints. */

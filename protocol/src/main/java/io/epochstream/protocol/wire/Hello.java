@@ -4,12 +4,12 @@ package io.epochstream.protocol.wire;
  * The first message of a connection.
  *
  * @param credential an access token, or empty
- * @param delayedAcks whether the server may delay append acknowledgements to save packets
+ * @param maxDelayMs the longest delay that the server may advise to save packets
  */
-public record Hello(String credential, boolean delayedAcks) {
+public record Hello(String credential, int maxDelayMs) {
   /** Omits the credential, so that it cannot reach a log. */
   @Override
   public String toString() {
-    return "Hello[delayedAcks=" + delayedAcks + "]";
+    return "Hello[maxDelayMs=" + maxDelayMs + "]";
   }
 }

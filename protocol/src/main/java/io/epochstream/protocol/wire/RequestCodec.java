@@ -8,17 +8,16 @@ import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeEpoch;
 import static io.epochstream.protocol.Fields.writeString;
 import static io.epochstream.protocol.Fields.writeVarLong;
-import static io.epochstream.protocol.wire.ValueCodec.readAttemptId;
 import static io.epochstream.protocol.wire.ValueCodec.readExpiry;
 import static io.epochstream.protocol.wire.ValueCodec.readList;
 import static io.epochstream.protocol.wire.ValueCodec.readOptional;
 import static io.epochstream.protocol.wire.ValueCodec.readScanCursor;
-import static io.epochstream.protocol.wire.ValueCodec.writeAttemptId;
 import static io.epochstream.protocol.wire.ValueCodec.writeExpiry;
 import static io.epochstream.protocol.wire.ValueCodec.writeList;
 import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 import static io.epochstream.protocol.wire.ValueCodec.writeScanCursor;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
@@ -26,6 +25,8 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.netty.buffer.ByteBuf;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Encodes a {@link Request} as a tag and its components in declaration order. The encoding is
@@ -53,31 +54,48 @@ public final class RequestCodec {
   private RequestCodec() {}
 
   public static void writeRequest(ByteBuf output, Request request) {
+    writeRequest(output, request, ValueCodec::writeAttemptId);
+  }
+
+  /** Writes {@code request}, with its attempt, if any, in the form of {@code attemptWriter}. */
+  static void writeRequest(
+      ByteBuf output, Request request, BiConsumer<ByteBuf, AttemptId> attemptWriter) {
     if (request instanceof Command command) {
-      writeCommand(output, command);
+      writeCommand(output, command, attemptWriter);
     } else {
       writeQuery(output, (Query) request);
     }
   }
 
   public static Request readRequest(ByteBuf input) {
+    return readRequest(input, ValueCodec::readAttemptId);
+  }
+
+  static Request readRequest(ByteBuf input, Function<ByteBuf, AttemptId> attemptReader) {
     int tag = readVarInt(input);
-    return tag < DESCRIBE ? readCommandFields(input, tag) : readQueryFields(input, tag);
+    return tag < DESCRIBE
+        ? readCommandFields(input, tag, attemptReader)
+        : readQueryFields(input, tag);
   }
 
   public static Command readCommand(ByteBuf input) {
-    return readCommandFields(input, readVarInt(input));
+    return readCommandFields(input, readVarInt(input), ValueCodec::readAttemptId);
   }
 
   public static void writeCommand(ByteBuf output, Command command) {
+    writeCommand(output, command, ValueCodec::writeAttemptId);
+  }
+
+  private static void writeCommand(
+      ByteBuf output, Command command, BiConsumer<ByteBuf, AttemptId> attemptWriter) {
     if (command instanceof Command.Append append) {
       output.writeByte(APPEND);
-      writeAttemptId(output, append.attempt());
+      attemptWriter.accept(output, append.attempt());
       writeVarLong(output, append.sequence());
       append.records().writeTo(output);
     } else if (command instanceof Command.Open open) {
       output.writeByte(OPEN);
-      writeAttemptId(output, open.attempt());
+      attemptWriter.accept(output, open.attempt());
       writeVarLong(output, open.startedAtMs());
       writeList(output, open.concurrentTasks(), Fields::writeVarLong);
       writeVarLong(output, open.timeoutMs());
@@ -85,15 +103,15 @@ public final class RequestCodec {
       writeString(output, open.reference());
     } else if (command instanceof Command.Prepare prepare) {
       output.writeByte(PREPARE);
-      writeAttemptId(output, prepare.attempt());
+      attemptWriter.accept(output, prepare.attempt());
       writeVarLong(output, prepare.recordCount());
       output.writeBoolean(prepare.close());
     } else if (command instanceof Command.Commit commit) {
       output.writeByte(COMMIT);
-      writeAttemptId(output, commit.attempt());
+      attemptWriter.accept(output, commit.attempt());
     } else if (command instanceof Command.Abort abort) {
       output.writeByte(ABORT);
-      writeAttemptId(output, abort.attempt());
+      attemptWriter.accept(output, abort.attempt());
       writeVarLong(output, abort.startedAtMs());
     } else if (command instanceof Command.Close close) {
       output.writeByte(CLOSE);
@@ -132,22 +150,24 @@ public final class RequestCodec {
     }
   }
 
-  private static Command readCommandFields(ByteBuf input, int tag) {
+  private static Command readCommandFields(
+      ByteBuf input, int tag, Function<ByteBuf, AttemptId> attemptReader) {
     return switch (tag) {
       case APPEND ->
-          new Command.Append(readAttemptId(input), readVarLong(input), RecordBatch.readFrom(input));
+          new Command.Append(
+              attemptReader.apply(input), readVarLong(input), RecordBatch.readFrom(input));
       case OPEN ->
           new Command.Open(
-              readAttemptId(input),
+              attemptReader.apply(input),
               readVarLong(input),
               readList(input, Fields::readVarLong),
               readVarLong(input),
               readString(input),
               readString(input));
       case PREPARE ->
-          new Command.Prepare(readAttemptId(input), readVarLong(input), readBoolean(input));
-      case COMMIT -> new Command.Commit(readAttemptId(input));
-      case ABORT -> new Command.Abort(readAttemptId(input), readVarLong(input));
+          new Command.Prepare(attemptReader.apply(input), readVarLong(input), readBoolean(input));
+      case COMMIT -> new Command.Commit(attemptReader.apply(input));
+      case ABORT -> new Command.Abort(attemptReader.apply(input), readVarLong(input));
       case CLOSE -> new Command.Close(readString(input), readVarLong(input), readString(input));
       case DELETE -> new Command.Delete(readString(input), readVarLong(input));
       case TRIM -> new Command.Trim(readString(input), readVarLong(input), readVarLong(input));

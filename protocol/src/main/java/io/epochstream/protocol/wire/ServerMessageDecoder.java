@@ -19,6 +19,8 @@ public final class ServerMessageDecoder {
 
     void onWelcome(String clusterId);
 
+    void onBatchingAdvice(BatchingAdvice advice);
+
     void onReject(Response.Refused refusal);
 
     void onRoutingTable(RoutingTable table);
@@ -55,6 +57,8 @@ public final class ServerMessageDecoder {
         case WireProtocol.LEADER -> handler.onLeader(ValueCodec.readShardLeader(frame));
         case WireProtocol.ROUTING_TABLE ->
             handler.onRoutingTable(ValueCodec.readRoutingTable(frame));
+        case WireProtocol.BATCHING_ADVICE ->
+            handler.onBatchingAdvice(new BatchingAdvice(readVarInt(frame), readVarInt(frame)));
         case WireProtocol.MESSAGE_LIMIT -> handler.onMessageLimit(readVarLong(frame));
         case WireProtocol.WELCOME -> handler.onWelcome(readString(frame));
         case WireProtocol.REJECT -> {

@@ -66,6 +66,12 @@ public final class ServerMessageEncoder {
     ResponseCodec.writeResponse(startMessage(WireProtocol.SUBSCRIPTION_END, subscriptionId), cause);
   }
 
+  public void writeBatchingAdvice(BatchingAdvice advice) {
+    ByteBuf output = startMessage(WireProtocol.BATCHING_ADVICE);
+    writeVarLong(output, advice.lingerMs());
+    writeVarLong(output, advice.frameIntervalMs());
+  }
+
   public void writePong() {
     startMessage(WireProtocol.PONG);
   }

@@ -19,13 +19,15 @@ public final class WireProtocol {
   /** A client sends no further request while those unanswered have this total cost. */
   public static final int WINDOW_BYTES = 32 << 20;
 
+  /** The handle of a request that names no attempt. */
+  public static final int NO_HANDLE = -1;
+
   static final int MAX_ATTEMPT_HANDLES = 16_384;
 
   // Message types from the client.
   static final int HELLO = 1;
   static final int REQUEST = 2;
   static final int BIND_HANDLE = 3;
-  static final int APPEND = 4;
   static final int SUBSCRIBE = 5;
   static final int UNSUBSCRIBE = 6;
   static final int PING = 7;
@@ -42,6 +44,7 @@ public final class WireProtocol {
   static final int SUBSCRIPTION_END = 72;
   static final int PONG = 73;
   static final int MESSAGE_LIMIT = 74;
+  static final int BATCHING_ADVICE = 75;
 
   private WireProtocol() {}
 

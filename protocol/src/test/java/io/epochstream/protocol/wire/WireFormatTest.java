@@ -19,14 +19,16 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class WireFormatTest {
-  private static final Hello HELLO = new Hello("secret", true);
+  private static final Hello HELLO = new Hello("secret", 25);
 
   private final List<byte[]> frames = new ArrayList<>();
   private final FrameWriter frameWriter =
@@ -38,6 +40,7 @@ class WireFormatTest {
   private final List<List<Object>> decodedCalls = new ArrayList<>();
 
   private final List<List<Object>> expectedCalls = new ArrayList<>();
+  private final Map<Object, Object> boundAttempts = new HashMap<>();
 
   @Property(tries = 300, seed = "1")
   void clientMessagesRoundTrip(@ForAll long seed) {
@@ -65,7 +68,7 @@ class WireFormatTest {
 
   @Test
   void versionOneBytesAreStable() {
-    client.writeHello(new Hello("t", true));
+    client.writeHello(new Hello("t", 1));
     AttemptId attempt = new AttemptId("s", "p", new Epoch(1, 2, 3), "w");
     client.writeRequest(0, new Command.Append(attempt, 0, RecordBatch.ofStrings("1")), 0);
     client.writeRequest(1, new Command.Append(attempt, 1, RecordBatch.ofStrings("2")), 0);
@@ -77,7 +80,7 @@ class WireFormatTest {
     assertThat(frames)
         .map(ByteBufUtil::hexDump)
         .containsExactly(
-            "0101017401" + "0300017301700102030177" + "04000000020131" + "04010001020132",
+            "0101017401" + "0300017301700102030177" + "0200010000020131" + "0201010001020132",
             "460064");
   }
 
@@ -97,7 +100,7 @@ class WireFormatTest {
       encodeRequest(
           i,
           i % 10 == 0
-              ? new Command.Prepare(attempt, 0, false)
+              ? new Command.Commit(attempt)
               : new Command.Append(attempt, i, RecordBatch.EMPTY),
           nowNanos);
     }
@@ -170,7 +173,7 @@ class WireFormatTest {
 
   private void encodeRequest(long requestId, Request request, long nowNanos) {
     client.writeRequest(requestId, request, nowNanos);
-    expectedCalls.add(List.of("onRequest", requestId, request, request.getRoutingHash()));
+    expectedCalls.add(List.of("onRequest", requestId, request));
   }
 
   private void encodeClientMessages(RandomValues values) {
@@ -196,6 +199,7 @@ class WireFormatTest {
     clearState();
     server.writeMessageLimit(expectCall("onMessageLimit", 1L << 24));
     server.writeWelcome(expectCall("onWelcome", "cluster"));
+    server.writeBatchingAdvice(expectCall("onBatchingAdvice", new BatchingAdvice(25, 3)));
     server.writeRoutingTable(expectCall("onRoutingTable", values.createValue(RoutingTable.class)));
     server.writeLeader(expectCall("onLeader", values.createValue(ShardLeader.class)));
     server.writeReject(expectCall("onReject", values.createValue(Response.Refused.class)));
@@ -245,6 +249,17 @@ class WireFormatTest {
         handlerType,
         (proxy, method, arguments) -> {
           List<Object> call = new ArrayList<>(arguments == null ? List.of() : List.of(arguments));
+          if (method.getName().equals("onBind")) {
+            boundAttempts.put(call.get(0), call.get(1));
+            return null;
+          }
+          if (method.getName().equals("onRequest")) {
+            assertThat(boundAttempts.get(call.remove(2)))
+                .isSameAs(
+                    call.get(1) instanceof Command.AttemptCommand command
+                        ? command.attempt()
+                        : null);
+          }
           call.add(0, method.getName());
           decodedCalls.add(call);
           return null;

@@ -1,8 +1,6 @@
 package io.epochstream.server.session;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.MalformedDataException;
@@ -15,31 +13,24 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
-import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
-import io.epochstream.server.shard.ShardService;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The server's end of one client connection. Owned by the I/O loop, except where noted. */
+/** The server's end of one client connection. Owned by the I/O loop. */
 final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Handler {
   private static final Logger logger = LoggerFactory.getLogger(ClientSession.class);
-
-  // Twice the client's window, which does not count the requests that it abandoned in a failover.
-  static final int MAX_IN_FLIGHT_REQUESTS = 2 * WireProtocol.WINDOW_REQUESTS;
-  private static final long MAX_IN_FLIGHT_BYTES = 2L * WireProtocol.WINDOW_BYTES;
 
   /** A client that leaves this much unread is disconnected. It then resends and resubscribes. */
   static final long MAX_PENDING_OUTPUT_BYTES = 64L << 20;
@@ -47,31 +38,24 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
   private static final long HELLO_TIMEOUT_MS = 30_000;
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
-  private static final int REQUEST_OVERHEAD_BYTES = 256;
 
-  /**
-   * Acknowledgements for this many bytes are not delayed, because they free the client's buffer.
-   */
-  private static final int MAX_DELAYED_ACK_BYTES = 256 << 10;
+  private static final Permissions UNAUTHENTICATED =
+      request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
 
   static final Response NOT_LEADER = new Response.NotLeader(false);
 
   private final SessionGroup group;
   private final Connection connection;
   private final ClientMessageDecoder decoder;
-  private final ServerMessageEncoder encoder;
-  private final FlushScheduler.Target flushTarget = new FlushScheduler.Target(this::flushMessages);
+  private final SessionOutput output;
   private final Map<Long, SessionSubscription> subscriptions = new HashMap<>();
   private final Function<String, Permissions> authenticator;
   private final BitSet requestedRegions = new BitSet(0);
-  private Permissions permissions =
-      request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
+  private SessionRequests requests;
   private Cancellable closeTimer = () -> {};
-  private boolean delayedAcks;
   private @Nullable RoutingTable pushedTable;
-  private int inFlightCount;
-  private long inFlightBytes;
-  private long delayedAckBytes;
+  private long frameReceivedNanos;
+  private boolean frameUrgent;
   private boolean welcomed;
   private boolean closed;
 
@@ -81,8 +65,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.group = group;
     this.connection = connection;
     this.decoder = new ClientMessageDecoder(this, group.limits.maxNameBytes());
-    this.encoder =
-        new ServerMessageEncoder(new FrameWriter(connection::allocateFrame, this::sendFrame));
+    this.output =
+        new SessionOutput(group, new FrameWriter(connection::allocateFrame, this::sendFrame));
+    this.requests = new SessionRequests(group, output, UNAUTHENTICATED);
   }
 
   /**
@@ -102,8 +87,14 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (closed) {
       return;
     }
+    frameReceivedNanos = group.ioLoop.nanoTime();
+    frameUrgent = false;
+    group.advisor.updateAdvice(frameReceivedNanos);
     try {
       decoder.decodeFrame(frame);
+      if (output.acceptsDelay()) {
+        group.advisor.countFrame(frameUrgent);
+      }
     } catch (MalformedDataException e) {
       rejectConnection("malformed frame: " + e.getMessage());
     }
@@ -113,6 +104,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   public void onClose() {
     closed = true;
     closeTimer.cancel();
+    requests.close();
     group.removeSession(this);
     subscriptions.values().forEach(SessionSubscription::cancel);
     subscriptions.clear();
@@ -125,21 +117,19 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     Response.Refused failure = granted.findAuthenticationFailure(nowMs);
     if (failure != null) {
       // Not logged: the detail may quote parts of the token.
-      encoder.writeReject(failure);
-      encoder.flush();
+      output.sendReject(failure);
       closed = true;
       connection.close();
       return;
     }
-    permissions = granted;
+    requests = new SessionRequests(group, output, granted);
     connection.setMaxFrameBytes(WireProtocol.getMaxFrameBytes(group.limits));
     closeTimer.cancel();
     if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {
       // Without a rejection, so that a client with a newer token reconnects and resends.
       closeTimer = scheduleClose(granted.getExpiresAtMs() - nowMs);
     }
-    delayedAcks = hello.delayedAcks();
-
+    output.setMaxDelayMs(hello.maxDelayMs());
     group.addSession(this);
   }
 
@@ -153,67 +143,19 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   private void rejectConnection(String detail) {
-    encoder.writeReject(new Response.Refused(ErrorCode.INVALID_REQUEST, detail));
-    encoder.flush();
+    output.sendReject(new Response.Refused(ErrorCode.INVALID_REQUEST, detail));
     closeConnection(detail);
   }
 
   @Override
-  public void onRequest(long requestId, Request request, long routingHash) {
-    Response.Refused refusal = checkCapacity(request);
-    if (refusal == null) {
-      refusal = group.validator.validate(request);
-    }
-    if (refusal == null) {
-      refusal = permissions.findRefusal(request);
-    }
-    int payloadBytes = WireProtocol.getPayloadBytes(request);
-    if (refusal == null && !group.getPayloadBudget().tryAcquire(payloadBytes)) {
-      refusal =
-          new Response.Refused(
-              ErrorCode.OVERLOADED,
-              "the node's request buffers cannot hold another " + payloadBytes + " bytes");
-    }
-    if (refusal != null) {
-      getUrgentEncoder().writeResponse(requestId, refusal);
-      return;
-    }
-    int costBytes = WireProtocol.getCostBytes(request) + REQUEST_OVERHEAD_BYTES;
-    long endSequence =
-        request instanceof Command.Append append
-            ? append.sequence() + append.records().getRecordCount()
-            : -1;
-    inFlightCount++;
-    inFlightBytes += costBytes;
-    group.addInFlightBytes(costBytes);
-    Call call = new Call(requestId, costBytes, payloadBytes, endSequence);
-    group.toShardLoop.execute(
-        () -> {
-          ShardService replica = group.directory.findReplica(routingHash);
-          if (replica == null) {
-            call.accept(NOT_LEADER);
-          } else {
-            replica.submit(request, call);
-          }
-        });
+  public void onBind(int handle, AttemptId attempt) {
+    requests.bindAttempt(handle, attempt);
   }
 
-  /** Outcomes are exempt from the byte bounds, so that they keep flowing under overload. */
-  private Response.@Nullable Refused checkCapacity(Request request) {
-    boolean bytesExhausted = inFlightBytes >= MAX_IN_FLIGHT_BYTES || group.isFull();
-    if (inFlightCount < MAX_IN_FLIGHT_REQUESTS
-        && (!bytesExhausted
-            || request instanceof Command.Commit
-            || request instanceof Command.Abort)) {
-      return null;
-    }
-    return new Response.Refused(
-        ErrorCode.OVERLOADED,
-        "the node's request queue is full; this connection has "
-            + inFlightCount
-            + " requests of "
-            + inFlightBytes
-            + " bytes in flight");
+  @Override
+  public void onRequest(long requestId, Request request, int handle) {
+    frameUrgent |= !(request instanceof Command.Append) && request instanceof Command;
+    requests.submitRequest(requestId, request, handle, frameReceivedNanos);
   }
 
   @Override
@@ -228,7 +170,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
                 ErrorCode.OVERLOADED,
                 "the connection already has " + MAX_SUBSCRIPTIONS + " subscriptions");
     if (refusal == null) {
-      refusal = permissions.findRefusal(new Query.Describe(stream));
+      refusal = requests.getPermissions().findRefusal(new Query.Describe(stream));
     }
     if (refusal != null) {
       endSubscription(subscriptionId, refusal);
@@ -249,7 +191,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onPing() {
-    getUrgentEncoder().writePong();
+    output.getUrgentEncoder().writePong();
   }
 
   @Override
@@ -261,7 +203,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
           table -> {
             requestedRegions.clear(region);
             if (!closed) {
-              getUrgentEncoder().writeRoutingTable(table);
+              output.getUrgentEncoder().writeRoutingTable(table);
             }
           });
     }
@@ -269,38 +211,31 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   void pushChange(long subscriptionId, StreamChange change) {
     if (!closed) {
-      getUrgentEncoder().writeChange(subscriptionId, change);
+      // Provisional records wait for a part of the linger, whatever the client's own requests
+      // accept.
+      int delayMs =
+          change instanceof StreamChange.Staged ? group.advisor.getAdvice().lingerMs() / 3 : 0;
+      output.getEncoder(delayMs).writeChange(subscriptionId, change);
     }
   }
 
   void endSubscription(long subscriptionId, Response cause) {
     subscriptions.remove(subscriptionId);
-    getUrgentEncoder().writeSubscriptionEnd(subscriptionId, cause);
+    output.getUrgentEncoder().writeSubscriptionEnd(subscriptionId, cause);
   }
 
   /** Sends {@code leaders}, after the welcome and {@code table} if the client lacks those. */
   void pushRoutes(RoutingTable table, Collection<ShardLeader> leaders) {
     if (!welcomed) {
       welcomed = true;
-      getUrgentEncoder().writeMessageLimit(WireProtocol.getMaxMessageBytes(group.limits));
-      getUrgentEncoder().writeWelcome(table.clusterId());
+      output.getUrgentEncoder().writeMessageLimit(WireProtocol.getMaxMessageBytes(group.limits));
+      output.getUrgentEncoder().writeWelcome(table.clusterId());
     }
     if (!table.equals(pushedTable)) {
       pushedTable = table;
-      getUrgentEncoder().writeRoutingTable(table);
+      output.getUrgentEncoder().writeRoutingTable(table);
     }
-    leaders.forEach(getUrgentEncoder()::writeLeader);
-  }
-
-  /** Returns the encoder, for a message that is sent at the end of this loop iteration. */
-  private ServerMessageEncoder getUrgentEncoder() {
-    group.flushScheduler.scheduleFlush(flushTarget);
-    return encoder;
-  }
-
-  private void flushMessages() {
-    delayedAckBytes = 0;
-    encoder.flush();
+    leaders.forEach(output.getUrgentEncoder()::writeLeader);
   }
 
   private void sendFrame(ByteBuf frame) {
@@ -318,54 +253,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       logger.warn("Closing a client connection: {}", reason);
       closed = true;
       connection.close();
-    }
-  }
-
-  /**
-   * One request in flight: it accepts the response on the shard loop, then runs on the I/O loop.
-   */
-  private final class Call implements Consumer<Response>, Runnable {
-    private final long requestId;
-    private final int costBytes;
-    private final int payloadBytes;
-    private final long endSequence;
-    private @Nullable Response response;
-
-    Call(long requestId, int costBytes, int payloadBytes, long endSequence) {
-      this.requestId = requestId;
-      this.costBytes = costBytes;
-      this.payloadBytes = payloadBytes;
-      this.endSequence = endSequence;
-    }
-
-    @Override
-    public void accept(Response result) {
-      checkState(response == null, "request %s was answered twice", requestId);
-      response = result;
-      group.toIoLoop.execute(this);
-    }
-
-    @Override
-    public void run() {
-      inFlightCount--;
-      inFlightBytes -= costBytes;
-      group.addInFlightBytes(-costBytes);
-      group.getPayloadBudget().release(payloadBytes);
-      if (closed) {
-        return;
-      }
-      if (!(response instanceof Response.Appended appended)
-          || appended.nextSequence() != endSequence) {
-        getUrgentEncoder().writeResponse(requestId, requireNonNull(response));
-        return;
-      }
-      encoder.writeAppendAck(requestId);
-      delayedAckBytes += costBytes;
-      if (delayedAcks && delayedAckBytes < MAX_DELAYED_ACK_BYTES) {
-        group.flushScheduler.scheduleAckFlush(flushTarget);
-      } else {
-        group.flushScheduler.scheduleFlush(flushTarget);
-      }
     }
   }
 }

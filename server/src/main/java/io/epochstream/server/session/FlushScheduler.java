@@ -1,36 +1,31 @@
 package io.epochstream.server.session;
 
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the sessions of one I/O loop write their buffered messages. A write costs far more
- * than the messages in it, so under load append acknowledgements are delayed and coalesced.
- * Everything else, and everything on a quiet loop, is written at the end of the loop iteration.
+ * Runs the flushes of one I/O loop's sessions, with one task per batch of input and one timer. Each
+ * session has its own deadline, because a common one would block the loop with a burst of writes.
  */
 final class FlushScheduler {
-  static final long ACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final int NOT_REQUESTED = Integer.MAX_VALUE;
 
-  /** The loop is under load from 2,000 append acknowledgements per second. */
-  static final int LOADED_ACKS_PER_WINDOW = 200;
-
-  private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A flush may run this much early, to share a timer expiry. */
   private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** The flush state of one session. */
-  static final class Target {
-    private final Runnable flushAction;
-    private boolean scheduled;
+  abstract static class Target {
+    private int requestedDelayMs = NOT_REQUESTED;
     private @Nullable DelayedFlush delayedFlush;
 
-    Target(Runnable flushAction) {
-      this.flushAction = flushAction;
-    }
+    abstract void flushMessages();
   }
 
-  /** Obsolete once its target has been flushed for another reason. */
+  /** Obsolete once its target has been flushed, or has an earlier deadline. */
   private static final class DelayedFlush {
     final Target target;
     final long deadlineNanos;
@@ -42,82 +37,74 @@ final class FlushScheduler {
   }
 
   private final EventLoop loop;
-  private final ArrayDeque<Target> scheduledTargets = new ArrayDeque<>();
-
-  /**
-   * In deadline order, served by one timer. A deadline per session spreads the writes, where a
-   * common one would block the loop with a burst of them.
-   */
-  private final ArrayDeque<DelayedFlush> delayedFlushes = new ArrayDeque<>();
-
-  private int ackCount;
-  private long windowStartNanos;
-  private boolean previousWindowLoaded;
+  private final ArrayDeque<Target> requestedTargets = new ArrayDeque<>();
+  private final PriorityQueue<DelayedFlush> delayedFlushes =
+      new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
+  private final Runnable requestTask = this::processRequests;
+  private @Nullable Cancellable timer;
+  private long timerDeadlineNanos;
 
   FlushScheduler(EventLoop loop) {
     this.loop = loop;
-    this.windowStartNanos = loop.nanoTime();
   }
 
-  void scheduleFlush(Target target) {
-    if (!target.scheduled) {
-      target.scheduled = true;
-      if (scheduledTargets.isEmpty()) {
-        loop.execute(this::flushTargets);
+  /** Flushes {@code target} within {@code delayMs} after the loop's current tasks. */
+  void scheduleFlush(Target target, int delayMs) {
+    if (target.requestedDelayMs == NOT_REQUESTED) {
+      if (requestedTargets.isEmpty()) {
+        loop.execute(requestTask);
       }
-      scheduledTargets.add(target);
+      requestedTargets.add(target);
     }
+    target.requestedDelayMs = Math.min(target.requestedDelayMs, delayMs);
   }
 
-  void scheduleAckFlush(Target target) {
-    ackCount++;
-    if (target.scheduled || target.delayedFlush != null) {
-      return;
-    }
+  private void processRequests() {
     long nowNanos = loop.nanoTime();
-    if (!sampleLoad(nowNanos)) {
-      scheduleFlush(target);
-      return;
+    while (!requestedTargets.isEmpty()) {
+      Target target = requestedTargets.remove();
+      long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(target.requestedDelayMs);
+      target.requestedDelayMs = NOT_REQUESTED;
+      if (deadlineNanos == nowNanos) {
+        flushTarget(target);
+      } else if (target.delayedFlush == null
+          || deadlineNanos - target.delayedFlush.deadlineNanos < 0) {
+        target.delayedFlush = new DelayedFlush(target, deadlineNanos);
+        delayedFlushes.add(target.delayedFlush);
+        scheduleTimer(deadlineNanos, nowNanos);
+      }
     }
-    if (delayedFlushes.isEmpty()) {
-      loop.schedule(ACK_DELAY_NANOS, this::onTimer);
-    }
-    target.delayedFlush = new DelayedFlush(target, nowNanos + ACK_DELAY_NANOS);
-    delayedFlushes.add(target.delayedFlush);
   }
 
-  private boolean sampleLoad(long nowNanos) {
-    long elapsedNanos = nowNanos - windowStartNanos;
-    if (elapsedNanos >= LOAD_WINDOW_NANOS) {
-      previousWindowLoaded = ackCount * LOAD_WINDOW_NANOS / elapsedNanos >= LOADED_ACKS_PER_WINDOW;
-      windowStartNanos = nowNanos;
-      ackCount = 0;
+  private void scheduleTimer(long deadlineNanos, long nowNanos) {
+    if (timer != null) {
+      if (deadlineNanos - timerDeadlineNanos >= 0) {
+        return;
+      }
+      timer.cancel();
     }
-    return previousWindowLoaded;
+    timerDeadlineNanos = deadlineNanos;
+    timer = loop.schedule(deadlineNanos - nowNanos, this::onTimer);
   }
 
   private void onTimer() {
+    timer = null;
     long nowNanos = loop.nanoTime();
     while (!delayedFlushes.isEmpty()) {
       DelayedFlush next = delayedFlushes.element();
       if (next.target.delayedFlush == next) {
-        long remainingNanos = next.deadlineNanos - nowNanos;
-        if (remainingNanos > TIMER_RESOLUTION_NANOS) {
-          loop.schedule(remainingNanos, this::onTimer);
+        if (next.deadlineNanos - nowNanos > TIMER_RESOLUTION_NANOS) {
+          scheduleTimer(next.deadlineNanos, nowNanos);
           return;
         }
-        scheduleFlush(next.target);
+        flushTarget(next.target);
       }
       delayedFlushes.remove();
     }
   }
 
-  private void flushTargets() {
-    while (!scheduledTargets.isEmpty()) {
-      Target target = scheduledTargets.remove();
-      target.scheduled = false;
-      target.delayedFlush = null;
-      target.flushAction.run();
-    }
+  private static void flushTarget(Target target) {
+    target.delayedFlush = null;
+    target.flushMessages();
   }
 }

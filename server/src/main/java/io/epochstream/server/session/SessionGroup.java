@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  * so a client never sees a node's {@code NotLeader} after the push that supersedes it.
  */
 public final class SessionGroup {
-  /** The bound on the cost of unanswered requests, over all sessions of the group. */
-  private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
 
   final EventLoop ioLoop;
   final ShardDirectory directory;
   final Limits limits;
   final RequestValidator validator;
   final FlushScheduler flushScheduler;
+  final BatchingAdvisor advisor;
+  final RequestBudget budget = new RequestBudget();
   final Executor toShardLoop;
   final Executor toIoLoop;
 
@@ -42,8 +42,6 @@ public final class SessionGroup {
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
   private @Nullable RoutingTable table;
-  private long inFlightBytes;
-  private Semaphore payloadBudget = new Semaphore(Integer.MAX_VALUE);
 
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
@@ -53,6 +51,7 @@ public final class SessionGroup {
     this.limits = limits;
     this.validator = new RequestValidator(limits);
     this.flushScheduler = new FlushScheduler(ioLoop);
+    this.advisor = new BatchingAdvisor(ioLoop.nanoTime());
     this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop);
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop);
     shardLoop.execute(this::followDirectory);
@@ -100,19 +99,7 @@ public final class SessionGroup {
    * share {@code budget}. Must be called before the first connection is accepted.
    */
   public void setSharedPayloadBudget(Semaphore budget) {
-    payloadBudget = budget;
-  }
-
-  Semaphore getPayloadBudget() {
-    return payloadBudget;
-  }
-
-  boolean isFull() {
-    return inFlightBytes >= MAX_IN_FLIGHT_BYTES;
-  }
-
-  void addInFlightBytes(long delta) {
-    inFlightBytes += delta;
+    this.budget.setSharedPayloadBudget(budget);
   }
 
   private void followDirectory() {

@@ -55,43 +55,6 @@ class ChannelRequestTest extends ChannelFixture {
   }
 
   @Test
-  void appendsLingerAndMergeOnlyOnABusyConnection() {
-    openAttempt();
-    sendRequests(createAppend(0));
-    cluster.runForMillis(2);
-    assertThat(responses).hasSize(1);
-    sendRequests(createAppend(1));
-    cluster.runForMillis(2);
-    sendRequests(createAppend(2));
-    cluster.runForMillis(6);
-    assertThat(cluster.requests)
-        .containsExactly(
-            createAppend(0), new Command.Append(ATTEMPT, 1, RecordBatch.ofStrings("1", "2")));
-    assertThat(responses).hasSize(3).endsWith(new Response.Appended(3));
-  }
-
-  @Test
-  void underLoadAppendAcksAreDelayedButPrepareIsNot() {
-    openAttempt();
-    int appendCount = 3000;
-    for (int sequence = 0; sequence < appendCount; sequence++) {
-      // A new callback for each append prevents merging.
-      client.send(createAppend(sequence), responses::add);
-      cluster.scheduler.runFor(Duration.ofNanos(100_000));
-    }
-    cluster.runForMillis(25);
-    assertThat(responses).hasSize(appendCount);
-    sendRequests(createAppend(appendCount));
-    cluster.runForMillis(10);
-    assertThat(cluster.requests).hasSize(appendCount + 1);
-    assertThat(responses).hasSize(appendCount);
-    sendRequests(
-        createAppend(appendCount + 1), new Command.Prepare(ATTEMPT, appendCount + 2, false));
-    cluster.runForMillis(2);
-    assertThat(responses).hasSize(appendCount + 3).endsWith(new Response.Done());
-  }
-
-  @Test
   void busyClientClosesTheConnectionsThatItNoLongerUses() {
     Cancellable subscription = subscribeToStream("s");
     cluster.runForMillis(200_000);

@@ -61,6 +61,8 @@ final class ScriptedCluster {
   /** Overrides the leader's response, unless it returns null. */
   Function<Request, Response> script = request -> null;
 
+  long responseDelayNanos = 200_000;
+  int clientFrameCount;
   int connectCount;
   int closeCount;
   int routeRequestCount;
@@ -119,6 +121,7 @@ final class ScriptedCluster {
               new ConnectionHandler() {
                 @Override
                 public void onFrame(ByteBuf frame) {
+                  clientFrameCount++;
                   handler.onFrame(frame);
                 }
 
@@ -231,7 +234,7 @@ final class ScriptedCluster {
         long delayNanos =
             response instanceof Response.Refused
                 ? scheduler.getRandom().nextLong(400_000)
-                : 200_000;
+                : responseDelayNanos;
         scheduler.schedule(delayNanos, () -> callback.accept(response));
       }
     }

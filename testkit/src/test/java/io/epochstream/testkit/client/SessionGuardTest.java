@@ -3,7 +3,9 @@ package io.epochstream.testkit.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.runtime.Connection;
@@ -40,7 +42,7 @@ class SessionGuardTest implements Connection {
     PING + ", expected exactly one HELLO",
     HELLO + "3f, unknown client message type 63",
     HELLO + "088002, region 256 is not below 256",
-    HELLO + "0400050000, attempt handle 5 is not bound",
+    HELLO + "020001050000, attempt handle 5 is not bound",
     HELLO + "0200407f, length 127 exceeds",
     HELLO + "05000173000500017300, subscription id 0 is in use"
   })
@@ -64,17 +66,38 @@ class SessionGuardTest implements Connection {
 
   @Test
   void recordsBeyondThePayloadBudgetAreRefusedAndPermitsAreReleased() {
-    Semaphore budget = new Semaphore(3);
+    Semaphore budget = new Semaphore(30_000);
+    Command large =
+        new Command.Append(ChannelFixture.ATTEMPT, 0, RecordBatch.of(List.of(new byte[20_000])));
     group.setSharedPayloadBudget(budget);
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
-    encoder.writeRequest(0, ChannelFixture.createAppend(0), 0);
-    encoder.writeRequest(1, ChannelFixture.createAppend(1), 0);
+    encoder.writeRequest(0, large, 0);
+    encoder.writeRequest(1, large, 0);
     encoder.flush();
     cluster.runForMillis(100);
 
-    assertThat(String.join("", sentFrames)).containsOnlyOnce("cannot hold another 2 bytes");
-    assertThat(budget.availablePermits()).isEqualTo(3);
+    assertThat(String.join("", sentFrames)).containsOnlyOnce("cannot hold another 20003 bytes");
+    assertThat(budget.availablePermits()).isEqualTo(30_000);
+  }
+
+  @Test
+  void smallRecordsUseTheSharedBudgetOnlyBeyondTheirReserve() {
+    Semaphore budget = new Semaphore(1 << 20);
+    group.setSharedPayloadBudget(budget);
+    receiveFrame(HELLO);
+    Command small =
+        new Command.Append(
+            ChannelFixture.ATTEMPT, 0, RecordBatch.of(List.of(new byte[(16 << 10) - 2])));
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < 1000; id++) {
+      encoder.writeRequest(id, small, 0);
+    }
+    encoder.flush();
+    cluster.runForMillis(100);
+
+    assertThat(cluster.requests).as("8 MiB of reserve and 1 MiB of budget").hasSize(9 * 64);
+    assertThat(budget.availablePermits()).isEqualTo(1 << 20);
   }
 
   @Test

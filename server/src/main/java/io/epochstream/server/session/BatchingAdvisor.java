@@ -1,0 +1,86 @@
+package io.epochstream.server.session;
+
+import com.google.common.primitives.Longs;
+import io.epochstream.protocol.wire.BatchingAdvice;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Adapts the {@link BatchingAdvice} of one I/O loop to its load. A frame and its reply cost as much
+ * CPU as 30 appends within a frame, so the controlled quantity is frames per second.
+ *
+ * <p>The linger grows first, because it delays only provisional records. The frame interval also
+ * delays outcomes. It grows only while they alone cause too many frames, and never beyond the time
+ * that a request spends on the node anyway.
+ */
+final class BatchingAdvisor {
+  /** Half of the 50 ms within which an append should be acknowledged. */
+  private static final int MAX_LINGER_MS = 25;
+
+  private static final int LINGER_STEP_MS = 3;
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A delay grows above this rate, which takes about a sixth of a core. */
+  private static final int HIGH_FRAMES_PER_WINDOW = 500;
+
+  private static final int LOW_FRAMES_PER_WINDOW = 350;
+
+  private BatchingAdvice advice = BatchingAdvice.NONE;
+  private long windowStartNanos;
+  private long frameCount;
+  private long urgentFrameCount;
+  private long responseCount;
+  private long totalResponseNanos;
+
+  BatchingAdvisor(long nowNanos) {
+    windowStartNanos = nowNanos;
+  }
+
+  BatchingAdvice getAdvice() {
+    return advice;
+  }
+
+  /** Counts a received frame. It is {@code urgent} if it has a command that does not linger. */
+  void countFrame(boolean urgent) {
+    frameCount++;
+    urgentFrameCount += urgent ? 1 : 0;
+  }
+
+  void recordResponseTime(long nanos) {
+    responseCount++;
+    totalResponseNanos += nanos;
+  }
+
+  void updateAdvice(long nowNanos) {
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos < WINDOW_NANOS) {
+      return;
+    }
+    long lingerMs =
+        Longs.constrainToRange(
+            advice.lingerMs() + LINGER_STEP_MS * computeSteps(frameCount, elapsedNanos),
+            0,
+            MAX_LINGER_MS);
+    long responseMs =
+        TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
+    long intervalMs =
+        Longs.constrainToRange(
+            advice.frameIntervalMs() + computeSteps(urgentFrameCount, elapsedNanos),
+            0,
+            Math.min(lingerMs, responseMs));
+    advice = new BatchingAdvice((int) lingerMs, (int) intervalMs);
+    windowStartNanos = nowNanos;
+    frameCount = 0;
+    urgentFrameCount = 0;
+    responseCount = 0;
+    totalResponseNanos = 0;
+  }
+
+  /** Returns one step up at a high rate, and one step down for each window at a low rate. */
+  private static long computeSteps(long count, long elapsedNanos) {
+    long countPerWindow = count * WINDOW_NANOS / elapsedNanos;
+    if (countPerWindow < LOW_FRAMES_PER_WINDOW) {
+      return -elapsedNanos / WINDOW_NANOS;
+    }
+    return countPerWindow > HIGH_FRAMES_PER_WINDOW ? 1 : 0;
+  }
+}

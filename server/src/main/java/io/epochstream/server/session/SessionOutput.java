@@ -1,0 +1,60 @@
+package io.epochstream.server.session;
+
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.ServerMessageEncoder;
+
+/** The messages that a session has yet to send, and their deadline. Owned by the I/O loop. */
+final class SessionOutput extends FlushScheduler.Target {
+  private final SessionGroup group;
+  private final ServerMessageEncoder encoder;
+  private int maxDelayMs;
+  private BatchingAdvice sentAdvice = BatchingAdvice.NONE;
+
+  SessionOutput(SessionGroup group, FrameWriter frames) {
+    this.group = group;
+    this.encoder = new ServerMessageEncoder(frames);
+  }
+
+  /** Sets the longest delay that the client accepts for its requests and their responses. */
+  void setMaxDelayMs(int maxDelayMs) {
+    this.maxDelayMs = maxDelayMs;
+  }
+
+  boolean acceptsDelay() {
+    return maxDelayMs > 0;
+  }
+
+  BatchingAdvice getAdvice() {
+    return group.advisor.getAdvice().limitDelay(maxDelayMs);
+  }
+
+  /** Returns the encoder, for a message that is sent after the loop's current tasks. */
+  ServerMessageEncoder getUrgentEncoder() {
+    return getEncoder(0);
+  }
+
+  /** Returns the encoder, for a message that may wait {@code delayMs} to share a frame. */
+  ServerMessageEncoder getEncoder(int delayMs) {
+    group.flushScheduler.scheduleFlush(this, delayMs);
+    return encoder;
+  }
+
+  /** Sends {@code refusal} at once, because the connection is about to close. */
+  void sendReject(Response.Refused refusal) {
+    encoder.writeReject(refusal);
+    encoder.flush();
+  }
+
+  /** Changed advice joins the frame, so that it never costs a packet of its own. */
+  @Override
+  void flushMessages() {
+    BatchingAdvice advice = getAdvice();
+    if (!advice.equals(sentAdvice)) {
+      encoder.writeBatchingAdvice(advice);
+    }
+    sentAdvice = advice;
+    encoder.flush();
+  }
+}

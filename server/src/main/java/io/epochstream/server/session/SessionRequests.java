@@ -1,0 +1,218 @@
+package io.epochstream.server.session;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.server.shard.AttemptHandle;
+import io.epochstream.server.shard.ShardService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the requests of one connection, carries them to the shard loop and writes their responses.
+ * Owned by the I/O loop, except where noted.
+ */
+final class SessionRequests {
+  // Twice the client's window, which does not count the requests that it abandoned in a failover.
+  private static final int MAX_IN_FLIGHT_REQUESTS = 2 * WireProtocol.WINDOW_REQUESTS;
+  private static final long MAX_IN_FLIGHT_BYTES = 2L * WireProtocol.WINDOW_BYTES;
+
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
+
+  /** Responses for this many bytes are not delayed, because they free the client's buffer. */
+  private static final int MAX_DELAYED_BYTES = 256 << 10;
+
+  /**
+   * What all commands of one attempt have in common, computed once.
+   *
+   * @param refusal why the attempt's names are invalid, or null
+   */
+  private record BoundAttempt(
+      long routingHash, AttemptHandle shardHandle, Response.@Nullable Refused refusal) {}
+
+  private final SessionGroup group;
+  private final SessionOutput output;
+  private final Permissions permissions;
+  private final List<BoundAttempt> boundAttempts = new ArrayList<>();
+  private int inFlightCount;
+  private long inFlightBytes;
+  private long delayedBytes;
+  private boolean closed;
+
+  SessionRequests(SessionGroup group, SessionOutput output, Permissions permissions) {
+    this.group = group;
+    this.output = output;
+    this.permissions = permissions;
+  }
+
+  Permissions getPermissions() {
+    return permissions;
+  }
+
+  /** Drops the responses of the requests in flight. */
+  void close() {
+    closed = true;
+  }
+
+  void bindAttempt(int handle, AttemptId id) {
+    BoundAttempt attempt =
+        new BoundAttempt(
+            StreamHash.hashName(id.stream()),
+            new AttemptHandle(),
+            group.validator.validateAttemptId(id));
+    if (handle == boundAttempts.size()) {
+      boundAttempts.add(attempt);
+    } else {
+      boundAttempts.set(handle, attempt);
+    }
+  }
+
+  void submitRequest(long requestId, Request request, int handle, long receivedNanos) {
+    BoundAttempt attempt = handle == WireProtocol.NO_HANDLE ? null : boundAttempts.get(handle);
+    Call call = new Call(requestId, request, attempt, receivedNanos);
+    Response.Refused refusal = findRefusal(request, attempt);
+    if (refusal == null && !group.budget.tryAcquireBytes(call.costBytes, call.payloadBytes)) {
+      refusal =
+          new Response.Refused(
+              ErrorCode.OVERLOADED,
+              "the node's request buffers cannot hold another " + call.payloadBytes + " bytes");
+    }
+    if (refusal != null) {
+      output.getUrgentEncoder().writeResponse(requestId, refusal);
+      return;
+    }
+    inFlightCount++;
+    inFlightBytes += call.costBytes;
+    group.toShardLoop.execute(call);
+  }
+
+  private Response.@Nullable Refused findRefusal(Request request, @Nullable BoundAttempt attempt) {
+    Response.Refused refusal = checkCapacity(request);
+    if (refusal == null) {
+      refusal = attempt == null ? group.validator.validate(request) : attempt.refusal();
+    }
+    if (refusal == null && attempt != null) {
+      refusal = group.validator.validateWithoutAttemptId((Command.AttemptCommand) request);
+    }
+    return refusal != null ? refusal : permissions.findRefusal(request);
+  }
+
+  /** Outcomes are exempt from the byte bounds, so that they keep flowing under overload. */
+  private Response.@Nullable Refused checkCapacity(Request request) {
+    boolean bytesExhausted = inFlightBytes >= MAX_IN_FLIGHT_BYTES || group.budget.isFull();
+    if (inFlightCount < MAX_IN_FLIGHT_REQUESTS
+        && (!bytesExhausted
+            || request instanceof Command.Commit
+            || request instanceof Command.Abort)) {
+      return null;
+    }
+    return new Response.Refused(
+        ErrorCode.OVERLOADED,
+        "the node's request queue is full; this connection has "
+            + inFlightCount
+            + " requests of "
+            + inFlightBytes
+            + " bytes in flight");
+  }
+
+  private void writeResponse(Call call, Response response) {
+    boolean isAck =
+        response instanceof Response.Appended appended
+            && appended.nextSequence() == call.endSequence;
+    BatchingAdvice advice = output.getAdvice();
+    int delayMs =
+        isAck
+            ? Math.max(advice.lingerMs() / 2, advice.frameIntervalMs())
+            : advice.frameIntervalMs();
+    delayedBytes += call.costBytes;
+    // A response waits only for other responses, so the last one ends the delay.
+    if (delayMs == 0 || inFlightCount == 0 || delayedBytes >= MAX_DELAYED_BYTES) {
+      delayMs = 0;
+      delayedBytes = 0;
+    }
+    if (isAck) {
+      output.getEncoder(delayMs).writeAppendAck(call.requestId);
+    } else {
+      output.getEncoder(delayMs).writeResponse(call.requestId, response);
+    }
+    if (response instanceof Response.Committed) {
+      group.advisor.recordResponseTime(group.ioLoop.nanoTime() - call.receivedNanos);
+    }
+  }
+
+  /**
+   * One request in flight. It runs twice: on the shard loop to submit the request, and on the I/O
+   * loop once it has accepted the response.
+   */
+  private final class Call implements Consumer<Response>, Runnable {
+    final long requestId;
+    final long receivedNanos;
+    final int costBytes;
+    final int payloadBytes;
+    final long endSequence;
+    private final Request request;
+    private final long routingHash;
+    private final @Nullable AttemptHandle shardHandle;
+    private @Nullable Response response;
+
+    // A copy, so that the shard loop reads no cache line that the I/O loop keeps writing.
+    private final SessionGroup sessionGroup = group;
+
+    Call(long requestId, Request request, @Nullable BoundAttempt attempt, long receivedNanos) {
+      this.requestId = requestId;
+      this.request = request;
+      this.receivedNanos = receivedNanos;
+      costBytes = WireProtocol.getCostBytes(request) + REQUEST_OVERHEAD_BYTES;
+      payloadBytes = WireProtocol.getPayloadBytes(request);
+      endSequence =
+          request instanceof Command.Append append
+              ? append.sequence() + append.records().getRecordCount()
+              : -1;
+      routingHash = attempt == null ? request.getRoutingHash() : attempt.routingHash();
+      shardHandle = attempt == null ? null : attempt.shardHandle();
+    }
+
+    @Override
+    public void run() {
+      if (response == null) {
+        submitToShard();
+      } else {
+        finishRequest(response);
+      }
+    }
+
+    private void submitToShard() {
+      ShardService replica = sessionGroup.directory.findReplica(routingHash);
+      if (replica == null) {
+        accept(ClientSession.NOT_LEADER);
+      } else {
+        replica.submit(request, routingHash, shardHandle, this);
+      }
+    }
+
+    @Override
+    public void accept(Response result) {
+      checkState(response == null, "request %s was answered twice", requestId);
+      response = result;
+      sessionGroup.toIoLoop.execute(this);
+    }
+
+    private void finishRequest(Response result) {
+      inFlightCount--;
+      inFlightBytes -= costBytes;
+      group.budget.releaseBytes(costBytes, payloadBytes);
+      if (!closed) {
+        writeResponse(this, result);
+      }
+    }
+  }
+}

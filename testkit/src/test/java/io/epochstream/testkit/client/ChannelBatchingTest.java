@@ -1,0 +1,106 @@
+package io.epochstream.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.AsyncClient;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ChannelBatchingTest extends ChannelFixture {
+  @Test
+  void lightlyLoadedNodeDelaysNothing() {
+    openAttempt();
+    for (int sequence = 0; sequence < 500; sequence++) {
+      sendRequests(createAppend(sequence));
+      cluster.runForMillis(2);
+      assertThat(responses).hasSize(sequence + 1);
+    }
+  }
+
+  @Test
+  void underLoadAppendsLingerAndMerge() {
+    openAttemptUnderLoad();
+    sendRequests(createAppend(0));
+    cluster.runForMillis(20);
+    sendRequests(createAppend(1));
+    assertThat(cluster.requests).isEmpty();
+
+    cluster.runForMillis(8);
+    assertThat(cluster.requests)
+        .containsExactly(new Command.Append(ATTEMPT, 0, RecordBatch.ofStrings("0", "1")));
+    assertThat(responses).hasSize(2).containsOnly(new Response.Appended(2));
+  }
+
+  @Test
+  void flushAndPrepareEndTheLinger() {
+    openAttemptUnderLoad();
+    sendRequests(createAppend(0));
+    client.getChannel().flush();
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(1);
+
+    sendRequests(createAppend(1), new Command.Prepare(ATTEMPT, 2, false));
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(3).endsWith(new Response.Done());
+  }
+
+  @Test
+  void lingerEndsWithTheLoad() {
+    openAttemptUnderLoad();
+    cluster.runForMillis(2000);
+    for (int sequence = 0; sequence < 3; sequence++) {
+      sendRequests(createAppend(sequence));
+      cluster.runForMillis(2);
+    }
+    assertThat(responses).hasSize(3);
+  }
+
+  @Test
+  void clientWithoutLingerIsNeverDelayed() {
+    client = cluster.createClient(ChannelOptions.DEFAULT.withLinger(Duration.ZERO));
+    openAttemptUnderLoad();
+    sendRequests(createAppend(0));
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(1);
+  }
+
+  @Test
+  void floodOfOutcomesSharesFramesOnlyOnASlowNode() {
+    generateLoad(new Command.Commit(ATTEMPT));
+    assertThat(cluster.clientFrameCount).isGreaterThan(14_000);
+
+    cluster.clientFrameCount = 0;
+    cluster.responseDelayNanos = 20_000_000;
+    generateLoad(new Command.Commit(ATTEMPT));
+    assertThat(cluster.clientFrameCount).isLessThan(9_000);
+  }
+
+  private void openAttemptUnderLoad() {
+    openAttempt();
+    generateLoad(new Command.Append(ATTEMPT, 0, RecordBatch.EMPTY));
+    // The response carries the advice.
+    sendRequests(OPEN);
+    cluster.runForMillis(30);
+    responses.clear();
+    cluster.requests.clear();
+  }
+
+  /** Sends {@code request} 15,000 times within 1.5 s, from other clients. */
+  private void generateLoad(Request request) {
+    List<AsyncClient> workers = new ArrayList<>();
+    for (int i = 0; i < (request instanceof Command.Append ? 300 : 20); i++) {
+      workers.add(cluster.createClient(ChannelOptions.DEFAULT));
+    }
+    for (int i = 0; i < 15_000; i++) {
+      workers.get(i % workers.size()).send(request, response -> {});
+      cluster.scheduler.runFor(Duration.ofNanos(100_000));
+    }
+  }
+}
