@@ -8,6 +8,7 @@ import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeBytes;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
+import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendRejection;
@@ -17,6 +18,7 @@ import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.LogBatch;
 import io.epochstream.replication.PeerMessage.LogMismatch;
 import io.epochstream.replication.PeerMessage.OpenSnapshot;
+import io.epochstream.replication.PeerMessage.PressureReport;
 import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.ProbeReply;
 import io.epochstream.replication.PeerMessage.RaftMessage;
@@ -56,6 +58,11 @@ final class MessageCodec {
   private static final int VOTE_REPLY = 16;
   private static final int RESIGNATION = 17;
   private static final int TRANSFER_REQUIRED = 18;
+  private static final int PRESSURE_REPORT = 30;
+
+  /** Indexed by wire code. */
+  private static final List<Pressure> PRESSURES =
+      List.of(Pressure.NONE, Pressure.BUSY, Pressure.DISK_FULL);
 
   private MessageCodec() {}
 
@@ -76,6 +83,8 @@ final class MessageCodec {
       reply.membership().write(output);
       reply.committedMembership().write(output);
       output.writeBoolean(reply.hasState()).writeBoolean(reply.leading());
+    } else if (message instanceof PressureReport report) {
+      writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
     } else if (message instanceof FetchLog fetch) {
       writeNumbers(
           output, FETCH_LOG, fetch.nonce(), fetch.previous().term(), fetch.previous().index());
@@ -141,6 +150,7 @@ final class MessageCodec {
               Membership.read(input),
               readBoolean(input),
               readBoolean(input));
+      case PRESSURE_REPORT -> new PressureReport(readPressure(input));
       case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input));
       case LOG_BATCH -> new LogBatch(readVarLong(input), readVarLong(input), readEntries(input));
       case LOG_MISMATCH -> new LogMismatch(readVarLong(input), readPosition(input));
@@ -153,6 +163,14 @@ final class MessageCodec {
       case SNAPSHOT_PAGE -> new SnapshotPage(readVarLong(input), readBytes(input));
       default -> throw new MalformedDataException("unknown peer message type " + type);
     };
+  }
+
+  private static Pressure readPressure(ByteBuf input) {
+    int code = Fields.readVarInt(input);
+    if (code >= PRESSURES.size()) {
+      throw new MalformedDataException("unknown pressure " + code);
+    }
+    return PRESSURES.get(code);
   }
 
   private static void writeRaftMessage(ByteBuf output, RaftMessage message) {

@@ -10,6 +10,7 @@ record NodeContext(
     WriteAheadLog wal,
     PeerTransport transport,
     CatchUpThrottle throttle,
+    PressureExchange pressure,
     ReplicationSettings settings) {
   boolean isDiskStalled() {
     return wal.getSyncDelayNanos() > settings.diskStallTimeout().toNanos();

@@ -35,6 +35,9 @@ sealed interface PeerMessage {
   /** The leader has released the entries that the recipient needs. */
   record TransferRequired(long term) implements RaftMessage {}
 
+  /** The state of the sending node, for all its groups. */
+  record PressureReport(Pressure pressure) implements PeerMessage {}
+
   /** A request that any replica answers, outside Raft. */
   sealed interface TransferRequest extends PeerMessage {
     long nonce();

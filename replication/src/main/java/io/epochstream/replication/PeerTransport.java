@@ -51,6 +51,7 @@ final class PeerTransport {
   private final Listener listener;
   private final long bootId;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
   private long lastTickNanos;
   private long nextRefusalLogNanos;
@@ -74,6 +75,16 @@ final class PeerTransport {
     bootId = loop.getRandom().nextLong();
     nextRefusalLogNanos = loop.nanoTime();
     lastTickNanos = loop.nanoTime();
+  }
+
+  void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork) {
+    watchdog =
+        new LoopWatchdog(
+            watchdogLoop,
+            watchdogNetwork,
+            peerId ->
+                new Handshake(clusterId, localId, peerId, bootId, Handshake.WATCHDOG_SEQUENCE));
+    updateWatchdogPeers();
   }
 
   ConnectionHandler accept(Connection connection) {
@@ -111,6 +122,15 @@ final class PeerTransport {
     }
   }
 
+  /** Sends {@code message}, which belongs to no group, in every session. */
+  void broadcast(PeerMessage message) {
+    for (Peer peer : peers.values()) {
+      if (peer.link != null) {
+        peer.link.send(0, message);
+      }
+    }
+  }
+
   boolean isAlive(int peerId) {
     Peer peer = peers.get(peerId);
     return peer != null && peer.link != null && !peer.detector.isTimedOut();
@@ -142,6 +162,9 @@ final class PeerTransport {
   void tick() {
     long localDelayNanos = loop.nanoTime() - lastTickNanos - FailureDetector.TICK_NANOS;
     lastTickNanos = loop.nanoTime();
+    if (watchdog != null) {
+      watchdog.recordTick();
+    }
     for (Peer peer : List.copyOf(peers.values())) {
       peer.detector.tick(localDelayNanos);
       peer.unusedNanos += FailureDetector.TICK_NANOS;
@@ -162,6 +185,19 @@ final class PeerTransport {
   void close() {
     closed = true;
     peers.values().forEach(peer -> peer.replaceLink(null));
+  }
+
+  private void updateWatchdogPeers() {
+    if (watchdog != null) {
+      Map<Integer, HostAndPort> connected = new LinkedHashMap<>();
+      for (Peer peer : peers.values()) {
+        HostAndPort address = peer.link == null ? null : addresses.apply(peer.id);
+        if (address != null) {
+          connected.put(peer.id, address);
+        }
+      }
+      watchdog.setPeerAddresses(connected);
+    }
   }
 
   private Peer usePeer(int peerId) {
@@ -228,6 +264,7 @@ final class PeerTransport {
         link = newLink;
         refusedSimultaneousDial = false;
         detector.resetSilence();
+        updateWatchdogPeers();
         loop.execute(() -> listener.onSessionChange(id));
       }
     }
@@ -240,6 +277,7 @@ final class PeerTransport {
     private @Nullable Peer peer;
     private @Nullable Connection connection;
     private @Nullable PeerLink link;
+    private boolean fromWatchdog;
 
     Endpoint(@Nullable Peer dialedPeer) {
       peer = dialedPeer;
@@ -250,7 +288,9 @@ final class PeerTransport {
       loop.schedule(
           HANDSHAKE_TIMEOUT_NANOS,
           () -> {
-            if (link == null) {
+            if (fromWatchdog) {
+              loop.schedule(LoopWatchdog.CONNECTION_LIFETIME_NANOS, this::close);
+            } else if (link == null) {
               close();
             }
           });
@@ -308,6 +348,14 @@ final class PeerTransport {
       if (!isExpected(handshake)) {
         logRefusal(handshake);
         close();
+        return;
+      }
+      if (handshake.sequence() == Handshake.WATCHDOG_SEQUENCE) {
+        fromWatchdog = true;
+        Peer busyPeer = peers.get(handshake.senderId());
+        if (busyPeer != null) {
+          busyPeer.detector.recordFrame();
+        }
         return;
       }
       Peer sender = usePeer(handshake.senderId());

@@ -41,6 +41,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private long recoveredIndex = Long.MAX_VALUE;
 
   private Membership publishedMembership = Membership.NONE;
+  private Pressure followerPressure = Pressure.NONE;
   private boolean membershipInDoubt;
   private boolean retired;
   private boolean stopped;
@@ -139,6 +140,11 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
                 : node.transport().getWallClockMs(voterId));
   }
 
+  @Override
+  public Pressure getFollowerPressure() {
+    return followerPressure;
+  }
+
   void handleMessage(int peerId, PeerMessage message) {
     if (message instanceof TransferRequest request) {
       if (recovery != null || consensus != null) {
@@ -174,6 +180,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     if (recovery != null) {
       recovery.tick();
     } else if (consensus != null) {
+      followerPressure = node.pressure().computeFollowerPressure(log.getMembership());
       consensus.tick();
     }
   }
@@ -210,6 +217,14 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     return consensus != null
         && (consensus.getLeaderId() == 0 || consensus.getLeaderId() == node.nodeId())
         && membership.hasQuorum(node.transport()::isAlive);
+  }
+
+  /** Returns whether this node is a member that hears from no majority of the voters. */
+  boolean isQuorumUnreachable() {
+    Membership membership = log.getMembership();
+    return membership.contains(node.nodeId())
+        && !membership.hasQuorum(
+            voterId -> voterId == node.nodeId() || node.transport().isAlive(voterId));
   }
 
   GroupStatus getStatus() {

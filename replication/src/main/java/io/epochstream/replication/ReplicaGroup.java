@@ -16,6 +16,11 @@ public interface ReplicaGroup {
   /** Returns the latest time that the wall clocks of a majority of the voters have reached. */
   long getMajorityWallClockMs();
 
+  /** Returns how far a leader must slow down for the other voters. */
+  default Pressure getFollowerPressure() {
+    return Pressure.NONE;
+  }
+
   /**
    * Runs {@code callback} once a majority has confirmed, after this call, that this replica leads.
    * The callback is dropped if leadership is lost first. Concurrent calls share a round trip, and

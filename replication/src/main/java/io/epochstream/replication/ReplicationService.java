@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,11 @@ public final class ReplicationService {
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
+  private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
   private Cancellable tickTimer;
   private long tickCount;
   private boolean shuttingDown;
+  private volatile boolean isolated;
 
   /**
    * Starts the service with no groups.
@@ -74,9 +77,25 @@ public final class ReplicationService {
             wal,
             transport,
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
+            new PressureExchange(loop, transport),
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::tick);
+  }
+
+  /**
+   * Keeps this node's heartbeats flowing while the shard loop is busy.
+   *
+   * @param watchdogLoop a loop with no other work, whose clock is that of the shard loop
+   * @param watchdogNetwork opens connections that belong to {@code watchdogLoop}
+   */
+  public void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork) {
+    node.transport().startWatchdog(watchdogLoop, watchdogNetwork);
+  }
+
+  /** Sets the source of the pressure that this node reports to its leaders. */
+  public void setPressureSource(Supplier<Pressure> source) {
+    pressureSource = source;
   }
 
   /** Takes over an inbound peer connection. A node of another cluster is refused. */
@@ -207,6 +226,14 @@ public final class ReplicationService {
   }
 
   /**
+   * Returns whether this node reaches a majority in none of its groups, so that readers should use
+   * another node. May be called on any thread.
+   */
+  public boolean isIsolated() {
+    return isolated;
+  }
+
+  /**
    * Lets a recovering replica proceed without the voters that are unreachable. If its disk is old
    * or empty, entries that only those voters hold are lost.
    *
@@ -271,6 +298,10 @@ public final class ReplicationService {
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       forEachReplica(Replica::maintainPeers);
       checkpointer.maintainLog();
+      isolated =
+          !replicas.isEmpty() && replicas.values().stream().allMatch(Replica::isQuorumUnreachable);
+      // A stalled node has failed, and must not slow the majority that replaces it.
+      node.pressure().publishPressure(node.isDiskStalled() ? Pressure.NONE : pressureSource.get());
     }
   }
 
@@ -283,7 +314,9 @@ public final class ReplicationService {
     @Override
     public void onMessage(int peerId, int groupId, PeerMessage message) {
       Replica replica = replicas.get(groupId);
-      if (replica != null) {
+      if (message instanceof PeerMessage.PressureReport report) {
+        node.pressure().recordReport(peerId, report.pressure());
+      } else if (replica != null) {
         replica.handleMessage(peerId, message);
       } else if (message instanceof PeerMessage.TransferRequest request) {
         TransferSource.answerWithoutReplica(

@@ -28,6 +28,10 @@ class FailoverTest {
     cluster.isolateNode(1);
     assertThat(awaitSuccessor()).isBetween(150L, 200L);
     cluster.waitUntil("step-down", () -> !cluster.isLeading(1, 0));
+    cluster.runMillis(250);
+    assertThat(cluster.nodes)
+        .map(node -> node.service.isIsolated())
+        .containsExactly(true, false, false);
   }
 
   @Test
@@ -159,6 +163,27 @@ class FailoverTest {
 
     cluster.isolateNode(1);
     assertThat(awaitSuccessor()).isLessThan(420);
+  }
+
+  @Test
+  void watchdogKeepsABusyLeaderButNotABlockedOrPausedOne() {
+    TestNode leader = cluster.start().getNode(1);
+    TestLoop watchdogLoop = new TestLoop(cluster.scheduler);
+    leader.service.startWatchdog(watchdogLoop, leader.createNetwork(watchdogLoop));
+    int electionCount = checker.getElectionCount();
+    for (int round = 0; round < 70; round++) {
+      leader.loop.pause(900 * MILLISECOND);
+      cluster.runMillis(950);
+    }
+    assertThat(checker.getElectionCount()).isEqualTo(electionCount);
+
+    leader.loop.pause(2000 * MILLISECOND);
+    assertThat(awaitSuccessor()).isBetween(1000L, 1250L);
+
+    // The timeout allowance that the stall has caused must decay first.
+cluster.runMillis(30_000); cluster.awaitPreferredLeaders(); leader.loop.pause(2000 * MILLISECOND);
+    watchdogLoop.pause(2000 * MILLISECOND);
+    assertThat(awaitSuccessor()).isLessThan(250);
   }
 
   private long awaitSuccessor() {

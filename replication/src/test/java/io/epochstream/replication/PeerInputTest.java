@@ -44,6 +44,7 @@ class PeerInputTest {
           new Resignation(8, 2),
           new TransferRequired(8),
           new Probe(-1),
+          new PeerMessage.PressureReport(Pressure.DISK_FULL),
           new ProbeReply(-1, 8, POSITION, 299, MEMBERS, MEMBERS.without(900), true, false),
           new FetchLog(-1, POSITION),
           new LogBatch(-1, 299, ENTRIES),

@@ -24,7 +24,7 @@ final class ScriptedPeer implements PeerTransport.Listener {
         new PeerTransport(
             loop,
             (address, unused, handler) ->
-                cluster.network.connect(node, cluster.getNode(1), handler),
+                cluster.network.connect(nodeId, loop, cluster.getNode(1), handler),
             node.clusterId,
             nodeId,
             peerId -> HostAndPort.fromParts("simulated", peerId),

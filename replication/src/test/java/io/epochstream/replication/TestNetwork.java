@@ -24,8 +24,8 @@ final class TestNetwork {
     this.scheduler = scheduler;
   }
 
-  Connection connect(TestNode dialer, TestNode target, ConnectionHandler handler) {
-    Socket local = new Socket(dialer.id, dialer.loop);
+  Connection connect(int dialerId, TestLoop loop, TestNode target, ConnectionHandler handler) {
+    Socket local = new Socket(dialerId, loop);
     local.handler = handler;
     if (!target.running) {
       local.close();

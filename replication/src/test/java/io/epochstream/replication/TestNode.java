@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.DigestStateMachine.State;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.Network;
 import io.epochstream.storage.MemoryDisk;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
@@ -51,8 +52,7 @@ final class TestNode {
     service =
         new ReplicationService(
             loop,
-            (address, unused, handler) ->
-                cluster.network.connect(this, cluster.getNode(address.getPort()), handler),
+            createNetwork(loop),
             wal,
             this::flushStore,
             clusterId,
@@ -63,6 +63,11 @@ final class TestNode {
               leaders.put(leader.shardId(), leader);
               cluster.getChecker(leader.shardId()).recordLeader(leader);
             });
+  }
+
+  Network createNetwork(TestLoop owner) {
+    return (address, unused, handler) ->
+        cluster.network.connect(id, owner, cluster.getNode(address.getPort()), handler);
   }
 
   void startGroup(int groupId, List<Integer> voters, boolean create) {

@@ -7,6 +7,7 @@ import io.epochstream.controller.network.ControlClient;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.session.ShardDirectory;
+import io.epochstream.server.shard.Admission;
 import io.epochstream.server.shard.ShardContext;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Mutation;
@@ -56,6 +57,7 @@ public final class Node {
             map::findAddress,
             settings.replication(),
             directory::setLeader);
+    replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     ControlContext context =
         new ControlContext(
             identity.nodeId(),

@@ -10,6 +10,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener;
@@ -113,6 +114,7 @@ public final class NodeServer implements AutoCloseable {
     node =
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
             .join();
+    startWatchdog(node, shardLoop, security);
     listen(node, shardLoop, security);
     runningShardLoop = shardLoop;
     LOG.info(
@@ -120,6 +122,14 @@ public final class NodeServer implements AutoCloseable {
         identity.nodeId(),
         identity.clusterId(),
         options.getAdvertisedAddress());
+  }
+
+  private void startWatchdog(Node startedNode, EventLoop shardLoop, NodeSecurity security) {
+    NettyEventLoop loop = new NettyEventLoop("watchdog", failureHandler);
+    resources.register(loop::close);
+    Network network =
+        decorator.decorateGatewayNetwork(loop, new NettyNetwork(loop, security.getTransport()));
+    shardLoop.execute(() -> startedNode.getReplication().startWatchdog(loop, network));
   }
 
   private BlockingExecutor createExecutor(String threadName, int threadCount, EventLoop loop) {

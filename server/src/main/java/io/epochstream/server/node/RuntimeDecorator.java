@@ -11,7 +11,9 @@ public interface RuntimeDecorator {
     return environment;
   }
 
-  /** Wraps the network through which the gateway on {@code loop} reaches shard leaders. */
+  /**
+   * Wraps the network through which a gateway or the watchdog on {@code loop} reaches other nodes.
+   */
   default Network decorateGatewayNetwork(EventLoop loop, Network network) {
     return network;
   }

@@ -5,19 +5,21 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.replication.Pressure;
+import io.epochstream.replication.ReplicaGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses work that the node has no memory or disk for. New attempts are refused first, then
- * records. Requests that finish work, and so free resources, are refused last.
+ * Refuses work that a leader or its followers have no time, memory or disk for. New attempts are
+ * refused first, then records. Requests that finish work, and so free resources, are refused last.
  */
-final class Admission {
+public final class Admission {
   /** The heap that a request in progress takes besides its records. */
   private static final int REQUEST_OVERHEAD_BYTES = 384;
 
   /**
-   * The budget for one leader's requests in progress. It bounds their queueing delay, and keeps one
-   * stalled shard from taking the node's whole budget.
+   * The budget for one leader's requests in progress. It keeps one stalled shard from taking the
+   * node's whole budget.
    */
   private static final long LEADER_BUDGET_BYTES = 48L << 20;
 
@@ -25,7 +27,24 @@ final class Admission {
   private static final int RECORD_LIMIT_PERCENT = 80;
   private static final int OTHER_LIMIT_PERCENT = 150;
 
-  private Admission() {}
+  private final ShardContext context;
+  private final ReplicaGroup group;
+
+  Admission(ShardContext context, ReplicaGroup group) {
+    this.context = context;
+    this.group = group;
+  }
+
+  /** Returns what a node reports to the leaders of the shards that it follows. */
+  public static Pressure getNodePressure(ShardContext context) {
+    if (context.isDiskFull()) {
+      return Pressure.DISK_FULL;
+    }
+    return context.loopDelayProbe.isCongested(context.loop.nanoTime())
+            || checkNodeMemory(context, OPEN_LIMIT_PERCENT) != null
+        ? Pressure.BUSY
+        : Pressure.NONE;
+  }
 
   static long estimateBytes(@Nullable Request request) {
     RecordBatch records = findRecords(request);
@@ -44,25 +63,28 @@ final class Admission {
    * @param leaderBytes the size of the leader's requests in progress
    * @param requestCount their number
    */
-  static Response.@Nullable Refused checkRequest(
-      ShardContext context, Request request, long leaderBytes, int requestCount) {
-    long nodeBudget = context.settings.memoryBudgetBytes();
-    RecordBatch records = findRecords(request);
+  Response.@Nullable Refused checkRequest(Request request, long leaderBytes, int requestCount) {
     boolean startsWork = request instanceof Command.Open || request instanceof Command.Create;
+    RecordBatch records = findRecords(request);
+
     if (!startsWork && (records == null || records.getRecordCount() == 0)) {
       // Only the count applies, so that no amount of payload can lock out an outcome.
       return checkLimit(
           (long) requestCount * REQUEST_OVERHEAD_BYTES, LEADER_BUDGET_BYTES, OTHER_LIMIT_PERCENT);
     }
-    if (context.isDiskFull()) {
+    if (context.isDiskFull() || group.getFollowerPressure() == Pressure.DISK_FULL) {
       return new Response.Refused(
           ErrorCode.STORAGE_FULL,
-          "the leader has less than %d bytes of free disk space"
-              .formatted(context.settings.minFreeDiskBytes()));
+          "the disk of %s is nearly full"
+              .formatted(context.isDiskFull() ? "the shard's leader" : "a follower of the shard"));
     }
     int percent = startsWork ? OPEN_LIMIT_PERCENT : RECORD_LIMIT_PERCENT;
     Response.Refused refusal = checkLimit(leaderBytes, LEADER_BUDGET_BYTES, percent);
-    return refusal != null ? refusal : checkLimit(context.getPendingBytes(), nodeBudget, percent);
+    return refusal != null ? refusal : checkNodeMemory(context, percent);
+  }
+
+  private static Response.@Nullable Refused checkNodeMemory(ShardContext context, int percent) {
+    return checkLimit(context.getPendingBytes(), context.settings.memoryBudgetBytes(), percent);
   }
 
   private static Response.@Nullable Refused checkLimit(long bytes, long budgetBytes, int percent) {

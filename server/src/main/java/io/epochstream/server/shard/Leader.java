@@ -36,6 +36,7 @@ final class Leader {
   private final ShardContext context;
   private final ReplicaGroup group;
   private final Proposer proposer;
+  private final Admission admission;
   private final PendingRequests pendingRequests;
   private final ScopedExecutor readExecutor;
   private final QueryHandler queryHandler;
@@ -62,6 +63,7 @@ final class Leader {
     this.group = group;
     context = state.context;
     pendingRequests = new PendingRequests(context);
+    admission = new Admission(context, group);
     proposer = new Proposer(state, group, this::sendResponses);
     readExecutor = new ScopedExecutor(context.readExecutor);
     queryHandler = new QueryHandler(state, readExecutor);
@@ -121,8 +123,8 @@ final class Leader {
 
   void submit(Request request, Consumer<Response> callback) {
     Response refusal =
-        Admission.checkRequest(
-            context, request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
+        admission.checkRequest(
+            request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
     if (refusal != null) {
       context.counters.addCount(ShardCounters.Counter.BACKPRESSURE_REFUSALS, 1);
       callback.accept(refusal);

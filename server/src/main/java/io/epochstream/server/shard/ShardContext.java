@@ -3,6 +3,7 @@ package io.epochstream.server.shard;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.overload.LoopDelayProbe;
 import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class ShardContext {
   final BlockingExecutor writeExecutor;
   final BlockingExecutor readExecutor;
   final ReplicaSettings settings;
+  final LoopDelayProbe loopDelayProbe;
   final AppendLinger appendLinger;
   final ShardCounters counters = new ShardCounters();
 
@@ -61,6 +63,7 @@ public final class ShardContext {
     this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;
     this.settings = settings;
+    loopDelayProbe = new LoopDelayProbe(loop);
     this.freeDiskBytes = freeDiskBytes;
     appendLinger = new AppendLinger(loop);
   }

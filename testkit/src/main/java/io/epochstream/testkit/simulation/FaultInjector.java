@@ -129,6 +129,9 @@ final class FaultInjector {
       case STALLED_DISK -> setTemporarily(process::setDiskStalled, true, false);
       case FULL_DISK -> setTemporarily(disk::setFreeBytes, 0L, MemoryDisk.DEFAULT_FREE_BYTES);
       case PAUSE -> setTemporarily(process::setPaused, true, false);
+      case CPU_STARVATION ->
+          setTemporarily(
+              process::setCpuDelayNanos, scheduler.drawLogUniform(20_000_000, 400_000_000), 0L);
       case CLOCK_STEP ->
           setTemporarily(
               process::setClockOffsetMillis,

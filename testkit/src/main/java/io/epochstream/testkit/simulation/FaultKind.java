@@ -15,6 +15,8 @@ enum FaultKind {
   STALLED_DISK,
   FULL_DISK,
   PAUSE,
+  /** The shard and I/O loops wait up to 400 ms for the CPU, which makes them refuse attempts. */
+  CPU_STARVATION,
   /** A node's wall clock steps by up to two days in either direction, and later steps back. */
   CLOCK_STEP,
   /** The nodes and clients split into two sides. */

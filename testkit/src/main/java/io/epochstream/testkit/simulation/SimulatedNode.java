@@ -227,6 +227,10 @@ final class SimulatedNode {
         identity -> {
           Node started = new Node(environment, cluster.settings.node(), identity);
           node = started;
+          EventLoop watchdogLoop = process.createIdleLoop();
+          started
+              .getReplication()
+              .startWatchdog(watchdogLoop, cluster.network.createEndpoint(process, watchdogLoop));
           SessionGroup sessions =
               new SessionGroup(ioLoop, loop, started.getDirectory(), Limits.DEFAULT);
           cluster.network.listen(process, Service.PEER, loop, started.getReplication()::acceptPeer);

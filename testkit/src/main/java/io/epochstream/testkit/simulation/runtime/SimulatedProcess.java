@@ -26,6 +26,7 @@ public final class SimulatedProcess {
   private boolean paused;
   private boolean diskStalled;
   private long clockOffsetMillis;
+  private long cpuDelayNanos;
 
   /** Starts a process whose monotonic clock is {@code nanoTimeOrigin} ahead of the scheduler's. */
   public SimulatedProcess(Scheduler scheduler, String host, long nanoTimeOrigin) {
@@ -35,6 +36,13 @@ public final class SimulatedProcess {
   }
 
   public EventLoop createLoop() {
+    return new Loop(
+        addThread(
+            () -> scheduler.getRandom().nextLong(1_000, MAX_WAKE_UP_NANOS + cpuDelayNanos), false));
+  }
+
+  /** Returns a loop with so little work that {@link #setCpuDelayNanos} does not delay it. */
+  public EventLoop createIdleLoop() {
     return new Loop(
         addThread(() -> scheduler.getRandom().nextInt(1_000, MAX_WAKE_UP_NANOS), false));
   }
@@ -83,6 +91,11 @@ public final class SimulatedProcess {
   public void setDiskStalled(boolean diskStalled) {
     this.diskStalled = diskStalled;
     threads.forEach(SimulatedThread::wakeUp);
+  }
+
+  /** Sets the longest time for which a loop waits for the CPU. */
+  public void setCpuDelayNanos(long cpuDelayNanos) {
+    this.cpuDelayNanos = cpuDelayNanos;
   }
 
   /** Sets the error of the wall clock. */

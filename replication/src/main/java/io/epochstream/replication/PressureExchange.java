@@ -1,0 +1,77 @@
+package io.epochstream.replication;
+
+import io.epochstream.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Tells the peers of this node's {@link Pressure}, and derives from theirs how much a leader may
+ * admit. Owned by the shard loop.
+ *
+ * <p>A node repeats its report while it is under pressure and is silent otherwise. A report
+ * expires, so a node that fails stops slowing its leaders.
+ */
+final class PressureExchange {
+  private static final long REPORT_LIFETIME_NANOS = 1_000_000_000L;
+
+  /**
+   * A busy minority delays no commit, and is usually catching up after a restart. One that stays
+   * busy for this long cannot keep up, and its log would grow without bound.
+   */
+  private static final long BUSY_MINORITY_DELAY_NANOS = 30_000_000_000L;
+
+  /** The sender has reported {@code pressure} from {@code startNanos} to {@code lastNanos}. */
+  private record Report(Pressure pressure, long startNanos, long lastNanos) {}
+
+  private final EventLoop loop;
+  private final PeerTransport transport;
+  private final Map<Integer, Report> reportsByPeer = new HashMap<>();
+  private Pressure localPressure = Pressure.NONE;
+
+  PressureExchange(EventLoop loop, PeerTransport transport) {
+    this.loop = loop;
+    this.transport = transport;
+  }
+
+  /** Must be called several times within {@link #REPORT_LIFETIME_NANOS}. */
+  void publishPressure(Pressure pressure) {
+    if (pressure != Pressure.NONE || localPressure != Pressure.NONE) {
+      transport.broadcast(new PeerMessage.PressureReport(pressure));
+    }
+    localPressure = pressure;
+    reportsByPeer
+        .values()
+        .removeIf(report -> loop.nanoTime() - report.lastNanos() > REPORT_LIFETIME_NANOS);
+  }
+
+  void recordReport(int peerId, Pressure pressure) {
+    Report previous = reportsByPeer.remove(peerId);
+    if (pressure != Pressure.NONE) {
+      long nowNanos = loop.nanoTime();
+      reportsByPeer.put(
+          peerId,
+          new Report(pressure, previous == null ? nowNanos : previous.startNanos(), nowNanos));
+    }
+  }
+
+  /**
+   * Returns the pressure of the other voters. A single full disk counts, because that replica must
+   * store every entry.
+   */
+  Pressure computeFollowerPressure(Membership membership) {
+    if (reportsByPeer.isEmpty()) {
+      return Pressure.NONE;
+    }
+    boolean busy = !membership.hasQuorum(voterId -> !reportsByPeer.containsKey(voterId));
+    for (int voterId : membership.voters()) {
+      Report report = reportsByPeer.get(voterId);
+      if (report != null) {
+        if (report.pressure() == Pressure.DISK_FULL) {
+          return Pressure.DISK_FULL;
+        }
+        busy |= report.lastNanos() - report.startNanos() > BUSY_MINORITY_DELAY_NANOS;
+      }
+    }
+    return busy ? Pressure.BUSY : Pressure.NONE;
+  }
+}
