@@ -1,7 +1,9 @@
 package io.epochstream.audit;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The identity of one execution of a task attempt. */
 record Attempt(String stream, String producer, int run, int task, int number, String writer) {
@@ -16,5 +18,16 @@ record Attempt(String stream, String producer, int run, int task, int number, St
 
   Attempt withWriter(String otherWriter) {
     return new Attempt(stream, producer, run, task, number, otherWriter);
+  }
+
+  /** Returns the body of a request for this attempt, with {@code fields}. */
+  Map<String, Object> createBody(Map<String, Object> fields) {
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("stream", stream);
+    body.put("producer", producer);
+    body.put("epoch", getEpoch());
+    body.put("writer", writer);
+    body.putAll(fields);
+    return body;
   }
 }

@@ -1,7 +1,6 @@
 package io.epochstream.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -45,13 +44,7 @@ record AttemptClient(HttpApi api, Transcript transcript, Attempt attempt, long s
   }
 
   Reply send(String operation, Map<String, Object> fields) {
-    Map<String, Object> body = new LinkedHashMap<>();
-    body.put("stream", attempt.stream());
-    body.put("producer", attempt.producer());
-    body.put("epoch", attempt.getEpoch());
-    body.put("writer", attempt.writer());
-    body.putAll(fields);
-    JsonNode request = Json.toTree(body);
+    JsonNode request = Json.toTree(attempt.createBody(fields));
     long sentNanos = System.nanoTime();
     Reply reply = api.send("POST", "/v1/attempts/" + operation, request.toString());
     transcript.exchanges.add(

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.testkit.cluster.NodeProcess;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +15,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Zombies, lost commits, end markers and trims across the death of node processes. */
+/**
+ * Zombies, lost commits, end markers and trims across the death of node processes, beside a checked
+ * load.
+ */
 class AttemptFaultsTest {
   private static final int TOMBSTONE_GRACE_MS = 1000;
   private static final int CLOCK_SKEW_MS = 100;
+  private static final long ZOMBIE_PAUSE_MS = Long.getLong("audit.zombiePauseMs", 0);
 
   private static AuditCluster cluster;
   private static HttpApi api;
+  private static CheckedLoad load;
 
   @BeforeAll
-  static void startCluster(@TempDir Path directory) throws IOException {
+  static void startCluster(@TempDir Path directory) throws Exception {
     cluster =
         new AuditCluster(
             directory,
@@ -33,11 +37,16 @@ class AttemptFaultsTest {
             "--tombstone-grace-ms=" + TOMBSTONE_GRACE_MS,
             "--clock-skew-ms=" + CLOCK_SKEW_MS);
     api = cluster.getApi();
+    load = new CheckedLoad(cluster);
   }
 
   @AfterAll
-  static void stopCluster() {
-    cluster.close();
+  static void stopCluster() throws InterruptedException {
+    try {
+      load.stopAndVerify();
+    } finally {
+      cluster.close();
+    }
   }
 
   @BeforeEach
@@ -50,6 +59,7 @@ class AttemptFaultsTest {
     String stream = "zombie";
     AttemptClient zombie = cluster.createAttempt(stream, 1, 1).stageRecords("withdrawn");
     AttemptClient retry = cluster.createAttempt(stream, 1, 2).stageRecords("accepted-payload");
+    Thread.sleep(ZOMBIE_PAUSE_MS);
     assertRefused(zombie, "409 FENCED", "409 FENCED");
 
     cluster.findLeader(stream).kill();

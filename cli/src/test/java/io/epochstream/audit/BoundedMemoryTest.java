@@ -1,0 +1,252 @@
+package io.epochstream.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.math.Quantiles;
+import io.epochstream.server.shard.ReplicaSettings;
+import io.epochstream.server.usage.ProcessUsage;
+import io.epochstream.testkit.cluster.NodeProcess;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The memory of real nodes at sizes that take minutes. Each test prints its measurements. */
+@EnabledIfSystemProperty(named = "audit.large", matches = "true")
+class BoundedMemoryTest {
+  private static final int STREAM_COUNT = 100;
+  private static final int STALLED_READER_COUNT = 1000;
+  private static final int TASK_COUNT = 200;
+  private static final int RECORDS_PER_TASK = 10;
+  private static final String PADDING = "x".repeat(5000);
+  private static final int ATTEMPTS_PER_REQUEST = 100;
+
+  /** Longer than a node keeps applied changes unwritten. */
+  private static final Duration SETTLING_TIME =
+      Duration.ofMillis(2 * ReplicaSettings.DEFAULT.writeIntervalMs());
+
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private AuditCluster cluster;
+  private HttpApi api;
+  private CheckedLoad load;
+
+  /** The largest values over all nodes. */
+  private record Memory(long liveHeapBytes, long residentBytes) {}
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new AuditCluster(directory, 3);
+    api = cluster.getApi();
+    load = new CheckedLoad(cluster);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    try {
+      load.stopAndVerify();
+    } finally {
+      executor.shutdownNow();
+      cluster.close();
+    }
+  }
+
+  @Test
+  void millionAttemptsOverTenThousandRunsLeaveMemoryFlatAndTheFirstEpochRefused() throws Exception {
+    assertFlatMemory(
+        1_000_000,
+        index -> new Attempt("chain", "workflow", index / 100, index % 100, 1, "writer"));
+  }
+
+  @Test
+  void hundredThousandChildProducersLeaveMemoryFlatAndTheFirstEpochRefused() throws Exception {
+    assertFlatMemory(100_000, index -> new Attempt("parent", "child-" + index, 0, 1, 1, "writer"));
+  }
+
+  @Test
+  void thousandStalledReadersCostNoMemoryDuringOneGigabyteAndThenResume() throws Exception {
+    List<Future<List<Long>>> liveReaders = new ArrayList<>();
+    writeTasks(0, 1);
+    for (int index = 0; index < STREAM_COUNT; index++) {
+      BufferedReader tail = openTail(index, "committed");
+      liveReaders.add(executor.submit(() -> readToEnd(tail)));
+    }
+    List<BufferedReader> stalledTails = new ArrayList<>();
+    for (int index = 0; index < STALLED_READER_COUNT; index++) {
+      stalledTails.add(
+          openTail(
+              index % STREAM_COUNT,
+              index < STALLED_READER_COUNT / 2 ? "committed" : "provisional"));
+    }
+
+    writeTasks(1, TASK_COUNT / 2);
+    Memory halfway = measureMemory("0.5 GB");
+    writeTasks(TASK_COUNT / 2, TASK_COUNT);
+    Memory end = measureMemory("1 GB");
+    // Meanwhile the readers of each node have fallen behind by another 1.7 GB.
+    assertThat(end.liveHeapBytes() - halfway.liveHeapBytes()).isLessThan(16 << 20);
+    assertThat(end.residentBytes() - halfway.residentBytes()).isLessThan(128 << 20);
+
+    IntStream.range(0, STREAM_COUNT).forEach(index -> api.closeStream("large/" + index));
+    List<Long> delaysMs = new ArrayList<>();
+    for (Future<List<Long>> reader : liveReaders) {
+      Iterables.addAll(delaysMs, Iterables.skip(reader.get(), RECORDS_PER_TASK));
+    }
+    Map<Integer, Double> percentilesMs = Quantiles.percentiles().indexes(50, 99).compute(delaysMs);
+    System.out.println("Delay of the other readers by percentile, ms: " + percentilesMs);
+    assertThat(percentilesMs.get(99)).isLessThan(500);
+    stalledTails.parallelStream().forEach(BoundedMemoryTest::readToEnd);
+  }
+
+  private void assertFlatMemory(int attemptCount, IntFunction<Attempt> attempts) throws Exception {
+    commitSmallAttempts(0, attemptCount / 10, attempts);
+    Memory start = measureMemory(attemptCount / 10 + " attempts");
+    commitSmallAttempts(attemptCount / 10, attemptCount, attempts);
+    Memory end = measureMemory(attemptCount + " attempts");
+    assertThat(end.liveHeapBytes() - start.liveHeapBytes()).isLessThan(4 << 20);
+
+    Attempt first = attempts.apply(0);
+    assertThat(api.readRecords(first.stream()))
+        .isEqualTo(IntStream.range(0, attemptCount).mapToObj(Integer::toString).toList());
+    Attempt zombie =
+        new Attempt(first.stream(), first.producer(), first.run(), first.task(), 2, "zombie");
+    assertThat(new AttemptClient(api, new Transcript(), zombie).open().getResult())
+        .isEqualTo("409 FENCED");
+  }
+
+  private void commitSmallAttempts(int startIndex, int endIndex, IntFunction<Attempt> attempts) {
+    for (int index = startIndex; index < endIndex; index += ATTEMPTS_PER_REQUEST) {
+      commitAttempts(
+          IntStream.range(index, index + ATTEMPTS_PER_REQUEST),
+          attempts,
+          number -> List.of(Integer.toString(number)));
+    }
+  }
+
+  /** Each record holds its offset, its creation time and {@link #PADDING}. */
+  private void writeTasks(int startTask, int endTask) {
+    for (int index = startTask * STREAM_COUNT; index < endTask * STREAM_COUNT; index++) {
+      String stream = "large/" + index % STREAM_COUNT;
+      commitAttempts(
+          IntStream.of(index / STREAM_COUNT),
+          task -> new Attempt(stream, "workflow", 0, task, 1, "writer"),
+          task ->
+              IntStream.range(task * RECORDS_PER_TASK, (task + 1) * RECORDS_PER_TASK)
+                  .mapToObj(offset -> offset + " " + System.currentTimeMillis() + " " + PADDING)
+                  .toList());
+    }
+  }
+
+  /** Sends whole attempts in one request. The callers verify the result by reading. */
+  private void commitAttempts(
+      IntStream indexes, IntFunction<Attempt> attempts, IntFunction<List<String>> records) {
+    List<Map<String, Object>> operations = new ArrayList<>();
+    indexes.forEach(
+        index -> {
+          Attempt attempt = attempts.apply(index);
+          List<String> payloads = records.apply(index);
+          operations.add(
+              attempt.createBody(Map.of("op", "open", "startedAtMs", System.currentTimeMillis())));
+          operations.add(
+              attempt.createBody(Map.of("op", "append", "sequence", 0, "records", payloads)));
+          operations.add(
+              attempt.createBody(Map.of("op", "prepare", "recordCount", payloads.size())));
+          operations.add(attempt.createBody(Map.of("op", "commit")));
+        });
+    api.send("POST", "/v1/attempts/batch", Json.toTree(Map.of("operations", operations)).toString())
+        .requireSuccess();
+  }
+
+  private BufferedReader openTail(int streamIndex, String view) throws IOException {
+    URI url = api.chooseUrl("/v1/events?stream=large/" + streamIndex + "&view=" + view);
+    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setReadTimeout((int) HttpApi.TIMEOUT.toMillis());
+    return new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8));
+  }
+
+  /** Verifies that every record arrives once and in order, and returns each one's delay in ms. */
+  private static List<Long> readToEnd(BufferedReader tail) {
+    List<Long> delaysMs = new ArrayList<>();
+    List<String> uncommitted = new ArrayList<>();
+    try (tail) {
+      String type = "";
+      while (!type.equals("end")) {
+        String line = requireNonNull(tail.readLine(), "the response ended before the end marker");
+        if (line.startsWith("event:")) {
+          type = line.substring("event:".length()).strip();
+        } else if (line.startsWith("data:")) {
+          uncommitted.addAll(
+              new Event(type, Json.parse(line.substring("data:".length()))).getRecords());
+          if (type.equals("records") || type.equals("commit")) {
+            uncommitted.forEach(record -> delaysMs.add(verifyRecord(record, delaysMs.size())));
+          }
+          if (!type.equals("provisional")) {
+            uncommitted.clear();
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    assertThat(delaysMs).hasSize(TASK_COUNT * RECORDS_PER_TASK);
+    return delaysMs;
+  }
+
+  /** Returns the age of {@code record} in ms. */
+  private static long verifyRecord(String record, int expectedOffset) {
+    String[] fields = record.split(" ", 3);
+    assertThat(Integer.parseInt(fields[0])).isEqualTo(expectedOffset);
+    assertThat(fields[2]).isEqualTo(PADDING);
+    return System.currentTimeMillis() - Long.parseLong(fields[1]);
+  }
+
+  private Memory measureMemory(String label) throws Exception {
+    Thread.sleep(SETTLING_TIME.toMillis());
+    long liveHeapBytes = 0;
+    long residentBytes = 0;
+    for (NodeProcess node : cluster.getNodes()) {
+      ProcessHandle process = node.getProcess().toHandle();
+      residentBytes =
+          Math.max(
+              residentBytes,
+              requireNonNull(ProcessUsage.readProcess(process, node.getDataDirectory()))
+                  .memoryBytes());
+      liveHeapBytes = Math.max(liveHeapBytes, readLiveHeapBytes(process));
+    }
+    System.out.printf(
+        "After %s: live heap %d KiB, resident %d KiB%n",
+        label, liveHeapBytes >> 10, residentBytes >> 10);
+    return new Memory(liveHeapBytes, residentBytes);
+  }
+
+  /** The histogram follows a full collection, and its last word is the total size. */
+  private static long readLiveHeapBytes(ProcessHandle process) throws IOException {
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    Process histogram =
+        new ProcessBuilder(jcmd.toString(), Long.toString(process.pid()), "GC.class_histogram")
+            .start();
+    String output = new String(histogram.getInputStream().readAllBytes(), UTF_8);
+    return Long.parseLong(Iterables.getLast(Splitter.on(' ').split(output.strip())));
+  }
+}
