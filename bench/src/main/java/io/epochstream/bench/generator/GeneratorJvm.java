@@ -27,6 +27,11 @@ final class GeneratorJvm {
           "-XX:+IgnoreUnrecognizedVMOptions",
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
+          "-XX:+UseCondCardMark",
+          "-XX:MetaspaceSize=256m",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
+          "-XX:MaxInlineLevel=8",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+DisplayVMOutputToStderr",
           "-Xlog:disable",
@@ -57,7 +62,12 @@ final class GeneratorJvm {
   private static List<String> createCollectorOptions() {
     return Runtime.version().feature() >= GENERATIONAL_SHENANDOAH_VERSION
             && hasOption("ShenandoahGCMode")
-        ? List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
+        ? List.of(
+            "-XX:+UseShenandoahGC",
+            "-XX:ShenandoahGCMode=generational",
+            "-XX:+UnlockExperimentalVMOptions",
+            // Otherwise the collector waits until the heap has grown far beyond its touched part.
+            "-XX:ShenandoahGuaranteedYoungGCInterval=4000")
         : List.of("-XX:+UseZGC");
   }
 

@@ -28,11 +28,9 @@ import io.epochstream.testkit.history.CheckResult;
 import io.epochstream.testkit.history.History;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * nothing. Every call, also of the constructor, is on the partition's event loop.
  */
 final class Partition implements EngineListener {
-  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
+  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Workload workload;
   private final NettyEventLoop loop;
@@ -52,9 +50,10 @@ final class Partition implements EngineListener {
   private final WorkflowEngine engine;
   private final Producers producers;
   private final Readers readers;
-  private final Set<AttemptSchedule> uncommittedAttempts = new HashSet<>();
+
   private final List<String> readerViolations = new ArrayList<>();
   private long readerViolationCount;
+  private long uncommittedAttemptCount;
   private long acknowledgedAppendCount;
   private @Nullable GeneratorResult result;
 
@@ -76,6 +75,7 @@ final class Partition implements EngineListener {
         plan.historyDirectory() == null
             ? History.create(loop::nanoTime)
             : History.record(loop::nanoTime, plan.historyDirectory(), index, id.count());
+    history.disableWriterIndex();
     engine =
         new WorkflowEngine(
             loop,
@@ -167,7 +167,7 @@ final class Partition implements EngineListener {
   private void drainLoad() {
     Timeline timeline = recorder.getTimeline();
     long nowNanos = loop.nanoTime();
-    if ((!uncommittedAttempts.isEmpty() && nowNanos < timeline.getDrainEndNanos())
+    if ((uncommittedAttemptCount > 0 && nowNanos < timeline.getDrainEndNanos())
         || (readers.hasOpenSamples()
             && nowNanos < timeline.getEndNanos() + readers.getDeliveryTimeoutNanos())) {
       engine.schedule(nowNanos + DRAIN_POLL_NANOS, this::drainLoad);
@@ -228,7 +228,7 @@ final class Partition implements EngineListener {
   @Override
   public void onCompletionDue(AttemptSchedule attempt) {
     if (recorder.getTimeline().isLimited(attempt.getCompletionNanos())) {
-      uncommittedAttempts.add(attempt);
+      uncommittedAttemptCount++;
       recorder.addCount(
           Counter.RECORDS_SCHEDULED_TO_COMMIT,
           attempt.getCompletionNanos(),
@@ -255,11 +255,19 @@ final class Partition implements EngineListener {
 
   @Override
   public void onCommitAcknowledged(AttemptSchedule attempt, long offset) {
-    if (uncommittedAttempts.remove(attempt)
-        && loop.nanoTime() <= recorder.getTimeline().getDrainEndNanos()) {
+    if (!recorder.getTimeline().isLimited(attempt.getCompletionNanos())) {
+      return;
+    }
+    uncommittedAttemptCount--;
+    if (loop.nanoTime() <= recorder.getTimeline().getDrainEndNanos()) {
       recorder.addCount(
           Counter.RECORDS_COMMITTED, attempt.getCompletionNanos(), attempt.getRecordCount());
     }
+  }
+
+  @Override
+  public boolean hasReaders(Workflow workflow) {
+    return readers.hasSessions(workflow);
   }
 
   @Override

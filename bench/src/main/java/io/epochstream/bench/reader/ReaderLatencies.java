@@ -134,7 +134,7 @@ final class ReaderLatencies {
 
   private boolean isSampled(long scheduledNanos) {
     return scheduledNanos >= samplingStartNanos
-        && recorder.getTimeline().isMeasured(scheduledNanos);
+        && scheduledNanos < recorder.getTimeline().getEndNanos();
   }
 
   private TrackedAttempt trackAttempt(AttemptSchedule schedule) {

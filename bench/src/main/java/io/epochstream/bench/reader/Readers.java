@@ -26,7 +26,7 @@ import java.util.SplittableRandom;
 
 /** The readers of one partition's streams. Owned by the partition's event loop. */
 public final class Readers {
-  private static final long MIN_DELIVERY_TIMEOUT_MS = 30_000;
+  private static final long MIN_DELIVERY_TIMEOUT_MS = 1000L * Timeline.DRAIN_SECONDS;
 
   private final ReaderContext context;
   private final ServerBalancer balancer;
@@ -161,6 +161,10 @@ public final class Readers {
 
   public void onOutageEnded(Set<URI> servers) {
     sessions.values().forEach(session -> session.onOutageEnded(servers));
+  }
+
+  public boolean hasSessions(Workflow workflow) {
+    return sessions.containsKey(workflow);
   }
 
   public int getSessionCount() {

@@ -59,6 +59,10 @@ final class AttemptExecution implements AttemptListener {
     return writerId;
   }
 
+  long prefetchState() {
+    return history.prefetchState() + (writer == null ? 0 : writer.getRecordCount());
+  }
+
   /** Catches up with the schedule, as far as the client's buffer allows. */
   void sendDueWrites() {
     if (refused || prepareSent || !attempt.isOpenDue()) {
@@ -159,8 +163,7 @@ final class AttemptExecution implements AttemptListener {
     if (attempt.isResumed() && !failure.getCode().isRetryable()) {
       context.counters.increment(EngineCounter.ZOMBIES_REFUSED);
     }
-    context.history.add(
-        new HistoryEvent.RequestRefused(start.writer(), "Write", failure.getCode()));
+    history.add(new HistoryEvent.RequestRefused(start.writer(), "Write", failure.getCode()));
     context.listener.onWriteRefused(requireNonNull(writer).getId(), failure.getRefusal());
     context.loop.execute(this::notifyPrepareResult);
   }

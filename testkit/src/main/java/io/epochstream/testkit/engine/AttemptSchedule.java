@@ -12,6 +12,7 @@ public final class AttemptSchedule {
   private final boolean outcomeLost;
   private final long completionNanos;
   private long withdrawalNanos = NEVER;
+  boolean commitAcknowledged;
 
   AttemptSchedule(
       Workflow workflow, AttemptScript script, long startNanos, RandomGenerator random) {

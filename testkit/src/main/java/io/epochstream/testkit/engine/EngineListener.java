@@ -29,8 +29,14 @@ public interface EngineListener {
   /** The records in {@code [fromSequence, toSequence)} are durable. */
   default void onAppendsAcknowledged(AttemptSchedule attempt, int fromSequence, int toSequence) {}
 
+  /** Returns whether {@link Workflow#findAttempt} must keep the attempt that has just committed. */
+  default boolean hasReaders(Workflow workflow) {
+    return true;
+  }
+
   /**
-   * A {@code commit} was acknowledged to the worker, a successor or the resolver. It may repeat.
+   * The attempt's {@code commit} was first acknowledged, to the worker, a successor or the
+   * resolver.
    */
   default void onCommitAcknowledged(AttemptSchedule attempt, long offset) {}
 

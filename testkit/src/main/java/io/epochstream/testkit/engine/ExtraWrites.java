@@ -11,6 +11,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.testkit.history.HistoryEvent;
 import io.epochstream.testkit.history.Payloads;
+import io.epochstream.testkit.history.WriterHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -49,9 +50,7 @@ final class ExtraWrites {
    */
   void replayRun(Workflow workflow) {
     AsyncClient client = pickClient();
-    List<RunHistory.CompletedStep> steps = workflow.run.replayEvents();
-    for (RunHistory.CompletedStep step :
-        steps.subList(Math.max(0, steps.size() - MAX_REPLAYED_STEPS), steps.size())) {
+    for (RunHistory.CompletedStep step : workflow.run.replayEvents(MAX_REPLAYED_STEPS)) {
       long writer = context.drawBoolean(0.5) ? step.writer() : context.createWriterId();
       HistoryEvent.AttemptStarted start =
           new HistoryEvent.AttemptStarted(
@@ -137,11 +136,12 @@ final class ExtraWrites {
   private void sendAppend(
       AsyncClient client, AttemptId attempt, long sequence, List<byte[]> records) {
     long writer = Payloads.parseWriter(attempt.writer());
-    context.history.add(new HistoryEvent.AppendSent(writer, sequence + records.size()));
+    WriterHistory history = context.history.getWriter(attempt.stream(), writer);
+    history.onAppendSent(sequence + records.size());
     client.send(
         new Command.Append(attempt, sequence, RecordBatch.of(records)),
         response ->
-            context.history.add(
+            history.add(
                 response instanceof Response.Refused refusal
                     ? new HistoryEvent.RequestRefused(writer, "Append", refusal.code())
                     : new HistoryEvent.AppendAcknowledged(

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * by then stays unverified.
  */
 final class ReadBack {
-  private static final int MAX_CONCURRENT_STREAMS = 128;
+  private static final int MAX_CONCURRENT_STREAMS = 512;
   private static final int PAGE_BYTES = 256 << 10;
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 

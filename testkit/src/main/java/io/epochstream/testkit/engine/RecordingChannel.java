@@ -9,6 +9,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.testkit.history.History;
 import io.epochstream.testkit.history.HistoryEvent;
 import io.epochstream.testkit.history.Payloads;
+import io.epochstream.testkit.history.WriterHistory;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
@@ -29,15 +30,16 @@ record RecordingChannel(
       return;
     }
     long writer = Payloads.parseWriter(command.attempt().writer());
+    WriterHistory attempt = history.getWriter(command.attempt().stream(), writer);
     if (command instanceof Command.Open) {
-      history.add(new HistoryEvent.OpenSent(writer));
+      attempt.add(new HistoryEvent.OpenSent(writer));
     } else if (command instanceof Command.Prepare) {
-      history.add(new HistoryEvent.PrepareSent(writer));
+      attempt.add(new HistoryEvent.PrepareSent(writer));
     }
     delegate.send(
         request,
         response -> {
-          history.add(createEvent(writer, command, response));
+          attempt.add(createEvent(writer, command, response));
           if (response instanceof Response.Committed committed) {
             commitListener.accept(command.attempt(), committed.offset());
           }
@@ -45,7 +47,8 @@ record RecordingChannel(
         });
   }
 
-  private static HistoryEvent createEvent(long writer, Command command, Response response) {
+  private static HistoryEvent.WriterEvent createEvent(
+      long writer, Command command, Response response) {
     if (response instanceof Response.Refused refusal) {
       return new HistoryEvent.RequestRefused(
           writer, command.getClass().getSimpleName(), refusal.code());

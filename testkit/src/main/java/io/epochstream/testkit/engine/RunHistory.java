@@ -7,7 +7,10 @@ import com.google.common.collect.ImmutableList;
 import io.epochstream.client.Outcome;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.testkit.history.Payloads;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Numbering follows Temporal. Event ids restart at 1 in each run, and a task's number is the id
  * of the event that scheduled it, so task numbers rise but are not dense. Attempts count from 1
  * within a task. A completion carries the writer id as its stamp.
+ *
+ * <p>Millions of histories stay in memory, so an event is one word of an array. Two more words
+ * precede a completion: the index of the record source with the record count, and the writer.
  */
 final class RunHistory {
   enum EventType {
@@ -34,19 +40,6 @@ final class RunHistory {
     RUN_TERMINATED
   }
 
-  /** One event. The components that do not apply to its type are 0 or null. */
-  private record Event(
-      EventType type,
-      int task,
-      int attempt,
-      long writer,
-      int recordCount,
-      @Nullable RecordSource records) {
-    Event(EventType type, long task, long attempt) {
-      this(type, (int) task, (int) attempt, 0, 0, null);
-    }
-  }
-
   /** A completed step, as a replay reconstructs it. */
   record CompletedStep(
       Epoch epoch,
@@ -55,17 +48,22 @@ final class RunHistory {
       int recordCount,
       RecordSource records) {}
 
-  private static final Event FIRST_EVENT = new Event(EventType.RUN_STARTED, 0, 0);
+  private static final EventType[] EVENT_TYPES = EventType.values();
+  private static final int TYPE_BITS = 4;
+  private static final int COMPLETION_WORDS = 3;
 
   private final int runNumber;
   private final @Nullable RunHistory previousRun;
-  private final List<Event> events = new ArrayList<>(4);
-  private List<Long> pendingTasks = ImmutableList.of();
+  private long[] words = new long[3 + COMPLETION_WORDS];
+  private int wordCount;
+  private int eventCount;
+  private List<RecordSource> recordSources = List.of();
+  private List<Long> pendingTasks = List.of();
 
   RunHistory(@Nullable RunHistory previousRun) {
     this.previousRun = previousRun;
     runNumber = previousRun == null ? 1 : previousRun.runNumber + 1;
-    events.add(FIRST_EVENT);
+    addEvent(EventType.RUN_STARTED, 0, 0);
   }
 
   int getRunNumber() {
@@ -79,33 +77,34 @@ final class RunHistory {
 
   /** Schedules a task and returns its number. */
   long scheduleTask() {
-    long task = events.size() + 1L;
-    addEvent(new Event(EventType.TASK_SCHEDULED, task, 0));
+    long task = eventCount + 1L;
+    addEvent(EventType.TASK_SCHEDULED, task, 0);
     return task;
   }
 
   void cancelTask(long task) {
-    addEvent(new Event(EventType.TASK_CANCELLED, task, 0));
+    addEvent(EventType.TASK_CANCELLED, task, 0);
   }
 
   void addAttemptEvent(EventType type, Epoch epoch) {
-    addEvent(new Event(type, epoch.task(), epoch.attempt()));
+    addEvent(type, epoch.task(), epoch.attempt());
   }
 
   void completeAttempt(Epoch epoch, long writer, int recordCount, RecordSource records) {
     checkState(getOutcome(epoch, "") == Outcome.RUNNING, "attempt %s is not running", epoch);
-    addEvent(
-        new Event(
-            EventType.ATTEMPT_COMPLETED,
-            (int) epoch.task(),
-            (int) epoch.attempt(),
-            writer,
-            recordCount,
-            records));
+
+    if (!recordSources.contains(records)) {
+      recordSources = appendElement(recordSources, records);
+    }
+
+    addWord((long) recordSources.indexOf(records) << Integer.SIZE | recordCount);
+    addWord(writer);
+    addAttemptEvent(EventType.ATTEMPT_COMPLETED, epoch);
   }
 
   void endRun(EventType type) {
-    addEvent(new Event(type, 0, 0));
+    addEvent(type, 0, 0);
+    words = Arrays.copyOf(words, wordCount);
   }
 
   /** Ends this run and returns its successor. */
@@ -119,21 +118,53 @@ final class RunHistory {
     return new RunHistory(this);
   }
 
-  private void addEvent(Event event) {
-    events.add(event);
+  @SuppressWarnings("EnumOrdinal") // The encoding never leaves this object.
+  private void addEvent(EventType type, long task, long attempt) {
+    long event = task << Integer.SIZE | attempt << TYPE_BITS | type.ordinal();
+    addWord(event);
+    eventCount++;
     pendingTasks = applyEvent(pendingTasks, event);
   }
 
-  private static List<Long> applyEvent(List<Long> pendingTasks, Event event) {
-    return switch (event.type()) {
-      case TASK_SCHEDULED ->
-          ImmutableList.<Long>builder().addAll(pendingTasks).add((long) event.task()).build();
-      case TASK_CANCELLED, ATTEMPT_COMPLETED ->
-          pendingTasks.stream()
-              .filter(task -> task != event.task())
-              .collect(ImmutableList.toImmutableList());
+  private void addWord(long word) {
+    if (wordCount == words.length) {
+      words = Arrays.copyOf(words, wordCount + Math.max(10, wordCount / 2));
+    }
+    words[wordCount++] = word;
+  }
+
+  private int getPreviousEventIndex(int index) {
+    return index - (getType(words[index]) == EventType.ATTEMPT_COMPLETED ? COMPLETION_WORDS : 1);
+  }
+
+  private static EventType getType(long event) {
+    return EVENT_TYPES[(int) event & ((1 << TYPE_BITS) - 1)];
+  }
+
+  private static long getTask(long event) {
+    return event >>> Integer.SIZE;
+  }
+
+  private static int getAttempt(long event) {
+    return (int) event >>> TYPE_BITS;
+  }
+
+  private static List<Long> applyEvent(List<Long> pendingTasks, long event) {
+    return switch (getType(event)) {
+      case TASK_SCHEDULED -> appendElement(pendingTasks, getTask(event));
+      case TASK_CANCELLED, ATTEMPT_COMPLETED -> {
+        List<Long> remainingTasks = new ArrayList<>(pendingTasks);
+        remainingTasks.remove(Long.valueOf(getTask(event)));
+        yield List.copyOf(remainingTasks);
+      }
       default -> pendingTasks;
     };
+  }
+
+  private static <T> List<T> appendElement(List<T> list, T element) {
+    return list.isEmpty()
+        ? List.of(element)
+        : ImmutableList.<T>builder().addAll(list).add(element).build();
   }
 
   /**
@@ -145,51 +176,64 @@ final class RunHistory {
     while (run != null && run.runNumber != epoch.run()) {
       run = run.previousRun;
     }
-    if (run == null || epoch.task() > run.events.size()) {
-      return Outcome.UNKNOWN;
-    }
-    Outcome outcome = Outcome.UNKNOWN;
-    for (Event event : run.events.subList((int) epoch.task(), run.events.size())) {
-      if (event.type() == EventType.RUN_TERMINATED && outcome == Outcome.RUNNING) {
-        return Outcome.FAILED;
+    return run == null ? Outcome.UNKNOWN : run.findOutcome(epoch, writer);
+  }
+
+  private Outcome findOutcome(Epoch epoch, String writer) {
+    boolean terminated = false;
+    for (int index = wordCount - 1; index >= 0; index = getPreviousEventIndex(index)) {
+      long event = words[index];
+      EventType type = getType(event);
+      terminated |= type == EventType.RUN_TERMINATED;
+      if (type == EventType.TASK_SCHEDULED && getTask(event) <= epoch.task()) {
+        break;
       }
-      if (event.task() != epoch.task() || event.attempt() != epoch.attempt()) {
-        continue;
-      }
-      if (event.type() == EventType.ATTEMPT_STARTED) {
-        outcome = Outcome.RUNNING;
-      } else if (outcome == Outcome.RUNNING) {
+      if (getAttempt(event) > 0
+          && getTask(event) == epoch.task()
+          && getAttempt(event) == epoch.attempt()) {
+        if (type == EventType.ATTEMPT_STARTED && !terminated) {
+          return Outcome.RUNNING;
+        }
         boolean stamped =
-            event.type() == EventType.ATTEMPT_COMPLETED
-                && Payloads.formatWriter(event.writer()).equals(writer);
+            type == EventType.ATTEMPT_COMPLETED
+                && Payloads.formatWriter(words[index - 1]).equals(writer);
         return stamped ? Outcome.COMPLETED : Outcome.FAILED;
       }
     }
-    return outcome;
+    return Outcome.UNKNOWN;
   }
 
   /**
-   * Rebuilds the run's state from its events alone, as a new worker does, and returns its completed
-   * steps.
+   * Rebuilds the run's state from its events alone, as a new worker does, and returns its latest
+   * {@code maxStepCount} completed steps.
    */
-  List<CompletedStep> replayEvents() {
-    List<CompletedStep> steps = new ArrayList<>();
-    Map<Integer, List<Long>> concurrentTasks = new HashMap<>();
-    List<Long> replayedTasks = ImmutableList.of();
-    for (Event event : events) {
-      if (event.type() == EventType.TASK_SCHEDULED) {
-        concurrentTasks.put(event.task(), replayedTasks);
-      } else if (event.type() == EventType.ATTEMPT_COMPLETED) {
+  List<CompletedStep> replayEvents(int maxStepCount) {
+    ArrayDeque<CompletedStep> steps = new ArrayDeque<>();
+    Map<Long, List<Long>> concurrentTasks = new HashMap<>();
+    List<Long> replayedTasks = List.of();
+    IntArrayList eventIndexes = new IntArrayList(eventCount);
+    for (int index = wordCount - 1; index >= 0; index = getPreviousEventIndex(index)) {
+      eventIndexes.push(index);
+    }
+    while (!eventIndexes.isEmpty()) {
+      int index = eventIndexes.popInt();
+      long event = words[index];
+      if (getType(event) == EventType.TASK_SCHEDULED) {
+        concurrentTasks.put(getTask(event), replayedTasks);
+      } else if (getType(event) == EventType.ATTEMPT_COMPLETED) {
         steps.add(
             new CompletedStep(
-                new Epoch(runNumber, event.task(), event.attempt()),
-                requireNonNull(concurrentTasks.remove(event.task())),
-                event.writer(),
-                event.recordCount(),
-                requireNonNull(event.records())));
+                new Epoch(runNumber, getTask(event), getAttempt(event)),
+                requireNonNull(concurrentTasks.remove(getTask(event))),
+                words[index - 1],
+                (int) words[index - 2],
+                recordSources.get((int) (words[index - 2] >>> Integer.SIZE))));
+        if (steps.size() > maxStepCount) {
+          steps.remove();
+        }
       }
       replayedTasks = applyEvent(replayedTasks, event);
     }
-    return steps;
+    return List.copyOf(steps);
   }
 }

@@ -3,7 +3,7 @@ package io.epochstream.testkit.engine;
 import org.jspecify.annotations.Nullable;
 
 /** Advances one attempt along its {@link AttemptSchedule}, up to its completion or its fault. */
-final class ScheduledAttempt implements Runnable {
+final class ScheduledAttempt implements TimerWheel.PrefetchingAction {
   final AttemptScript script;
   final AttemptSchedule schedule;
   final WorkerPool.Worker worker;
@@ -42,7 +42,7 @@ final class ScheduledAttempt implements Runnable {
 
   /** Returns false for a zombie that is paused before its first message. */
   boolean isOpenDue() {
-    return script.fault() != AttemptFault.ZOMBIE || endSequence > 0 || resumed;
+    return endSequence > 0 || resumed || script.fault() != AttemptFault.ZOMBIE;
   }
 
   int getDueRecordCount() {
@@ -76,6 +76,11 @@ final class ScheduledAttempt implements Runnable {
     return dueRecordCount < schedule.getRecordCount()
         ? schedule.getRecordNanos(dueRecordCount)
         : schedule.getCompletionNanos();
+  }
+
+  @Override
+  public long prefetchState() {
+    return getNextActionNanos() + (execution == null ? 0 : execution.prefetchState());
   }
 
   @Override

@@ -118,6 +118,10 @@ final class ScheduledStep {
         : AttemptScript.ofSuccess(profile);
   }
 
+  boolean isFinished() {
+    return finished;
+  }
+
   boolean isScripted() {
     return !scripts.isEmpty();
   }

@@ -168,7 +168,8 @@ final class StepExecution {
     int recordCount = attempt.schedule.getRecordCount();
     step.workflow.run.completeAttempt(
         epoch, execution.getWriterId(), recordCount, attempt.script.profile().records());
-    clearRunningEpoch();
+    // The schedule expires after the acknowledgement of the commit.
+    runningEpoch = null;
     step.workflow.steps.completedAttemptCount++;
     context.history.add(
         new HistoryEvent.AttemptCompleted(

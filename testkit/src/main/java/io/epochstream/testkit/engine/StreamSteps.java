@@ -38,7 +38,7 @@ final class StreamSteps {
   private final EngineContext context;
 
   /** The steps that have started on schedule and have not finished executing, in start order. */
-  private final List<ScheduledStep> steps = new ArrayList<>(0);
+  private final ArrayList<ScheduledStep> steps = new ArrayList<>(0);
 
   private @Nullable Map<String, Workflow> children;
   private State state = State.ACCEPTING;
@@ -157,6 +157,17 @@ final class StreamSteps {
     }
   }
 
+  /** Drops the regular steps that have finished on schedule, and have not begun to execute. */
+  void dropBlockedSteps() {
+    int stepCount = steps.size();
+    steps.removeIf(
+        step ->
+            step.kind == ScheduledStep.Kind.REGULAR
+                && step.isFinished()
+                && step.execution.isBlocked());
+    context.addUnfinishedSteps(steps.size() - stepCount);
+  }
+
   private void stopAcceptingSteps(State nextState, long timeNanos) {
     if (state == State.ACCEPTING) {
       state = nextState;
@@ -167,6 +178,9 @@ final class StreamSteps {
   /** Applies the real end of {@code step}, which never precedes its scheduled end. */
   void finishExecutedStep(ScheduledStep step) {
     steps.remove(step);
+    if (steps.isEmpty()) {
+      steps.trimToSize();
+    }
     unblockSteps();
     if (steps.isEmpty() && state == State.TERMINATING) {
       endWorkflows(

@@ -18,6 +18,12 @@ final class TimerWheel {
   private static final int BUCKET_SHIFT = 18;
   private static final int BUCKET_COUNT = 4096;
 
+  /** An action whose state is likely to have left the processor's caches since its last run. */
+  interface PrefetchingAction extends Runnable {
+    /** Reads the state that {@link #run} needs, and returns any value that depends on the reads. */
+    long prefetchState();
+  }
+
   private record Entry(long timeNanos, long order, Runnable action) implements Comparable<Entry> {
     @Override
     public int compareTo(Entry other) {
@@ -44,6 +50,10 @@ final class TimerWheel {
     int size;
     int position;
 
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    long prefetchSum;
+
     void addAction(long timeNanos, long order, Runnable action) {
       if (size == keys.length) {
         keys = Arrays.copyOf(keys, 2 * size);
@@ -53,6 +63,15 @@ final class TimerWheel {
       keys[size] = (timeNanos - startNanos) << Integer.SIZE | size;
       orders[size] = order;
       actions[size++] = action;
+    }
+
+    /** The reads of one short loop miss the cache concurrently, and not one after another. */
+    void prefetchActions() {
+      for (int i = 0; i < size; i++) {
+        if (actions[i] instanceof PrefetchingAction action) {
+          prefetchSum += action.prefetchState();
+        }
+      }
     }
 
     boolean isEmpty() {
@@ -139,6 +158,7 @@ final class TimerWheel {
     freeBuckets.push(sortedBucket);
     sortedBucket = next;
     currentTick = next.startNanos >> BUCKET_SHIFT;
+    next.prefetchActions();
     Arrays.sort(next.keys, 0, next.size);
     return next.getFirstNanos();
   }

@@ -52,7 +52,8 @@ public final class Workflow {
 
   /**
    * Returns the schedule of an attempt on this workflow's stream. It is available for at least 60 s
-   * after the attempt ends. A preload has none.
+   * after the attempt ends, unless it commits without {@link EngineListener#hasReaders readers}. A
+   * preload has none.
    */
   public @Nullable AttemptSchedule findAttempt(String producer, Epoch epoch) {
     Workflow author = steps.findWorkflow(producer);

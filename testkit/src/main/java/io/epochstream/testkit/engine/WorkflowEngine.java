@@ -196,13 +196,17 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
     context.runWhenIdle(onIdle);
   }
 
-  /** Cancels the steps whose completion is not yet due, and then {@link #drain drains} the rest. */
+  /**
+   * Cancels the steps whose completion is not yet due or that a slow store has kept from starting,
+   * and then {@link #drain drains} the rest.
+   */
   public void stopSteps(Runnable onIdle) {
     for (ScheduledStep step : List.copyOf(context.scheduledSteps)) {
       if (step.kind == ScheduledStep.Kind.REGULAR) {
         step.cancel(context.timers.getScheduledNanos());
       }
     }
+    streams.values().forEach(StreamSteps::dropBlockedSteps);
     drain(onIdle);
   }
 
@@ -248,8 +252,14 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
     Workflow workflow = findWorkflow(id);
     AttemptSchedule schedule =
         workflow == null ? null : workflow.findAttempt(id.producer(), id.epoch());
-    if (schedule != null) {
+    if (schedule != null && !schedule.commitAcknowledged) {
+      schedule.commitAcknowledged = true;
       context.listener.onCommitAcknowledged(schedule, offset);
+      if (context.listener.hasReaders(schedule.getWorkflow())) {
+        context.expireScheduleLater(schedule.getWorkflow(), id.epoch());
+      } else {
+        schedule.getWorkflow().removeAttempt(id.epoch());
+      }
     }
   }
 

@@ -23,6 +23,11 @@ final class AttemptModel {
   /** The promise that a write after the fence would break, or null while there is no fence. */
   @Nullable Promise fencePromise;
 
+  boolean openAcknowledged;
+
+  /** Whether the attempt is in its stream's {@link SettledAttempts}. */
+  boolean settled;
+
   boolean closesStream;
   boolean outcomeLost;
 
@@ -48,6 +53,22 @@ final class AttemptModel {
 
   boolean isCompleted() {
     return completionIndex != UNKNOWN;
+  }
+
+  /** Returns whether this is an ordinary attempt that was fenced after all of its writes. */
+  boolean isFinal() {
+    return openAcknowledged
+        && fencePromise == Promise.FENCING
+        && lastAllowedWrite == PREPARE_WRITE
+        && !closesStream;
+  }
+
+  void markAppendSent(long nextSequence) {
+    lastSentWrite = Math.max(lastSentWrite, getAppendWrite(nextSequence));
+  }
+
+  void checkAppendAcknowledged(long nextSequence, Violations violations) {
+    checkWriteAllowed(getAppendWrite(nextSequence), "an append was acknowledged", violations);
   }
 
   boolean hasIdentity(String producer, Epoch epoch) {

@@ -14,7 +14,7 @@ public final class History {
   private final LongSupplier nanoClock;
   private final @Nullable HistoryFileWriter file;
   private final HistoryChecker checker = new HistoryChecker();
-  private Consumer<HistoryEvent> listener = event -> {};
+  private @Nullable Consumer<HistoryEvent> listener;
   private long readerCount;
 
   private History(LongSupplier nanoClock, @Nullable HistoryFileWriter file) {
@@ -46,7 +46,30 @@ public final class History {
   /** Adds {@code start}, and returns the handle for the attempt's appends. */
   public WriterHistory startAttempt(HistoryEvent.AttemptStarted start) {
     add(start);
-    return new WriterHistory(this, checker.getAttempt(start.writer()), start.writer());
+    return getWriter(start.stream(), start.writer());
+  }
+
+  /** Returns the handle of an attempt that has started. */
+  public WriterHistory getWriter(String stream, long writer) {
+    return new WriterHistory(this, checker.getAttempt(stream, writer));
+  }
+
+  /**
+   * Saves the memory and the rehashing of an index of all committed attempts. Their events must
+   * then go through {@link #getWriter}, and {@link #checkStoredBytes} is unavailable. The checks
+   * are the same.
+   */
+  public void disableWriterIndex() {
+    checker.disableWriterIndex();
+  }
+
+  /** Returns whether a file or a listener needs each event as an object. */
+  boolean isObserved() {
+    return file != null || listener != null;
+  }
+
+  Violations getViolations() {
+    return checker.violations;
   }
 
   void addWriterEvent(AttemptModel attempt, HistoryEvent.WriterEvent event) {
@@ -63,7 +86,9 @@ public final class History {
     if (file != null) {
       file.writeEvent(timeNanos, event);
     }
-    listener.accept(event);
+    if (listener != null) {
+      listener.accept(event);
+    }
     return timeNanos;
   }
 

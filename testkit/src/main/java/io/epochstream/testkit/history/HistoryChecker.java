@@ -1,6 +1,7 @@
 package io.epochstream.testkit.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMultiset;
 import io.epochstream.protocol.ErrorCode;
@@ -8,6 +9,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a history one event at a time, with constant memory per attempt and per reader. It shares
@@ -15,11 +18,17 @@ import java.util.Map;
  * order of requests and acknowledgements.
  */
 final class HistoryChecker {
-  private final Violations violations = new Violations();
+  final Violations violations = new Violations();
   private final VisibilityCheck visibility = new VisibilityCheck();
   private final Map<String, StreamModel> streams = new HashMap<>();
   private final Long2ObjectMap<AttemptModel> attempts = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<ReaderChecker> readers = new Long2ObjectOpenHashMap<>();
+  private final Consumer<AttemptModel> settlementListener = this::removeSettledAttempt;
+
+  /** The streams of the settled attempts, which have left {@link #attempts}. Null if disabled. */
+  private @Nullable Long2ObjectMap<StreamModel> settledWriters = new Long2ObjectOpenHashMap<>();
+
+  private long attemptCount;
   private long completedRecordCount;
   private long receivedRecordCount;
 
@@ -38,6 +47,7 @@ final class HistoryChecker {
       checkArgument(
           attempts.put(start.writer(), attempt) == null, "writer %s started twice", start.writer());
       attempt.stream.addAttempt(attempt);
+      attemptCount++;
     } else if (event instanceof HistoryEvent.ReaderStarted start) {
       readers.put(
           start.reader(),
@@ -56,13 +66,9 @@ final class HistoryChecker {
 
   void checkWriterEvent(long timeNanos, AttemptModel attempt, HistoryEvent.WriterEvent event) {
     if (event instanceof HistoryEvent.AppendSent sent) {
-      attempt.lastSentWrite =
-          Math.max(attempt.lastSentWrite, AttemptModel.getAppendWrite(sent.nextSequence()));
+      attempt.markAppendSent(sent.nextSequence());
     } else if (event instanceof HistoryEvent.AppendAcknowledged appended) {
-      attempt.checkWriteAllowed(
-          AttemptModel.getAppendWrite(appended.nextSequence()),
-          "an append was acknowledged",
-          violations);
+      attempt.checkAppendAcknowledged(appended.nextSequence(), violations);
     } else if (event instanceof HistoryEvent.OpenSent) {
       attempt.lastSentWrite = Math.max(attempt.lastSentWrite, AttemptModel.OPEN_WRITE);
     } else if (event instanceof HistoryEvent.OpenAcknowledged) {
@@ -133,6 +139,18 @@ final class HistoryChecker {
     if (attempt.closesStream) {
       stream.acknowledgeClose();
     }
+    stream.settleAttempts(settlementListener);
+  }
+
+  private void removeSettledAttempt(AttemptModel attempt) {
+    attempts.remove(attempt.start.writer());
+    if (settledWriters != null) {
+      settledWriters.put(attempt.start.writer(), attempt.stream);
+    }
+  }
+
+  void disableWriterIndex() {
+    settledWriters = null;
   }
 
   private void checkAbort(AttemptModel attempt) {
@@ -155,11 +173,20 @@ final class HistoryChecker {
   }
 
   boolean hasWriter(long writer) {
-    return attempts.containsKey(writer);
+    return attempts.containsKey(writer)
+        || requireNonNull(settledWriters, "the writer index is disabled").containsKey(writer);
   }
 
   AttemptModel getAttempt(long writer) {
+    StreamModel stream = settledWriters == null ? null : settledWriters.get(writer);
+    return getAttempt(stream == null ? "" : stream.name, writer);
+  }
+
+  AttemptModel getAttempt(String stream, long writer) {
     AttemptModel attempt = attempts.get(writer);
+    if (attempt == null && streams.containsKey(stream)) {
+      attempt = getStream(stream).findSettledAttempt(writer, Long.MAX_VALUE);
+    }
     checkArgument(attempt != null, "writer %s has not started", writer);
     return attempt;
   }
@@ -184,7 +211,7 @@ final class HistoryChecker {
             violations.listed,
             streams.size(),
             streams.values().stream().filter(stream -> !stream.verified).count(),
-            attempts.size(),
+            attemptCount,
             completedRecordCount,
             receivedRecordCount,
             0)

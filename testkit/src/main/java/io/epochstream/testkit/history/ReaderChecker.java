@@ -84,7 +84,7 @@ final class ReaderChecker {
     Range range = event.range();
     advanceOffset(event.offset(), range.recordCount());
     copies.remove(findCopy(event.producer(), event.epoch()));
-    AttemptModel attempt = findAuthor(event.producer(), event.epoch(), range);
+    AttemptModel attempt = findAuthor(event.producer(), event.epoch(), range, event.offset());
     if (attempt != null) {
       checkCommitted(
           timeNanos,
@@ -147,7 +147,7 @@ final class ReaderChecker {
   private void checkProvisional(HistoryEvent.ProvisionalReceived event) {
     checkNotEnded();
     Range range = event.range();
-    AttemptModel attempt = findAuthor(event.producer(), event.epoch(), range);
+    AttemptModel attempt = findAuthor(event.producer(), event.epoch(), range, nextOffset);
     if (attempt == null) {
       return;
     }
@@ -214,8 +214,12 @@ final class ReaderChecker {
    * Returns the attempt that wrote {@code range}, or reports that the labelled attempt did not
    * write it.
    */
-  private @Nullable AttemptModel findAuthor(String producer, Epoch epoch, Range range) {
+  private @Nullable AttemptModel findAuthor(
+      String producer, Epoch epoch, Range range, long offsetHint) {
     AttemptModel attempt = attemptsByWriter.apply(range.writer());
+    if (attempt == null) {
+      attempt = stream.findSettledAttempt(range.writer(), offsetHint);
+    }
     if (attempt == null) {
       violations.report(
           Promise.COMMITTED_ONLY,

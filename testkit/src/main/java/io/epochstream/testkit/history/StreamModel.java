@@ -1,8 +1,9 @@
 package io.epochstream.testkit.history;
 
 import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the checker knows about one stream: its fences, and the offset of each completed attempt.
@@ -22,10 +23,12 @@ final class StreamModel {
   boolean verified = true;
 
   boolean closeAcknowledged;
-  private final List<AttemptModel> unfencedAttempts = new ArrayList<>(0);
+  private final ArrayList<AttemptModel> unfencedAttempts = new ArrayList<>(0);
 
-  /** The attempts whose offset has been observed, in offset order. */
-  private final List<AttemptModel> placedAttempts = new ArrayList<>(0);
+  private final SettledAttempts settledAttempts = new SettledAttempts();
+
+  /** The unsettled attempts whose offset has been observed, in offset order. */
+  private final ArrayList<AttemptModel> placedAttempts = new ArrayList<>(0);
 
   StreamModel(String name) {
     this.name = name;
@@ -51,7 +54,12 @@ final class StreamModel {
   }
 
   void acknowledgeOpen(AttemptModel attempt) {
+    if (attempt.settled) {
+      // Its first acknowledgement has fenced its predecessors.
+      return;
+    }
     created = true;
+    attempt.openAcknowledged = true;
     for (AttemptModel other : unfencedAttempts) {
       // A second writer of the epoch must be refused even for writes that it has already sent.
       if (attempt.supersedes(other) && other.start.epoch().equals(attempt.start.epoch())) {
@@ -67,12 +75,33 @@ final class StreamModel {
     fenceAttempts(Promise.CLOSE, attempt -> true);
   }
 
+  /** Compacts the attempts that have become final, and passes each to {@code onSettled}. */
+  void settleAttempts(Consumer<AttemptModel> onSettled) {
+    while (!placedAttempts.isEmpty() && settledAttempts.tryAddAttempt(placedAttempts.get(0))) {
+      AttemptModel attempt = placedAttempts.remove(0);
+      attempt.settled = true;
+      onSettled.accept(attempt);
+    }
+    if (completedAttemptCount == 1) {
+      // Most streams stay idle after their first attempt.
+      placedAttempts.trimToSize();
+      unfencedAttempts.trimToSize();
+    }
+  }
+
+  @Nullable AttemptModel findSettledAttempt(long writer, long offsetHint) {
+    int row = settledAttempts.findRow(writer, offsetHint);
+    return row == SettledAttempts.NOT_FOUND ? null : settledAttempts.restoreAttempt(row, this);
+  }
+
   long getKnownTailOffset() {
     return getEndOffset(placedAttempts.size() - 1);
   }
 
   private long getEndOffset(int index) {
-    return index < 0 ? 0 : placedAttempts.get(index).offset + placedAttempts.get(index).recordCount;
+    return index < 0
+        ? settledAttempts.getEndOffset()
+        : placedAttempts.get(index).offset + placedAttempts.get(index).recordCount;
   }
 
   /**
@@ -115,7 +144,9 @@ final class StreamModel {
           "%s at offset %d overlaps %s",
           attempt,
           offset,
-          placedAttempts.get(index - 1));
+          index > 0
+              ? placedAttempts.get(index - 1)
+              : settledAttempts.restoreAttempt(settledAttempts.findRowAt(offset), this));
       return;
     }
     attempt.offset = offset;
@@ -129,7 +160,9 @@ final class StreamModel {
    */
   private void checkStepOrder(int fromIndex, Violations violations) {
     int maxPredecessorCount =
-        fromIndex == 0 ? 0 : placedAttempts.get(fromIndex - 1).maxPredecessorCount;
+        fromIndex == 0
+            ? settledAttempts.getMaxPredecessorCount()
+            : placedAttempts.get(fromIndex - 1).maxPredecessorCount;
     for (AttemptModel attempt : placedAttempts.subList(fromIndex, placedAttempts.size())) {
       boolean alreadyReported = attempt.completionIndex < attempt.maxPredecessorCount;
       if (attempt.completionIndex < maxPredecessorCount && !alreadyReported) {
