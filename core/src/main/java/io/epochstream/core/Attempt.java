@@ -26,6 +26,10 @@ public final class Attempt {
   final Identity identity;
   Phase phase = Phase.OPEN;
   boolean closesStream;
+
+  /** Set when the attempt leaves its producer, for callers that still hold this object. */
+  boolean isDecided;
+
   long recordCount;
   long stagedBytes;
   long lastWriteMs;
@@ -56,7 +60,7 @@ public final class Attempt {
     return identity.writer();
   }
 
-  /** Returns a number that is unique within the stream's incarnation, for storage keys. */
+  /** Returns a number that is unique within the shard, for log entries and storage keys. */
   public long getNumber() {
     return identity.number();
   }
@@ -84,9 +88,13 @@ public final class Attempt {
     return phase == Phase.HIDDEN;
   }
 
+  public AttemptId getId(String streamName) {
+    return new AttemptId(streamName, getProducer(), getEpoch(), getWriter());
+  }
+
   public AttemptInfo getInfo(String streamName, long nowMs) {
     return new AttemptInfo(
-        new AttemptId(streamName, getProducer(), getEpoch(), getWriter()),
+        getId(streamName),
         isPrepared(),
         identity.reference(),
         identity.startedAtMs(),

@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.protocol.Epoch;
 import java.util.function.Predicate;
 
@@ -18,8 +20,8 @@ final class AttemptTransitions {
 
   /** Records an accepted write, which restarts the stream's idle time and TTL. */
   void recordWrite(StreamState stream) {
-    stream.header.lastWriteMs = shard.getTimeMs();
-    stream.header.ttlRenewedAtMs = shard.getTimeMs();
+    stream.lastWriteMs = shard.getTimeMs();
+    stream.ttlRenewedAtMs = shard.getTimeMs();
     stream.markChanged();
   }
 
@@ -88,7 +90,8 @@ final class AttemptTransitions {
   private static void removeAttempt(
       StreamState stream, ProducerState producer, Attempt attempt, long offset) {
     StreamHeader header = stream.header;
-    producer.attempts.remove(attempt.getEpoch());
+    // In a speculative state, attempt may be the applied original of the producer's copy.
+    requireNonNull(producer.attempts.remove(attempt.getEpoch())).isDecided = true;
     if (attempt.isPrepared()) {
       stream.producers.removePrepared(attempt);
     }

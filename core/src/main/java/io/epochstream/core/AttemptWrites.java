@@ -74,6 +74,7 @@ final class AttemptWrites {
     transitions.enforceFences(stream, producer, id.epoch());
     Attempt attempt = addAttempt(command, stream.header, producer);
     transitions.recordWrite(stream, producer);
+    effects.onAttemptOpened(stream, attempt);
     return buildOpenReply(stream, attempt);
   }
 
@@ -116,7 +117,7 @@ final class AttemptWrites {
             id.epoch(),
             id.writer(),
             command.reference(),
-            header.nextAttemptNumber++,
+            shard.allocateAttemptNumber(),
             command.startedAtMs(),
             deadlineMs);
     Attempt attempt = new Attempt(identity, shard.getTimeMs());
@@ -171,17 +172,30 @@ final class AttemptWrites {
       return refusePrepared(id, attempt);
     }
     RecordBatch records = command.records().slice((int) storedCount, batchCount);
-    long maxStagedBytes = shard.getSettings().limits().maxStagedBytesPerAttempt();
-    if (attempt.stagedBytes + records.getSizeBytes() > maxStagedBytes) {
-      return Refusals.refuseLimit(id, maxStagedBytes, "staged bytes");
-    }
+    return tryStageRecords(stream, attempt, nextSequence, records)
+        ? new Response.Appended(attempt.recordCount)
+        : Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
+  }
 
+  /** The only rule that accepts records. {@link #executeAppend} explains why it does not apply. */
+  boolean tryStageRecords(StreamState stream, Attempt attempt, long sequence, RecordBatch records) {
+    if (attempt.isDecided
+        || attempt.isPrepared()
+        || sequence != attempt.recordCount
+        || records.getRecordCount() == 0
+        || attempt.stagedBytes + records.getSizeBytes() > getMaxStagedBytes()) {
+      return false;
+    }
     attempt.recordCount += records.getRecordCount();
     attempt.stagedBytes += records.getSizeBytes();
     attempt.lastWriteMs = shard.getTimeMs();
-    effects.onRecordsStaged(stream, attempt, nextSequence, records);
-    transitions.recordWrite(stream, producer);
-    return new Response.Appended(attempt.recordCount);
+    transitions.recordWrite(stream);
+    effects.onRecordsStaged(stream, attempt, sequence, records);
+    return true;
+  }
+
+  private long getMaxStagedBytes() {
+    return shard.getSettings().limits().maxStagedBytesPerAttempt();
   }
 
   Response executePrepare(Command.Prepare command, StreamState stream) {

@@ -173,7 +173,7 @@ final class PlainWrites {
     if (records.getRecordCount() > 0) {
       long offset = stream.header.nextOffset;
       stream.header.nextOffset += records.getRecordCount();
-      effects.onPlainRecordsCommitted(stream, stream.header.nextAttemptNumber++, offset, records);
+      effects.onPlainRecordsCommitted(stream, shard.allocateAttemptNumber(), offset, records);
     }
   }
 

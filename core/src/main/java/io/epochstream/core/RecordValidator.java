@@ -22,14 +22,13 @@ public final class RecordValidator {
    * none.
    */
   public static @Nullable Refused validate(Command command, StreamState stream) {
-    boolean acceptsJson =
-        stream.exists() && !stream.isClosed() && stream.getContentKind() == ContentKind.JSON;
+
     if (command instanceof Command.Append append) {
-      return acceptsJson ? validateJson(append.records()) : null;
+      return acceptsJson(stream) ? validateJson(append.records()) : null;
     }
     if (command instanceof Command.PlainAppend append) {
       // The state machine refuses another content type, and that refusal takes precedence.
-      return acceptsJson && stream.header.matchesContentType(append.contentType())
+      return acceptsJson(stream) && stream.header.matchesContentType(append.contentType())
           ? validateJson(append.records())
           : null;
     }
@@ -40,7 +39,13 @@ public final class RecordValidator {
     return null;
   }
 
-  private static @Nullable Refused validateJson(RecordBatch records) {
+  /** Returns whether the records appended to {@code stream} must pass {@link #validateJson}. */
+  public static boolean acceptsJson(StreamState stream) {
+    return stream.exists() && !stream.isClosed() && stream.getContentKind() == ContentKind.JSON;
+  }
+
+  /** Returns null if each record is one JSON value, and otherwise the refusal. */
+  public static @Nullable Refused validateJson(RecordBatch records) {
     JsonVisitor visitor = new JsonVisitor();
     records.forEachRecord(visitor);
     return visitor.refusal;

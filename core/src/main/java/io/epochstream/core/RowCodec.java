@@ -56,6 +56,7 @@ public final class RowCodec {
     writeSettings(output, shard.getSettings());
     writeVarLong(output, shard.getTimeMs());
     writeVarLong(output, shard.getLastIncarnation());
+    writeVarLong(output, shard.getLastAttemptNumber());
     writeVarLong(output, shard.getPurgeHorizonMs());
   }
 
@@ -65,7 +66,11 @@ public final class RowCodec {
         row,
         input ->
             new ShardState(
-                readSettings(input), readVarLong(input), readVarLong(input), readVarLong(input)));
+                readSettings(input),
+                readVarLong(input),
+                readVarLong(input),
+                readVarLong(input),
+                readVarLong(input)));
   }
 
   /** Writes {@code settings} with their own format version, for a log entry or a row. */

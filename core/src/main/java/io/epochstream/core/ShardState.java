@@ -5,23 +5,30 @@ public final class ShardState {
   private ShardSettings settings;
   private long timeMs;
   private long lastIncarnation;
+  private long lastAttemptNumber;
   private long purgeHorizonMs;
 
   /** Creates the state of a shard that has applied nothing. */
   public ShardState() {
-    this(ShardSettings.DEFAULT, 0, 0, 0);
+    this(ShardSettings.DEFAULT, 0, 0, 0, 0);
   }
 
-  ShardState(ShardSettings settings, long timeMs, long lastIncarnation, long purgeHorizonMs) {
+  ShardState(
+      ShardSettings settings,
+      long timeMs,
+      long lastIncarnation,
+      long lastAttemptNumber,
+      long purgeHorizonMs) {
     this.settings = settings;
     this.timeMs = timeMs;
     this.lastIncarnation = lastIncarnation;
+    this.lastAttemptNumber = lastAttemptNumber;
     this.purgeHorizonMs = purgeHorizonMs;
   }
 
   /** Returns an independent copy, for the leader's speculative execution or for a split. */
   public ShardState copy() {
-    return new ShardState(settings, timeMs, lastIncarnation, purgeHorizonMs);
+    return new ShardState(settings, timeMs, lastIncarnation, lastAttemptNumber, purgeHorizonMs);
   }
 
   public ShardSettings getSettings() {
@@ -56,5 +63,14 @@ public final class ShardState {
 
   long allocateIncarnation() {
     return ++lastIncarnation;
+  }
+
+  /** Returns the highest {@link Attempt#getNumber} so far, or 0. */
+  public long getLastAttemptNumber() {
+    return lastAttemptNumber;
+  }
+
+  long allocateAttemptNumber() {
+    return ++lastAttemptNumber;
   }
 }

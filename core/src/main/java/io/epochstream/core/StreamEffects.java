@@ -19,9 +19,12 @@ public interface StreamEffects {
    */
   default void onCreated(StreamState stream) {}
 
+  default void onAttemptOpened(StreamState stream, Attempt attempt) {}
+
   /**
    * New records were staged from {@code sequence} on. {@code records} is not empty and excludes
-   * stored sequences.
+   * stored sequences. The producer's row must be written, although {@link #onProducerChanged} is
+   * not called.
    */
   default void onRecordsStaged(
       StreamState stream, Attempt attempt, long sequence, RecordBatch records) {}

@@ -45,10 +45,7 @@ final class StreamHeader {
   @Nullable String streamSequence;
   long firstOffset;
   long nextOffset;
-  long nextAttemptNumber;
   long highestStartedAtMs;
-  long lastWriteMs;
-  long ttlRenewedAtMs;
   int undecidedAttemptCount;
 
   /** A lower bound on the deadlines of the unprepared attempts. Maintenance makes it exact. */
@@ -76,10 +73,7 @@ final class StreamHeader {
     copy.streamSequence = streamSequence;
     copy.firstOffset = firstOffset;
     copy.nextOffset = nextOffset;
-    copy.nextAttemptNumber = nextAttemptNumber;
     copy.highestStartedAtMs = highestStartedAtMs;
-    copy.lastWriteMs = lastWriteMs;
-    copy.ttlRenewedAtMs = ttlRenewedAtMs;
     copy.undecidedAttemptCount = undecidedAttemptCount;
     copy.attemptDeadlineMs = attemptDeadlineMs;
     copy.retentionDeadlineMs = retentionDeadlineMs;
@@ -101,7 +95,7 @@ final class StreamHeader {
         || ContentKind.getMediaType(value).equals(ContentKind.getMediaType(contentType));
   }
 
-  long getExpiryDeadlineMs() {
+  long getExpiryDeadlineMs(long ttlRenewedAtMs) {
     long ttlDeadlineMs =
         expiry.ttlMs() == Expiry.UNSET
             ? StreamState.NO_DEADLINE

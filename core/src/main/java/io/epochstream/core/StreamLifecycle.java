@@ -171,9 +171,8 @@ final class StreamLifecycle {
     if (!stream.exists()) {
       return Refusals.refuseNotFound(stream);
     }
-    StreamHeader header = stream.header;
-    if (header.expiry.ttlMs() != Expiry.UNSET && header.ttlRenewedAtMs < shard.getTimeMs()) {
-      header.ttlRenewedAtMs = shard.getTimeMs();
+    if (stream.header.expiry.ttlMs() != Expiry.UNSET && stream.ttlRenewedAtMs < shard.getTimeMs()) {
+      stream.ttlRenewedAtMs = shard.getTimeMs();
       stream.markChanged();
     }
     return StreamStateMachine.DONE;
@@ -189,7 +188,7 @@ final class StreamLifecycle {
         stream.header = new StreamHeader(0, 0);
       } else if (stream.hasEnded()) {
         deleteStream(stream);
-      } else if (stream.header.getExpiryDeadlineMs() <= nowMs) {
+      } else if (stream.getExpiryDeadlineMs() <= nowMs) {
         closeStream(stream, StreamStateMachine.REASON_EXPIRED, ImmutableList.of(), null);
       } else {
         withdrawTimedOutAttempts(stream, nowMs);

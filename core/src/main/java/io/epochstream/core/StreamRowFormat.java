@@ -44,10 +44,9 @@ final class StreamRowFormat {
     writeOptionalString(output, header.streamSequence);
     writeVarLong(output, header.firstOffset);
     writeVarLong(output, header.nextOffset);
-    writeVarLong(output, header.nextAttemptNumber);
     writeVarLong(output, header.highestStartedAtMs);
-    writeVarLong(output, header.lastWriteMs);
-    writeVarLong(output, header.ttlRenewedAtMs - header.lastWriteMs);
+    writeVarLong(output, stream.lastWriteMs);
+    writeVarLong(output, stream.ttlRenewedAtMs - stream.lastWriteMs);
     writeVarLong(output, header.undecidedAttemptCount);
     writeOptionalTime(output, header.attemptDeadlineMs, StreamState.NO_DEADLINE);
     output.writeBoolean(header.closure != null);
@@ -77,10 +76,9 @@ final class StreamRowFormat {
     header.streamSequence = readBoolean(input) ? readString(input) : null;
     header.firstOffset = readVarLong(input);
     header.nextOffset = readVarLong(input);
-    header.nextAttemptNumber = readVarLong(input);
     header.highestStartedAtMs = readVarLong(input);
-    header.lastWriteMs = readVarLong(input);
-    header.ttlRenewedAtMs = header.lastWriteMs + readVarLong(input);
+    stream.lastWriteMs = readVarLong(input);
+    stream.ttlRenewedAtMs = stream.lastWriteMs + readVarLong(input);
     header.undecidedAttemptCount = readVarInt(input);
     header.attemptDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
     if (readBoolean(input)) {

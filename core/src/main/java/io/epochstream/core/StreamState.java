@@ -25,6 +25,10 @@ public final class StreamState {
   private final String name;
   final ProducerTable producers;
   StreamHeader header;
+  // Not in the header, so that an append touches one object less.
+  long lastWriteMs;
+  long ttlRenewedAtMs;
+
   private long changeCount;
   private @Nullable StreamState speculative;
 
@@ -50,6 +54,8 @@ public final class StreamState {
     if (speculative == null) {
       speculative = new StreamState(name, header.copy(), new ProducerTable(producers));
       speculative.changeCount = changeCount;
+      speculative.lastWriteMs = lastWriteMs;
+      speculative.ttlRenewedAtMs = ttlRenewedAtMs;
     }
     return speculative;
   }
@@ -182,11 +188,13 @@ public final class StreamState {
       return header.retentionDeadlineMs;
     }
     if (!isClosed()) {
-      return Math.min(header.attemptDeadlineMs, header.getExpiryDeadlineMs());
+      return Math.min(header.attemptDeadlineMs, getExpiryDeadlineMs());
     }
-    return hasEnded()
-        ? Math.min(header.retentionDeadlineMs, header.getExpiryDeadlineMs())
-        : NO_DEADLINE;
+    return hasEnded() ? Math.min(header.retentionDeadlineMs, getExpiryDeadlineMs()) : NO_DEADLINE;
+  }
+
+  long getExpiryDeadlineMs() {
+    return header.getExpiryDeadlineMs(ttlRenewedAtMs);
   }
 
   /** Returns the metadata of a stream that exists. Needs no producer row. */
@@ -204,7 +212,18 @@ public final class StreamState {
         header.expiry,
         header.reference,
         header.undecidedAttemptCount,
-        Math.max(0, nowMs - header.lastWriteMs));
+        Math.max(0, nowMs - lastWriteMs));
+  }
+
+  /** Returns the producer of one of this state's undecided attempts. */
+  public ProducerState getProducer(Attempt attempt) {
+    return producers.get(attempt.getProducer());
+  }
+
+  /** Returns the undecided attempt that the writer of {@code id} opened, or null. */
+  public @Nullable Attempt findAttempt(AttemptId id) {
+    Attempt attempt = findAttempt(id.producer(), id.epoch());
+    return attempt != null && attempt.getWriter().equals(id.writer()) ? attempt : null;
   }
 
   /** Returns an undecided attempt, or null. */

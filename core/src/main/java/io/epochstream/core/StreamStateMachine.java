@@ -3,6 +3,7 @@ package io.epochstream.core;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 
 /**
@@ -71,6 +72,16 @@ public final class StreamStateMachine {
     checkArgument(
         command instanceof Command.RenewTtl, "unknown command type %s", command.getClass());
     return lifecycle.executeRenewTtl(stream);
+  }
+
+  /**
+   * Stages {@code records} in an attempt that {@code stream} returned earlier, without a lookup by
+   * name. Returns false, and changes no stream, unless {@link #execute} would stage all of them.
+   */
+  public boolean tryAppend(
+      StreamState stream, Attempt attempt, long sequence, RecordBatch records, long nowMs) {
+    shard.advanceTime(nowMs);
+    return attemptWrites.tryStageRecords(stream, attempt, sequence, records);
   }
 
   /**

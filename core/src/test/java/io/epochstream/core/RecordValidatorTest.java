@@ -32,6 +32,7 @@ class RecordValidatorTest {
       List.of(
           "{\"a\": [1, -0.5e+10, true, null], \"é€\": {\"\": \"\\u00e9\\n\\\\\"}}",
           "[[], {}, false]",
+          "[\"a string of more than eight bytes\", \"with é€ and \\t after the first word\"]",
           "10.25E-3",
           "\"x\"",
           " 0\r\n");

@@ -40,7 +40,8 @@ class RowCodecTest {
             new ShardSettings(new Limits(1, 2, 3, 4, 5, 6, 7, 8), 9, Expiry.UNSET, 11, 12, 13),
             14,
             15,
-            16);
+            16,
+            17);
 
     assertThat(RowCodec.decodeShard(RowCodec.encodeShard(shard)))
         .usingRecursiveComparison()

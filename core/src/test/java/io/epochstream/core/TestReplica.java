@@ -129,6 +129,7 @@ final class TestReplica implements StreamEffects {
     List<String> chunk = staged.computeIfAbsent(attempt.getNumber(), number -> new ArrayList<>());
     checkState(sequence == chunk.size(), "staged sequence %s, expected %s", sequence, chunk.size());
     chunk.addAll(decodeRecords(records));
+    onProducerChanged(state, state.getProducer(attempt));
     events.add("stage " + attempt.getEpoch());
   }
 

@@ -14,7 +14,7 @@ final class AppliedState {
   final ShardRoute route;
   final ShardClock clock;
   final ShardState shard;
-  final Subscriptions subscriptions = new Subscriptions();
+  final Subscriptions subscriptions;
   final StreamCache cache;
   final StoreWriter writer;
   final Applier applier;
@@ -29,6 +29,7 @@ final class AppliedState {
     clock.advanceTo(shard.getTimeMs());
     readExecutor = new ScopedExecutor(context.readExecutor);
     cache = new StreamCache(context, readExecutor, loadListener);
+    subscriptions = new Subscriptions(cache);
     writer = new StoreWriter(context, row, cache, subscriptions);
     applier = new Applier(context, shard, clock, cache, writer, subscriptions);
   }

@@ -1,12 +1,15 @@
 package io.epochstream.server.shard;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ final class Applier {
 
   private final ArrayDeque<QueuedEntry> undecodedEntries = new ArrayDeque<>();
   private final ArrayDeque<QueuedEntry> decodedEntries = new ArrayDeque<>();
+  private final Map<Long, StreamSearch> searchesByAttempt = new HashMap<>();
   private int decodedOperationCount;
   private long backlogBytes;
   private long appliedOperationCount;
@@ -64,7 +68,7 @@ final class Applier {
     this.clock = clock;
     this.cache = cache;
     this.writer = writer;
-    this.recorder = new ChangeRecorder(shard, writer, subscriptions, context.counters);
+    this.recorder = new ChangeRecorder(shard, cache, writer, subscriptions, context.counters);
   }
 
   /** Until this call, entries are only queued and the store is not read. */
@@ -136,8 +140,7 @@ final class Applier {
         entry.decoded = ShardEntry.decode(entry.encoded, cache::getStream);
       }
       for (Operation operation : entry.decoded.operations()) {
-        operation.stream.applierPinCount++;
-        requireRows(operation);
+        startLoads(operation);
       }
       decodedOperationCount += entry.decoded.operations().size();
       decodedEntries.add(entry);
@@ -155,17 +158,83 @@ final class Applier {
       }
     }
     for (; operationIndex < entry.operations().size(); operationIndex++) {
-      Operation operation = entry.operations().get(operationIndex);
-      if (!requireRows(operation)) {
+      if (!applyOperation(entry.operations().get(operationIndex))) {
         return false;
       }
-      recorder.applyOperation(operation);
-      operation.stream.applierPinCount--;
     }
     return true;
   }
 
-  private boolean requireRows(Operation operation) {
+  private void startLoads(Operation operation) {
+    if (operation instanceof StreamOperation streamOperation) {
+      streamOperation.stream.applierPinCount++;
+      requireRows(streamOperation);
+    } else if (operation instanceof AttemptOperation attemptOperation
+        // A higher number belongs to an unapplied open, which has pinned the stream.
+        && attemptOperation.attemptNumber <= shard.getLastAttemptNumber()) {
+      requireAttempt(attemptOperation);
+    }
+  }
+
+  private boolean applyOperation(Operation operation) {
+    if (operation instanceof AttemptOperation attemptOperation) {
+      return applyAttemptOperation(attemptOperation);
+    }
+    StreamOperation streamOperation = (StreamOperation) operation;
+    if (!requireRows(streamOperation)) {
+      return false;
+    }
+    recorder.applyOperation(streamOperation);
+    streamOperation.stream.applierPinCount--;
+    return true;
+  }
+
+  private boolean applyAttemptOperation(AttemptOperation operation) {
+    ActiveAttempt attempt = requireAttempt(operation);
+    if (attempt == null) {
+      return false;
+    }
+    recorder.applyOperation(operation, attempt);
+    if (operation.search != null && operation.search.removeOperation()) {
+      searchesByAttempt.remove(operation.attemptNumber);
+    }
+    return true;
+  }
+
+  /**
+   * Returns the operation's attempt, whose open must be applied, or null while its stream loads. A
+   * stream that is not loaded has no unwritten change, so the store knows its name.
+   */
+  private @Nullable ActiveAttempt requireAttempt(AttemptOperation operation) {
+    ActiveAttempt attempt = cache.findAttempt(operation.attemptNumber);
+    if (attempt == null) {
+      if (operation.search == null) {
+        operation.search =
+            searchesByAttempt.computeIfAbsent(
+                operation.attemptNumber, number -> startSearch(operation.getStreamHash()));
+        operation.search.addOperation();
+      }
+      checkState(
+          !operation.search.isComplete(),
+          "no stream with hash %s has the logged attempt %s",
+          operation.getStreamHash(),
+          operation.attemptNumber);
+    }
+    return attempt;
+  }
+
+  private StreamSearch startSearch(long streamHash) {
+    StreamSearch search = new StreamSearch();
+    cache.readNames(
+        streamHash,
+        names -> {
+          search.loadStreams(names, cache);
+          applyEntries();
+        });
+    return search;
+  }
+
+  private boolean requireRows(StreamOperation operation) {
     StreamState state = operation.stream.state;
     return state != null && cache.requireProducer(operation.stream, state, operation.command);
   }

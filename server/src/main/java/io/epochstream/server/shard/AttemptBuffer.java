@@ -1,29 +1,40 @@
 package io.epochstream.server.shard;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.server.shard.store.BufferedRecords;
+import io.epochstream.server.shard.store.RecordRun;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The latest records of one attempt, in memory. All earlier ones are in the store. */
-final class AttemptBuffer {
-  /** Small batches are merged in groups of this many, so that few objects reach the old heap. */
-  private static final int MERGE_BATCH_COUNT = 8;
-
-  private static final int MERGE_MAX_BATCH_BYTES = 1024;
+/**
+ * The latest records of one attempt, in memory. All earlier ones are in the store. The records form
+ * a list of immutable runs, followed by an open run that grows in a {@link FragmentTable}.
+ */
+sealed class AttemptBuffer permits ActiveAttempt {
+  /** A run ends at this size, so that a read of a large attempt gathers only what it needs. */
+  private static final int RUN_BYTES = 64 << 10;
 
   final long attemptNumber;
-  private List<RecordBatch> batches = new ArrayList<>();
-  private long firstSequence;
-  private long sizeBytes;
 
-  /** The number of leading batches that a write batch has picked up, and their end sequence. */
+  /** The table of the write batch that got the latest fragment, until that batch captures it. */
+  private @Nullable FragmentTable fragments;
+
+  private int lastFragment = FragmentTable.NO_FRAGMENT;
+  private int openRunBytes;
+  private int openRunRecordCount;
+
+  private final List<RecordRun> runs = new ArrayList<>(0);
+  private long runBytes;
+  private long firstSequence;
+
+  /** The number of leading runs that a write batch has picked up, and their end sequence. */
   private int capturedCount;
 
   private long capturedEndSequence;
-
-  /** The number of trailing batches that are small, unmerged and not captured. */
-  private int mergeableCount;
 
   AttemptBuffer(long attemptNumber, long firstSequence) {
     this.attemptNumber = attemptNumber;
@@ -31,31 +42,38 @@ final class AttemptBuffer {
     this.capturedEndSequence = firstSequence;
   }
 
-  void addRecords(RecordBatch records) {
-    batches.add(records);
-    sizeBytes += records.getSizeBytes();
-    mergeableCount = records.getSizeBytes() > MERGE_MAX_BATCH_BYTES ? 0 : mergeableCount + 1;
-    if (mergeableCount == MERGE_BATCH_COUNT) {
-      mergeSmallBatches();
+  /** Returns whether the write batch that owns {@code table} has records of this buffer. */
+  boolean hasFragmentsIn(FragmentTable table) {
+    return fragments == table;
+  }
+
+  /** Adds records by reference. The fragments in any other table must have been captured. */
+  void addFragment(FragmentTable table, RecordBatch records) {
+    if (fragments != table) {
+      checkState(
+          fragments == null, "attempt %s has uncaptured records of a sealed batch", attemptNumber);
+      fragments = table;
+    }
+    lastFragment = table.addFragment(records, lastFragment);
+    openRunBytes += records.getSizeBytes();
+    openRunRecordCount += records.getRecordCount();
+    if (openRunBytes >= RUN_BYTES) {
+      closeRun();
     }
   }
 
-  void mergeSmallBatches() {
-    if (mergeableCount > 1) {
-      List<RecordBatch> tail = batches.subList(batches.size() - mergeableCount, batches.size());
-      RecordBatch merged = RecordBatch.concat(tail);
-      tail.clear();
-      batches.add(merged);
-    }
-    mergeableCount = 0;
+  /** Adds records after all closed runs. */
+  void addRun(RecordRun run) {
+    runs.add(run);
+    runBytes += run.getSizeBytes();
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return runBytes + openRunBytes;
   }
 
   boolean hasUncapturedRecords() {
-    return capturedCount < batches.size();
+    return openRunRecordCount > 0 || capturedCount < runs.size();
   }
 
   /** Returns whether the store has, or is about to get, chunks of this attempt. */
@@ -65,41 +83,66 @@ final class AttemptBuffer {
 
   /** Returns whether the buffer holds the whole attempt, and is small enough for a notification. */
   boolean fitsNotification() {
-    return firstSequence == 0 && sizeBytes <= Subscriptions.MAX_NOTIFICATION_BYTES;
+    return firstSequence == 0 && getSizeBytes() <= Subscriptions.MAX_NOTIFICATION_BYTES;
   }
 
   BufferedRecords copyRecords() {
-    return new BufferedRecords(firstSequence, List.copyOf(batches));
+    closeRun();
+    return new BufferedRecords(firstSequence, List.copyOf(runs));
+  }
+
+  /** Returns all buffered records in one array. */
+  RecordBatch gatherRecords() {
+    return RecordBatch.concat(List.copyOf(copyRecords().batches()));
   }
 
   /** Returns the records that no write batch has picked up yet. */
   BufferedRecords captureRecords() {
+    closeRun();
+    fragments = null;
     BufferedRecords records =
         new BufferedRecords(
-            capturedEndSequence, List.copyOf(batches.subList(capturedCount, batches.size())));
-    for (RecordBatch batch : records.batches()) {
-      capturedEndSequence += batch.getRecordCount();
+            capturedEndSequence, List.copyOf(runs.subList(capturedCount, runs.size())));
+    for (; capturedCount < runs.size(); capturedCount++) {
+      capturedEndSequence += runs.get(capturedCount).getRecordCount();
     }
-    capturedCount = batches.size();
-    mergeableCount = 0;
     return records;
   }
 
   /** Drops all records of a withdrawn attempt, so that no write batch picks them up. */
   void discardRecords() {
-    batches = new ArrayList<>();
+    closeRun();
+    runs.clear();
     capturedCount = 0;
-    sizeBytes = 0;
+    runBytes = 0;
   }
 
   /** Drops the captured records, which must be readable from the store. */
   void releaseCapturedRecords() {
-    List<RecordBatch> captured = batches.subList(0, capturedCount);
-    for (RecordBatch batch : captured) {
-      sizeBytes -= batch.getSizeBytes();
+    for (int i = 0; i < capturedCount; i++) {
+      runBytes -= runs.get(i).getSizeBytes();
     }
-    captured.clear();
+    runs.subList(0, capturedCount).clear();
     capturedCount = 0;
     firstSequence = capturedEndSequence;
+  }
+
+  /** Copies the captured records out of their log entries, and returns their size. */
+  long retainCapturedRecords() {
+    long bytes = 0;
+    for (int i = 0; i < capturedCount; i++) {
+      runs.set(i, RecordRun.of(runs.get(i).toBatch()));
+      bytes += runs.get(i).getSizeBytes();
+    }
+    return bytes;
+  }
+
+  private void closeRun() {
+    if (openRunRecordCount > 0) {
+      addRun(requireNonNull(fragments).createRun(lastFragment, openRunBytes, openRunRecordCount));
+      lastFragment = FragmentTable.NO_FRAGMENT;
+      openRunBytes = 0;
+      openRunRecordCount = 0;
+    }
   }
 }

@@ -1,7 +1,67 @@
 package io.epochstream.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.core.Attempt;
+import io.epochstream.core.RecordValidator;
+import io.epochstream.core.StreamState;
+import io.epochstream.core.StreamStateMachine;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Identifies the requests of one attempt to its leader. A caller creates one handle per attempt, on
- * any thread, and submits it with commands that share one {@code AttemptId} instance.
+ * Caches the result of a leader's lookups for one attempt, so that its later commands need none. A
+ * caller creates one handle per attempt, on any thread, and submits it with commands that share one
+ * {@link AttemptId} instance. Only the shard loop accesses its fields.
+ *
+ * <p>A handle never changes a response: a command that it does not fit takes the lookup by name.
  */
-public final class AttemptHandle {}
+public final class AttemptHandle {
+  private @Nullable AttemptId id;
+  private @Nullable CachedStream stream;
+  private @Nullable StreamState view;
+  private @Nullable Attempt attempt;
+  private boolean requiresJson;
+
+  /** No maintenance before this time can affect the attempt, because its deadlines only rise. */
+  private long deadlineMs;
+
+  /**
+   * Remembers the attempt {@code attemptId} of {@code cachedStream}, or nothing if it is not
+   * undecided.
+   */
+  void bind(AttemptId attemptId, CachedStream cachedStream) {
+    StreamState speculative = cachedStream.getSpeculativeState();
+    attempt = speculative.findAttempt(attemptId);
+    id = attemptId;
+    stream = attempt == null ? null : cachedStream;
+    view = attempt == null ? null : speculative;
+    requiresJson = RecordValidator.acceptsJson(speculative);
+    deadlineMs = speculative.getNextDeadlineMs();
+  }
+
+  /**
+   * Returns the stream if the handle is bound to {@code attemptId}, in a speculative state that no
+   * eviction or change of leader has discarded since. Otherwise returns null.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable CachedStream findStream(AttemptId attemptId) {
+    return id == attemptId && stream != null && stream.speculativeState == view ? stream : null;
+  }
+
+  /**
+   * Returns whether {@code machine} staged all the records of {@code append}. Requires that {@link
+   * #findStream} has just succeeded.
+   */
+  boolean tryAppend(StreamStateMachine machine, Command.Append append, long nowMs) {
+    return nowMs < deadlineMs
+        && (!requiresJson || RecordValidator.validateJson(append.records()) == null)
+        && machine.tryAppend(
+            requireNonNull(view), getAttempt(), append.sequence(), append.records(), nowMs);
+  }
+
+  Attempt getAttempt() {
+    return requireNonNull(attempt);
+  }
+}

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.server.shard.store.StreamId;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,8 +20,10 @@ final class CachedStream {
   /** Null until the stream's rows are loaded. */
   @Nullable StreamState state;
 
-  /** The records in memory of undecided attempts, by attempt number. */
-  final Long2ObjectOpenHashMap<AttemptBuffer> buffers = new Long2ObjectOpenHashMap<>(1);
+  /**
+   * The leader's view of {@link #state}, or null. An {@link AttemptHandle} is valid only for it.
+   */
+  @Nullable StreamState speculativeState;
 
   /** The changes since the latest write batch was sealed, or null if there is none. */
   @Nullable StreamChanges openChanges;
@@ -47,6 +48,9 @@ final class CachedStream {
   /** The leader's requests that wait for a row, or behind one that does; otherwise null. */
   @Nullable ArrayDeque<Leader.BlockedRequest> blockedRequests;
 
+  /** The cached result of {@link Subscriptions#getSubscriptions}, or null if it is unknown. */
+  @Nullable List<Subscriptions.Subscription> subscriptions;
+
   long lastUseMs;
   long accountedBytes;
 
@@ -60,6 +64,21 @@ final class CachedStream {
 
   StreamState getState() {
     return requireNonNull(state, "the stream is not loaded");
+  }
+
+  /** Returns the state that includes the leader's operations in flight. */
+  StreamState getSpeculativeState() {
+    if (speculativeState == null) {
+      speculativeState = getState().getSpeculative();
+    }
+    return speculativeState;
+  }
+
+  void discardSpeculativeState() {
+    if (speculativeState != null) {
+      speculativeState = null;
+      getState().discardSpeculative();
+    }
   }
 
   StreamId getId() {

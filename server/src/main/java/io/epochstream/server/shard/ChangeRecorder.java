@@ -9,12 +9,15 @@ import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.server.shard.Subscriptions.Subscription;
 import io.epochstream.server.shard.store.CommitRow;
 import io.epochstream.server.shard.store.Garbage;
+import io.epochstream.server.shard.store.RecordRun;
 import io.epochstream.server.shard.store.StreamId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +31,23 @@ final class ChangeRecorder implements StreamEffects {
   private static final int PRODUCER_BYTES = 512;
 
   private final ShardState shard;
+  private final StreamCache cache;
   private final StoreWriter writer;
   private final Subscriptions subscriptions;
   private final ShardCounters counters;
   private final StreamStateMachine machine;
+
+  /** The stream of the running operation, unless that is an append. */
   private @Nullable CachedStream currentStream;
 
   ChangeRecorder(
-      ShardState shard, StoreWriter writer, Subscriptions subscriptions, ShardCounters counters) {
+      ShardState shard,
+      StreamCache cache,
+      StoreWriter writer,
+      Subscriptions subscriptions,
+      ShardCounters counters) {
     this.shard = shard;
+    this.cache = cache;
     this.writer = writer;
     this.subscriptions = subscriptions;
     this.counters = counters;
@@ -44,14 +55,63 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   /** Runs {@code operation}, whose rows must be loaded. */
-  void applyOperation(Operation operation) {
-    CachedStream stream = operation.stream;
+  void applyOperation(StreamOperation operation) {
+    applyCommand(operation, operation.stream, operation.command);
+  }
+
+  void applyOperation(AttemptOperation operation, ActiveAttempt active) {
+    if (operation.isAppend()) {
+      applyAppend(operation, active);
+    } else {
+      applyCommand(
+          operation, active.stream, operation.toCommand(active.attempt.getId(active.stream.name)));
+    }
+  }
+
+  /** Buffers the records itself, because {@link #onRecordsStaged} would have to find the buffer. */
+  private void applyAppend(AttemptOperation append, ActiveAttempt active) {
+    FragmentTable fragments = writer.getFragments();
+    if (!active.hasFragmentsIn(fragments)) {
+      addToOpenBatch(active);
+    }
+    Attempt attempt = active.attempt;
+    checkState(
+        machine.tryAppend(
+            active.streamState, attempt, append.sequence, append.records, shard.getTimeMs()),
+        "attempt %s differs from the leader's: it refused the logged sequence %s",
+        append.attemptNumber,
+        append.sequence);
+    active.addFragment(fragments, append.records);
+    if (append.callback != null) {
+      append.response = new Response.Appended(attempt.getRecordCount());
+    }
+    if (subscriptions.hasSubscriber(active.stream, /* provisional= */ true)) {
+      notifyProvisional(
+          active.stream,
+          new StreamChange.Staged(
+              attempt.getProducer(),
+              attempt.getEpoch(),
+              append.sequence,
+              append.records.compact()));
+      subscriptions.deliverChanges();
+    }
+  }
+
+  private void addToOpenBatch(ActiveAttempt active) {
+    writer.captureStream(active.stream);
+    writer.markChanged(active.stream);
+    writer.openChanges(active.stream).buffers.add(active);
+    markProducerChanged(active.stream, active.streamState.getProducer(active.attempt));
+  }
+
+  /** Runs {@code command}, or maintenance if that is null. */
+  private void applyCommand(Operation operation, CachedStream stream, @Nullable Command command) {
     currentStream = stream;
     writer.captureStream(stream);
     StreamState state = stream.getState();
     long changeCount = state.getChangeCount();
-    if (operation.command != null) {
-      operation.response = machine.execute(operation.command, state, shard.getTimeMs());
+    if (command != null) {
+      operation.response = machine.execute(command, state, shard.getTimeMs());
     } else {
       machine.runMaintenance(state, shard.getTimeMs());
     }
@@ -72,36 +132,25 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   @Override
-  public void onRecordsStaged(
-      StreamState state, Attempt attempt, long sequence, RecordBatch records) {
-    AttemptBuffer buffer = getStream().buffers.get(attempt.getNumber());
-    if (buffer == null) {
-      buffer = new AttemptBuffer(attempt.getNumber(), sequence);
-      getStream().buffers.put(attempt.getNumber(), buffer);
-    }
-    bufferRecords(buffer, records);
-    if (!attempt.isHidden()) {
-      notifyProvisional(
-          new StreamChange.Staged(attempt.getProducer(), attempt.getEpoch(), sequence, records));
-    }
+  public void onAttemptOpened(StreamState state, Attempt attempt) {
+    cache.addAttempt(getStream(), attempt);
   }
 
   @Override
   public void onAttemptHidden(StreamState state, Attempt attempt) {
-    notifyProvisional(new StreamChange.Withdrawn(attempt.getProducer(), attempt.getEpoch()));
+    notifyProvisional(
+        getStream(), new StreamChange.Withdrawn(attempt.getProducer(), attempt.getEpoch()));
   }
 
   @Override
   public void onAttemptWithdrawn(StreamState state, Attempt attempt) {
     counters.addCount(ShardCounters.Counter.WITHDRAWN_ATTEMPTS, 1);
-    AttemptBuffer buffer = getStream().buffers.remove(attempt.getNumber());
-    if (buffer == null ? attempt.getRecordCount() > 0 : buffer.hasChunks()) {
+    AttemptBuffer buffer = cache.removeAttempt(attempt);
+    if (buffer.hasChunks()) {
       writer.addGarbage(
           new Garbage(getStream().getId(), Garbage.Type.ATTEMPT, attempt.getNumber(), 0));
     }
-    if (buffer != null) {
-      buffer.discardRecords();
-    }
+    buffer.discardRecords();
     if (!attempt.isHidden()) {
       onAttemptHidden(state, attempt);
     }
@@ -117,7 +166,7 @@ final class ChangeRecorder implements StreamEffects {
             attempt.getNumber(),
             attempt.getProducer(),
             attempt.getEpoch()),
-        getStream().buffers.remove(attempt.getNumber()),
+        cache.removeAttempt(attempt),
         /* stagedVisibly= */ !attempt.isHidden());
   }
 
@@ -125,7 +174,9 @@ final class ChangeRecorder implements StreamEffects {
   public void onPlainRecordsCommitted(
       StreamState state, long attemptNumber, long offset, RecordBatch records) {
     AttemptBuffer buffer = new AttemptBuffer(attemptNumber, 0);
-    bufferRecords(buffer, records);
+    buffer.addRun(RecordRun.of(records.compact()));
+    writer.openChanges(getStream()).buffers.add(buffer);
+    writer.addUnwrittenBytes(BATCH_BYTES + records.getSizeBytes());
     recordCommit(
         new CommitRow(offset, records.getRecordCount(), attemptNumber, "", new Epoch(0, 0, 0)),
         buffer,
@@ -134,9 +185,7 @@ final class ChangeRecorder implements StreamEffects {
 
   @Override
   public void onProducerChanged(StreamState state, ProducerState producer) {
-    if (writer.openChanges(getStream()).producers.put(producer.getName(), producer) == null) {
-      writer.addUnwrittenBytes(PRODUCER_BYTES);
-    }
+    markProducerChanged(getStream(), producer);
   }
 
   @Override
@@ -172,18 +221,13 @@ final class ChangeRecorder implements StreamEffects {
     writer.addGarbage(new Garbage(id, garbageType, 0, 0));
   }
 
-  private void bufferRecords(AttemptBuffer buffer, RecordBatch records) {
-    if (!buffer.hasUncapturedRecords()) {
-      writer.openChanges(getStream()).buffers.add(buffer);
+  private void markProducerChanged(CachedStream stream, ProducerState producer) {
+    if (writer.openChanges(stream).producers.put(producer.getName(), producer) == null) {
+      writer.addUnwrittenBytes(PRODUCER_BYTES);
     }
-    buffer.addRecords(records);
-    writer.addUnwrittenBytes(BATCH_BYTES + records.getSizeBytes());
   }
 
-  private void recordCommit(CommitRow row, @Nullable AttemptBuffer buffer, boolean stagedVisibly) {
-    if (buffer != null) {
-      buffer.mergeSmallBatches();
-    }
+  private void recordCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
     RecordBatch records = RecordBatch.EMPTY;
     if (row.recordCount() > 0) {
       writer.openChanges(getStream()).commits.add(new StreamChanges.Commit(row, buffer));
@@ -192,8 +236,8 @@ final class ChangeRecorder implements StreamEffects {
     }
     for (Subscription subscription : getSubscriptions()) {
       boolean needsRecords = !(stagedVisibly && subscription.isProvisional());
-      if (needsRecords && records == null && buffer != null && buffer.fitsNotification()) {
-        records = RecordBatch.concat(buffer.copyRecords().batches());
+      if (needsRecords && records == null && buffer.fitsNotification()) {
+        records = buffer.gatherRecords();
       }
       subscription.queueChange(
           new StreamChange.Committed(
@@ -205,8 +249,8 @@ final class ChangeRecorder implements StreamEffects {
     }
   }
 
-  private void notifyProvisional(StreamChange change) {
-    for (Subscription subscription : getSubscriptions()) {
+  private void notifyProvisional(CachedStream stream, StreamChange change) {
+    for (Subscription subscription : subscriptions.getSubscriptions(stream)) {
       if (subscription.isProvisional()) {
         subscription.queueChange(change);
       }
@@ -214,7 +258,7 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   private List<Subscription> getSubscriptions() {
-    return subscriptions.getSubscriptions(getStream().name);
+    return subscriptions.getSubscriptions(getStream());
   }
 
   private CachedStream getStream() {

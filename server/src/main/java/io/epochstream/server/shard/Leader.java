@@ -2,6 +2,7 @@ package io.epochstream.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.core.Attempt;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
@@ -121,7 +122,7 @@ final class Leader {
     proposer.commitEntry(index, encoded);
   }
 
-  void submit(Request request, Consumer<Response> callback) {
+  void submit(Request request, @Nullable AttemptHandle handle, Consumer<Response> callback) {
     Response refusal =
         admission.checkRequest(
             request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
@@ -131,6 +132,8 @@ final class Leader {
     } else if (machine == null) {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       earlyRequests.add(() -> dispatchRequest(request, reply.untrack()));
+    } else if (request instanceof Command command) {
+      submitCommand(command, handle, callback);
     } else {
       dispatchRequest(request, callback);
     }
@@ -175,7 +178,7 @@ final class Leader {
 
   private void dispatchRequest(Request request, Consumer<Response> callback) {
     if (request instanceof Command command) {
-      submitCommand(command, callback);
+      submitCommand(command, null, callback);
     } else if (request instanceof Query.StreamQuery query) {
       CachedStream stream = state.cache.getStream(query.stream(), null);
       Reply reply = pendingRequests.trackRequest(query, stream, callback);
@@ -186,20 +189,48 @@ final class Leader {
     }
   }
 
-  private void submitCommand(Command command, Consumer<Response> callback) {
-    if (command instanceof Command.Open open) {
-      catchUpClock(open.startedAtMs());
-    } else if (command instanceof Command.Append append) {
+  private void submitCommand(
+      Command command, @Nullable AttemptHandle handle, Consumer<Response> callback) {
+    if (command instanceof Command.Append append) {
       context.counters.addCount(
           ShardCounters.Counter.RECEIVED_APPENDS, append.records().getRecordCount());
+      if (handle != null && tryAppend(append, handle, callback)) {
+        return;
+      }
+    } else if (command instanceof Command.Open open) {
+      catchUpClock(open.startedAtMs());
     }
-    CachedStream stream = state.cache.getStream(command.stream(), command);
+    CachedStream stream = getStream(command, handle);
     if (stream.blockedRequests == null && prepareStream(stream, command)) {
-      executeCommand(stream, command, callback);
+      executeCommand(stream, command, handle, callback);
     } else {
       Reply reply = pendingRequests.trackRequest(command, stream, callback);
-      blockRequest(stream, command, () -> executeCommand(stream, command, reply.untrack()));
+      blockRequest(stream, command, () -> executeCommand(stream, command, handle, reply.untrack()));
     }
+  }
+
+  /** Proposes {@code append} without any lookup, if it continues the attempt of {@code handle}. */
+  private boolean tryAppend(
+      Command.Append append, AttemptHandle handle, Consumer<Response> callback) {
+    CachedStream stream = handle.findStream(append.attempt());
+    if (stream == null
+        || stream.blockedRequests != null
+        || !handle.tryAppend(requireNonNull(machine), append, proposer.getOperationTimeMs())) {
+      return false;
+    }
+    Operation operation =
+        AttemptOperation.of(
+            append, stream.hash, handle.getAttempt().getNumber(), append.sequence());
+    proposeOperation(requireNonNull(operation), stream, append, callback);
+    return true;
+  }
+
+  private CachedStream getStream(Command command, @Nullable AttemptHandle handle) {
+    CachedStream stream =
+        handle != null && command instanceof Command.AttemptCommand attemptCommand
+            ? handle.findStream(attemptCommand.attempt())
+            : null;
+    return stream != null ? stream : state.cache.getStream(command.stream(), command);
   }
 
   /** Follows a step of the wall clock once an engine's clock confirms it. */
@@ -239,25 +270,42 @@ final class Leader {
     if (stream.state == null || machine == null) {
       return false;
     }
-    StreamState speculative = stream.state.getSpeculative();
+    StreamState speculative = stream.getSpeculativeState();
     long nowMs = proposer.getOperationTimeMs();
     if (speculative.getNextDeadlineMs() <= nowMs) {
       machine.runMaintenance(speculative, nowMs);
-      proposeOperation(new Operation(stream, null, null));
+      proposeOperation(new StreamOperation(stream, null), stream, null, null);
     }
     return state.cache.requireProducer(stream, speculative, command);
   }
 
-  private void executeCommand(CachedStream stream, Command command, Consumer<Response> callback) {
-    StreamState speculative = stream.getState().getSpeculative();
+  private void executeCommand(
+      CachedStream stream,
+      Command command,
+      @Nullable AttemptHandle handle,
+      Consumer<Response> callback) {
+    StreamState speculative = stream.getSpeculativeState();
     long changeCount = speculative.getChangeCount();
+    Attempt attempt = findAttempt(speculative, command);
+    long sequence = attempt == null ? 0 : attempt.getRecordCount();
     Response invalid = RecordValidator.validate(command, speculative);
     Response response =
         invalid != null
             ? invalid
             : requireNonNull(machine).execute(command, speculative, proposer.getOperationTimeMs());
+    if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
+      handle.bind(attemptCommand.attempt(), stream);
+    }
     if (speculative.getChangeCount() != changeCount) {
-      proposeOperation(new Operation(stream, command, callback));
+      Operation operation =
+          attempt == null
+              ? null
+              : AttemptOperation.of(command, stream.hash, attempt.getNumber(), sequence);
+      proposeOperation(
+          operation != null ? operation : new StreamOperation(stream, command),
+          stream,
+          command,
+          callback);
       return;
     }
     if (response instanceof Response.Refused refusal) {
@@ -267,14 +315,25 @@ final class Leader {
     proposer.awaitBarrier(() -> reply.send(response));
   }
 
-  private void proposeOperation(Operation operation) {
-    pendingRequests.startRequest(operation.command, operation.stream);
+  private static @Nullable Attempt findAttempt(StreamState stream, Command command) {
+    return command instanceof Command.AttemptCommand attemptCommand
+        ? stream.findAttempt(attemptCommand.attempt())
+        : null;
+  }
+
+  private void proposeOperation(
+      Operation operation,
+      CachedStream stream,
+      @Nullable Command command,
+      @Nullable Consumer<Response> callback) {
+    operation.callback = callback;
+    pendingRequests.startOperation(operation, command, stream);
     proposer.addOperation(operation);
   }
 
   private void sendResponses(ShardEntry entry) {
     for (Operation operation : entry.operations()) {
-      pendingRequests.finishRequest(operation.command, operation.stream);
+      pendingRequests.finishOperation(operation);
       if (operation.callback != null) {
         operation.callback.accept(requireNonNull(operation.response));
       }

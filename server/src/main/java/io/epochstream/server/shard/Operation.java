@@ -1,26 +1,27 @@
 package io.epochstream.server.shard;
 
-import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Response;
+import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A command, or the maintenance of a stream whose deadline has passed, in a log entry. */
-final class Operation {
-  final CachedStream stream;
-
-  /** Null for maintenance. */
-  final @Nullable Command command;
-
+/** One change to a stream in a log entry. Its encoding starts with a tag byte. */
+abstract sealed class Operation permits StreamOperation, AttemptOperation {
   /** Set only for a command, on the leader that proposed it. */
-  final @Nullable Consumer<Response> callback;
+  @Nullable Consumer<Response> callback;
+
+  /** The stream that the proposing leader has pinned, and the memory that it has accounted. */
+  @Nullable CachedStream pinnedStream;
+
+  long accountedBytes;
 
   /** The command's result, once it is applied. */
   @Nullable Response response;
 
-  Operation(CachedStream stream, @Nullable Command command, @Nullable Consumer<Response> callback) {
-    this.stream = stream;
-    this.command = command;
-    this.callback = callback;
+  abstract void writeTo(ByteBuf output);
+
+  /** Returns whether the operation stages records of an attempt. */
+  boolean isAppend() {
+    return false;
   }
 }

@@ -2,6 +2,7 @@ package io.epochstream.server.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import java.util.LinkedHashSet;
@@ -38,7 +39,7 @@ final class PendingRequests {
     /** Makes the caller responsible for the response. */
     Consumer<Response> untrack() {
       checkState(replies.remove(this), "request %s was answered already", request);
-      finishRequest(request, stream);
+      finishRequest(Admission.estimateBytes(request), stream);
       return callback;
     }
   }
@@ -58,26 +59,48 @@ final class PendingRequests {
   Reply trackRequest(Request request, @Nullable CachedStream stream, Consumer<Response> callback) {
     Reply reply = new Reply(request, stream, callback);
     replies.add(reply);
-    startRequest(request, stream);
+    startRequest(Admission.estimateBytes(request), stream);
     return reply;
   }
 
-  /** Accounts for {@code request}, which is null for maintenance, and pins {@code stream}. */
-  void startRequest(@Nullable Request request, @Nullable CachedStream stream) {
+  /** Accounts for the operation of {@code command}, which is null for maintenance. */
+  void startOperation(Operation operation, @Nullable Command command, CachedStream stream) {
+    operation.pinnedStream = stream;
+    operation.accountedBytes = Admission.estimateBytes(command);
+    startRequest(operation.accountedBytes, stream);
+  }
+
+  void finishOperation(Operation operation) {
+    if (operation.isAppend()) {
+      releaseResources(operation.accountedBytes, operation.pinnedStream);
+    } else {
+      finishRequest(operation.accountedBytes, operation.pinnedStream);
+    }
+  }
+
+  private void startRequest(long bytes, @Nullable CachedStream stream) {
     requestCount++;
-    memory.addBytes(Admission.estimateBytes(request));
+    memory.addBytes(bytes);
     if (stream != null) {
       stream.leaderPinCount++;
     }
   }
 
-  void finishRequest(@Nullable Request request, @Nullable CachedStream stream) {
+  private void releaseResources(long bytes, @Nullable CachedStream stream) {
     requestCount--;
-    memory.addBytes(-Admission.estimateBytes(request));
+    memory.addBytes(-bytes);
+    if (stream != null) {
+      stream.leaderPinCount--;
+    }
+  }
+
+  /** Keeps the speculative state only while more commands are likely to need it. */
+  private void finishRequest(long bytes, @Nullable CachedStream stream) {
+    releaseResources(bytes, stream);
     if (stream != null
-        && --stream.leaderPinCount == 0
+        && stream.leaderPinCount == 0
         && stream.getState().getUndecidedAttemptCount() == 0) {
-      stream.getState().discardSpeculative();
+      stream.discardSpeculativeState();
     }
   }
 

@@ -3,7 +3,6 @@ package io.epochstream.server.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.core.ShardSettings;
-import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicaGroup;
 import io.netty.buffer.ByteBuf;
@@ -89,13 +88,13 @@ final class Proposer {
         queueFlush();
       }
     }
-    if (operation.command instanceof Command.Append) {
+    if (operation.isAppend()) {
       state.context.appendLinger.countAppend();
     } else {
       endLinger();
     }
     openEntry.operations().add(operation);
-    ShardEntry.writeOperation(openBuffer, operation);
+    operation.writeTo(openBuffer);
     if (openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
       sealOpenEntry();
     }
@@ -112,7 +111,9 @@ final class Proposer {
   /** Ends the open entry, so that the next operation gets a fresh time. */
   void sealOpenEntry() {
     if (openEntry != null) {
-      sealedProposals.add(new Proposal(openEntry, ByteBufUtil.getBytes(openBuffer)));
+      byte[] encoded = ByteBufUtil.getBytes(openBuffer);
+      openEntry.moveRecordsTo(encoded);
+      sealedProposals.add(new Proposal(openEntry, encoded));
       openEntry = null;
       openBuffer.clear().capacity(Math.min(openBuffer.capacity(), 2 * FULL_ENTRY_BYTES));
       queueFlush();

@@ -1,6 +1,7 @@
 package io.epochstream.server.shard;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.epochstream.core.Attempt;
@@ -116,17 +117,11 @@ final class QueryHandler {
         StreamChanges.Commit commit = changes.commits.get(i);
         AttemptBuffer buffer = commit.buffer();
         boolean isReadWhole = commit.row().offset() >= offset;
-        bytes +=
-            RecordReader.RANGE_OVERHEAD_BYTES
-                + (buffer != null && isReadWhole ? buffer.getSizeBytes() : 0);
-        copies.add(new RecordReader.BufferedCommit(commit.row(), copyRecords(buffer)));
+        bytes += RecordReader.RANGE_OVERHEAD_BYTES + (isReadWhole ? buffer.getSizeBytes() : 0);
+        copies.add(new RecordReader.BufferedCommit(commit.row(), buffer.copyRecords()));
       }
     }
     return copies;
-  }
-
-  private static BufferedRecords copyRecords(@Nullable AttemptBuffer buffer) {
-    return buffer == null ? BufferedRecords.NONE : buffer.copyRecords();
   }
 
   private void readStaged(
@@ -139,7 +134,7 @@ final class QueryHandler {
     }
     long attemptNumber = attempt.getNumber();
     long recordCount = attempt.getRecordCount();
-    BufferedRecords buffered = copyRecords(stream.buffers.get(attemptNumber));
+    BufferedRecords buffered = requireNonNull(state.cache.findAttempt(attemptNumber)).copyRecords();
     RecordReader reader =
         new RecordReader(store, stream.getId(), Math.min(query.maxBytes(), MAX_READ_BYTES));
     submitRead(

@@ -6,25 +6,26 @@ import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Fields;
-import io.epochstream.protocol.wire.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of one log entry. Its encoding is a version, the time, optional settings, and the
- * operations up to the end of the entry, with commands as on the wire.
+ * operations up to the end of the entry.
  *
  * @param timeMs the shard time of all the operations
  * @param settings the settings that take effect with this entry, or null if they are unchanged
  */
 record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation> operations) {
-  private static final int VERSION = 1;
-  private static final int COMMAND_TAG = 1;
-  private static final int MAINTENANCE_TAG = 2;
+  private static final int VERSION = 3;
+
+  /** Finds the stream of a decoded {@link StreamOperation}. */
+  interface StreamLookup {
+    CachedStream getStream(String name, @Nullable Command command);
+  }
 
   void writeHeader(ByteBuf output) {
     output.writeByte(VERSION);
@@ -35,17 +36,16 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
     }
   }
 
-  static void writeOperation(ByteBuf output, Operation operation) {
-    if (operation.command != null) {
-      RequestCodec.writeCommand(output.writeByte(COMMAND_TAG), operation.command);
-    } else {
-      Fields.writeString(output.writeByte(MAINTENANCE_TAG), operation.stream.name);
+  /** Makes the operations refer to {@code encoded}, this entry's encoding, as decoded ones do. */
+  void moveRecordsTo(byte[] encoded) {
+    for (Operation operation : operations) {
+      if (operation instanceof AttemptOperation attemptOperation) {
+        attemptOperation.moveRecordsTo(encoded);
+      }
     }
   }
 
-  /** Decodes an entry. {@code streamLookup} gets the stream name and command of each operation. */
-  static ShardEntry decode(
-      byte[] encoded, BiFunction<String, @Nullable Command, CachedStream> streamLookup) {
+  static ShardEntry decode(byte[] encoded, StreamLookup lookup) {
     if (encoded.length == 0) {
       return new ShardEntry(0, null, List.of());
     }
@@ -57,10 +57,12 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
     List<Operation> operations = new ArrayList<>();
     while (input.isReadable()) {
       int tag = input.readByte();
-      checkState(tag == COMMAND_TAG || tag == MAINTENANCE_TAG, "unknown operation tag %s", tag);
-      Command command = tag == COMMAND_TAG ? RequestCodec.readCommand(input) : null;
-      String name = command != null ? command.stream() : Fields.readString(input);
-      operations.add(new Operation(streamLookup.apply(name, command), command, null));
+      boolean namesStream =
+          tag == StreamOperation.COMMAND_TAG || tag == StreamOperation.MAINTENANCE_TAG;
+      operations.add(
+          namesStream
+              ? StreamOperation.readFrom(tag, input, lookup)
+              : AttemptOperation.readFrom(tag, input));
     }
     return new ShardEntry(timeMs, settings, operations);
   }

@@ -171,12 +171,22 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public void submit(Request request, Consumer<Response> callback) {
-    if (leader == null || !containsHash(request.getRoutingHash())) {
+    submit(request, request.getRoutingHash(), null, callback);
+  }
+
+  @Override
+  public void submit(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      Consumer<Response> callback) {
+    if (leader == null || !containsHash(routingHash)) {
       callback.accept(new Response.NotLeader(false));
     } else if (request instanceof Command.Commit) {
       long startNanos = context.loop.nanoTime();
       leader.submit(
           request,
+          handle,
           response -> {
             if (response instanceof Response.Committed) {
               context.counters.getCommitLatency().recordNanos(context.loop.nanoTime() - startNanos);
@@ -184,7 +194,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
             callback.accept(response);
           });
     } else {
-      leader.submit(request, callback);
+      leader.submit(request, handle, callback);
     }
   }
 
@@ -353,9 +363,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   private void resumeAfterLoad(CachedStream stream) {
-    if (stream.applierPinCount > 0) {
-      state.applier.applyEntries();
-    }
+    state.applier.applyEntries();
     if (leader != null) {
       leader.resumeRequests(stream);
     }

@@ -51,6 +51,7 @@ final class StoreWriter {
 
   private static final class Batch {
     final WriteBatch rows;
+    final FragmentTable fragments;
     final List<CachedStream> streams = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
     int capturedCount;
@@ -59,7 +60,8 @@ final class StoreWriter {
     boolean hasGarbage;
     boolean writeRequested;
 
-    Batch(ShardRoute route) {
+    Batch(ShardRoute route, MemoryAccount memory) {
+      fragments = new FragmentTable(memory);
       rows = new WriteBatch(route);
     }
   }
@@ -76,7 +78,7 @@ final class StoreWriter {
         new Reclaimer(context.store, route, writeExecutor, () -> earliestWrittenDeadlineMs = 0);
     openMemory = new MemoryAccount(context.unwrittenMemory);
     sealedMemory = new MemoryAccount(context.pendingMemory);
-    openBatch = new Batch(route);
+    openBatch = new Batch(route, openMemory);
     appliedIndex = row.appliedIndex();
     sealedIndex = appliedIndex;
   }
@@ -119,8 +121,14 @@ final class StoreWriter {
   /** Must follow each operation that changed {@code stream}. */
   void markChanged(CachedStream stream) {
     openChanges(stream);
+    stream.lastUseMs = context.getTickTimeMs();
     openBatch.earliestDeadlineMs =
         Math.min(openBatch.earliestDeadlineMs, stream.getState().getNextDeadlineMs());
+  }
+
+  /** Returns the table for the records that the open batch stages. */
+  FragmentTable getFragments() {
+    return openBatch.fragments;
   }
 
   void addUnwrittenBytes(long bytes) {
@@ -188,7 +196,7 @@ final class StoreWriter {
         || !(batch.writeRequested || context.isWriteDue(openMemory.getBytes()))) {
       return;
     }
-    openBatch = new Batch(route);
+    openBatch = new Batch(route, openMemory);
     sealedBatch = batch;
     sealedMemory.addBytes(openMemory.getBytes());
     openMemory.releaseAll();
@@ -237,17 +245,18 @@ final class StoreWriter {
 
   /** A subscribed stream keeps small undecided attempts, so that their commits need no read. */
   private void releaseWrittenRecords(CachedStream stream) {
-    if (stream.buffers.isEmpty()) {
-      return;
-    }
-    boolean retainsRecords =
-        !context.isCacheFull() && subscriptions.hasCommittedSubscriber(stream.name);
     for (AttemptBuffer buffer : requireNonNull(stream.sealedChanges).buffers) {
-      if (!(retainsRecords && buffer.fitsNotification())) {
+      ActiveAttempt attempt = cache.findAttempt(buffer.attemptNumber);
+      boolean retainsRecords =
+          attempt != null
+              && subscriptions.hasSubscriber(stream, /* provisional= */ false)
+              && attempt.fitsNotification()
+              && !context.isCacheFull();
+      if (!retainsRecords) {
         buffer.releaseCapturedRecords();
-        if (!buffer.hasUncapturedRecords()) {
-          stream.buffers.remove(buffer.attemptNumber);
-        }
+      }
+      if (attempt != null) {
+        cache.setRetainedBytes(attempt, attempt.retainCapturedRecords());
       }
     }
   }

@@ -1,11 +1,16 @@
 package io.epochstream.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
+import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.shard.store.StoredStream;
 import io.epochstream.server.shard.store.StreamId;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +47,10 @@ final class StreamCache {
   private final MemoryAccount memory;
   private final Map<String, CachedStream> streams = new HashMap<>();
 
+  /** The undecided attempts of all loaded streams, by number. */
+  private final Long2ObjectOpenHashMap<ActiveAttempt> attempts =
+      new Long2ObjectOpenHashMap<>(16, Hash.FAST_LOAD_FACTOR);
+
   /** All cached streams, in the order in which eviction considers them. */
   private final ArrayDeque<CachedStream> evictionQueue = new ArrayDeque<>();
 
@@ -73,6 +82,40 @@ final class StreamCache {
     }
     stream.lastUseMs = context.getTickTimeMs();
     return stream;
+  }
+
+  /** Returns the stream if it is cached, and otherwise null. */
+  @Nullable CachedStream findStream(String name) {
+    return streams.get(name);
+  }
+
+  /** Passes the names of the stored streams with {@code hash} to {@code callback}. */
+  void readNames(long hash, Consumer<List<String>> callback) {
+    queueLoad(
+        () -> {
+          List<String> names = StoredStream.readNames(context.store, hash);
+          return () -> callback.accept(names);
+        });
+  }
+
+  /** Returns null if the attempt is not undecided, or if its stream is not loaded. */
+  @Nullable ActiveAttempt findAttempt(long attemptNumber) {
+    return attempts.get(attemptNumber);
+  }
+
+  void addAttempt(CachedStream stream, Attempt attempt) {
+    attempts.put(attempt.getNumber(), new ActiveAttempt(stream, attempt));
+  }
+
+  ActiveAttempt removeAttempt(Attempt attempt) {
+    ActiveAttempt active = requireNonNull(attempts.remove(attempt.getNumber()));
+    setRetainedBytes(active, 0);
+    return active;
+  }
+
+  void setRetainedBytes(ActiveAttempt attempt, long bytes) {
+    memory.addBytes(bytes - attempt.retainedBytes);
+    attempt.retainedBytes = bytes;
   }
 
   /**
@@ -121,11 +164,7 @@ final class StreamCache {
             + 2L * stream.name.length()
             + (long) PRODUCER_BYTES * state.getLoadedProducerCount()
             + (long) ATTEMPT_BYTES * state.getUndecidedAttemptCount();
-    if (!stream.buffers.isEmpty()) {
-      for (AttemptBuffer buffer : stream.buffers.values()) {
-        bytes += buffer.getSizeBytes();
-      }
-    }
+
     memory.addBytes(bytes - stream.accountedBytes);
     stream.accountedBytes = bytes;
   }
@@ -156,9 +195,7 @@ final class StreamCache {
     for (CachedStream stream : evictionQueue) {
       stream.leaderPinCount = 0;
       stream.blockedRequests = null;
-      if (stream.state != null) {
-        stream.state.discardSpeculative();
-      }
+      stream.discardSpeculativeState();
     }
   }
 
@@ -170,6 +207,8 @@ final class StreamCache {
     CachedStream stream = evictionQueue.remove();
     if (stream.isEvictable() && context.getTickTimeMs() - stream.lastUseMs >= minIdleMs) {
       streams.remove(stream.name);
+      stream.getState().listAttempts().forEach(this::removeAttempt);
+      stream.discardSpeculativeState();
       memory.addBytes(-stream.accountedBytes);
       stream.producerGeneration++;
       return;
@@ -191,6 +230,7 @@ final class StreamCache {
           StoredStream stored = StoredStream.read(context.store, stream.name, stream.hash, command);
           return () -> {
             stream.state = stored.state();
+            stored.state().listAttempts().forEach(attempt -> addAttempt(stream, attempt));
             stream.indexedDeadlineMs = stored.state().getNextDeadlineMs();
             stream.activeProducerRows.addAll(stored.activeProducers());
             updateSizeEstimate(stream);

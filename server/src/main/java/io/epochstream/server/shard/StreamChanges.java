@@ -25,7 +25,7 @@ final class StreamChanges {
   @Nullable Map<String, byte[]> evictedProducerRows;
 
   /** A commit, with those of its records that were in memory. */
-  record Commit(CommitRow row, @Nullable AttemptBuffer buffer) {}
+  record Commit(CommitRow row, AttemptBuffer buffer) {}
 
   /** Encodes these changes, and the current rows of {@code stream}, into {@code rows}. */
   void capture(CachedStream stream, WriteBatch rows) {

@@ -1,6 +1,5 @@
 package io.epochstream.server.shard;
 
-import com.google.common.collect.ImmutableList;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
@@ -22,6 +21,11 @@ final class Subscriptions {
   private final Map<String, List<Subscription>> subscriptionsByStream = new LinkedHashMap<>();
   private final ArrayDeque<Notification> notifications = new ArrayDeque<>();
 
+  private final StreamCache cache;
+
+  /** Has the class of the other lists, so that the compiler inlines their iteration. */
+  private final List<Subscription> noSubscriptions = new ArrayList<>(0);
+
   private record Notification(Subscription subscription, StreamChange change) {}
 
   /** One subscriber, which gets no change before {@link #start}. */
@@ -40,6 +44,7 @@ final class Subscriptions {
     void start(StreamState stream, long nowMs) {
       if (!cancelled) {
         subscriptionsByStream.computeIfAbsent(streamName, name -> new ArrayList<>(1)).add(this);
+        invalidateCachedList(streamName);
         queueSnapshot(stream, nowMs);
         deliverChanges();
       }
@@ -78,14 +83,32 @@ final class Subscriptions {
     }
   }
 
-  List<Subscription> getSubscriptions(String streamName) {
-    List<Subscription> subscriptions = subscriptionsByStream.get(streamName);
-    return subscriptions == null ? ImmutableList.of() : subscriptions;
+  Subscriptions(StreamCache cache) {
+    this.cache = cache;
   }
 
-  boolean hasCommittedSubscriber(String streamName) {
-    for (Subscription subscription : getSubscriptions(streamName)) {
-      if (!subscription.provisional) {
+  List<Subscription> getSubscriptions(CachedStream stream) {
+    // A follower has no subscriber, and need not touch the stream to find that out.
+    if (subscriptionsByStream.isEmpty()) {
+      return noSubscriptions;
+    }
+    if (stream.subscriptions == null) {
+      stream.subscriptions = subscriptionsByStream.getOrDefault(stream.name, noSubscriptions);
+    }
+    return stream.subscriptions;
+  }
+
+  /** Only a new list needs this, because a list is empty when it leaves the map. */
+  private void invalidateCachedList(String streamName) {
+    CachedStream stream = cache.findStream(streamName);
+    if (stream != null) {
+      stream.subscriptions = null;
+    }
+  }
+
+  boolean hasSubscriber(CachedStream stream, boolean provisional) {
+    for (Subscription subscription : getSubscriptions(stream)) {
+      if (subscription.provisional == provisional) {
         return true;
       }
     }
@@ -101,8 +124,12 @@ final class Subscriptions {
   }
 
   void endAllWithNotLeader() {
-    List<List<Subscription>> ended = List.copyOf(subscriptionsByStream.values());
+    List<Subscription> ended = new ArrayList<>();
+    for (List<Subscription> siblings : subscriptionsByStream.values()) {
+      ended.addAll(siblings);
+      siblings.clear();
+    }
     subscriptionsByStream.clear();
-    ended.forEach(siblings -> siblings.forEach(Subscription::endWithNotLeader));
+    ended.forEach(Subscription::endWithNotLeader);
   }
 }

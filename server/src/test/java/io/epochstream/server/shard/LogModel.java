@@ -7,6 +7,8 @@ import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ final class LogModel implements StreamEffects {
   private final StreamStateMachine machine = new StreamStateMachine(shard, this);
   private final Map<List<Long>, List<String>> stagedRecords = new HashMap<>();
   private final Map<Long, List<String>> committedRecords = new HashMap<>();
+  private final Map<Long, AttemptId> attemptIds = new HashMap<>();
   private int entryCount;
 
   /** Runs the new entries of {@code log}, and requires each operation to change the state. */
@@ -33,18 +36,27 @@ final class LogModel implements StreamEffects {
       }
       for (Operation operation : entry.operations()) {
         assertThat(entry.timeMs()).isGreaterThanOrEqualTo(shard.getTimeMs());
-        StreamState stream = streams.computeIfAbsent(operation.stream.name, StreamState::new);
+        Command command = getCommand(operation);
+        String name =
+            command != null ? command.stream() : ((StreamOperation) operation).stream.name;
+        StreamState stream = streams.computeIfAbsent(name, StreamState::new);
         long changeCount = stream.getChangeCount();
-        if (operation.command == null) {
+        if (command == null) {
           machine.runMaintenance(stream, entry.timeMs());
         } else {
-          machine.execute(operation.command, stream, entry.timeMs());
+          machine.execute(command, stream, entry.timeMs());
         }
         assertThat(stream.getChangeCount())
-            .as("change count after %s", operation.command)
+            .as("change count after %s", command)
             .isNotEqualTo(changeCount);
       }
     }
+  }
+
+  private Command getCommand(Operation operation) {
+    return operation instanceof AttemptOperation numbered
+        ? numbered.toCommand(attemptIds.get(numbered.attemptNumber))
+        : ((StreamOperation) operation).command;
   }
 
   List<String> getCommittedRecords(long incarnation) {
@@ -78,5 +90,10 @@ final class LogModel implements StreamEffects {
   public void onPlainRecordsCommitted(
       StreamState stream, long attemptNumber, long offset, RecordBatch records) {
     getCommittedRecords(stream.getIncarnation()).addAll(TestAttempt.toStrings(records));
+  }
+
+  @Override
+  public void onAttemptOpened(StreamState stream, Attempt attempt) {
+    attemptIds.put(attempt.getNumber(), attempt.getId(stream.getName()));
   }
 }

@@ -33,6 +33,7 @@ class RandomizedShardTest {
   /** The highest tail offset that any response has reported, by incarnation. */
   private final Map<Long, Long> reportedTails = new HashMap<>();
 
+  private final Map<AttemptId, AttemptHandle> handles = new HashMap<>();
   private TestShard shard;
   private int responseCount;
 
@@ -83,11 +84,17 @@ class RandomizedShardTest {
 
   private void submitRequest(Request request) {
     Map<Long, Long> earlierTails = request instanceof Query ? Map.copyOf(reportedTails) : Map.of();
+    AttemptHandle handle =
+        request instanceof Command.AttemptCommand command
+            ? handles.computeIfAbsent(command.attempt(), id -> new AttemptHandle())
+            : null;
     shard
         .getLeader()
         .replica
         .submit(
             request,
+            request.getRoutingHash(),
+            handle,
             response -> {
               responseCount++;
               if (response instanceof Response.Written written) {

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  */
 public final class ShardBenchmark {
   private static final int COMMANDS_PER_ENTRY = 250;
-  private static final int ENTRIES_PER_ROUND = 10_000;
+  private static final int ENTRIES_PER_ROUND = 8_000;
   private static final long NANOS_PER_ENTRY = 300_000;
   private static final String RECORD =
       "{\"w\":\"0123456789abcdef\",\"s\":12,\"t\":\"" + "x".repeat(67) + "\",\"c\":\"01234567\"}";

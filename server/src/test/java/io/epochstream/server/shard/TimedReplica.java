@@ -28,6 +28,9 @@ import java.util.random.RandomGenerator;
 final class TimedReplica implements EventLoop, ReplicaGroup, BlockingExecutor {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
+  /** The one shard stands for all shards of a cluster of three nodes. */
+  private static final int SHARD_COUNT = 6;
+
   final ShardReplica replica;
   final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -42,7 +45,12 @@ final class TimedReplica implements EventLoop, ReplicaGroup, BlockingExecutor {
   private record Timer(long dueNanos, Runnable task) {}
 
   TimedReplica() {
-    ReplicaSettings settings = ReplicaSettings.DEFAULT.withMemoryBudgetBytes(4L << 30);
+    ReplicaSettings defaults = ReplicaSettings.DEFAULT;
+    ReplicaSettings settings =
+        defaults
+            .withMemoryBudgetBytes(1L << 30)
+            .withWriteThresholds(
+                SHARD_COUNT * defaults.writeBatchBytes(), defaults.writeIntervalMs());
     var context =
         new ShardContext(this, new DiscardingStore(), this, this, settings, () -> Long.MAX_VALUE);
     replica = ShardReplica.open(context, new ShardRoute(0, 0, StreamHash.END, List.of(1)));

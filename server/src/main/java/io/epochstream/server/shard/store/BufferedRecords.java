@@ -1,10 +1,16 @@
 package io.epochstream.server.shard.store;
 
+import com.google.common.collect.Lists;
 import io.epochstream.protocol.RecordBatch;
 import java.util.List;
 
 /** An immutable copy of an attempt's records in memory, from {@code firstSequence} on. */
-public record BufferedRecords(long firstSequence, List<RecordBatch> batches) {
+public record BufferedRecords(long firstSequence, List<RecordRun> runs) {
   /** Describes an attempt whose records are all in the store. */
   public static final BufferedRecords NONE = new BufferedRecords(Long.MAX_VALUE, List.of());
+
+  /** Returns a view of the runs that gathers a run's bytes on each access. */
+  public List<RecordBatch> batches() {
+    return Lists.transform(runs, RecordRun::toBatch);
+  }
 }

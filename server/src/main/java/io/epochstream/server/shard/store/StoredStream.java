@@ -41,4 +41,15 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
       KeyValueReader reader, StreamId stream, String producer) {
     return reader.get(Table.STATE, stream.getProducerKey(RowKind.IDLE_PRODUCER, producer));
   }
+
+  /** Reads the names of the streams and tombstones with {@code hash}. Blocks. */
+  public static List<String> readNames(KeyValueReader reader, long hash) {
+    List<String> names = new ArrayList<>();
+    reader.scan(
+        Table.STATE,
+        RowKind.STREAM.createKey(hash),
+        RowKind.STREAM.createKey(hash + 1),
+        (key, value) -> names.add(RowKind.getName(key, 0)));
+    return names;
+  }
 }

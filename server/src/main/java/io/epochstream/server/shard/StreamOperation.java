@@ -1,0 +1,41 @@
+package io.epochstream.server.shard;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.wire.RequestCodec;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation that names its stream: a command as on the wire, or the maintenance of a stream
+ * whose deadline has passed.
+ */
+final class StreamOperation extends Operation {
+  static final int COMMAND_TAG = 1;
+  static final int MAINTENANCE_TAG = 2;
+
+  final CachedStream stream;
+
+  /** Null for maintenance. */
+  final @Nullable Command command;
+
+  StreamOperation(CachedStream stream, @Nullable Command command) {
+    this.stream = stream;
+    this.command = command;
+  }
+
+  static StreamOperation readFrom(int tag, ByteBuf input, ShardEntry.StreamLookup lookup) {
+    Command command = tag == COMMAND_TAG ? RequestCodec.readCommand(input) : null;
+    String name = command != null ? command.stream() : Fields.readString(input);
+    return new StreamOperation(lookup.getStream(name, command), command);
+  }
+
+  @Override
+  void writeTo(ByteBuf output) {
+    if (command != null) {
+      RequestCodec.writeCommand(output.writeByte(COMMAND_TAG), command);
+    } else {
+      Fields.writeString(output.writeByte(MAINTENANCE_TAG), stream.name);
+    }
+  }
+}
