@@ -10,7 +10,6 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private final Runnable onClosed;
   private final Cancellable subscription;
   private final Set<TailCursor> cursors = new LinkedHashSet<>(2);
-  private final Map<AttemptKey, Long> stagedCounts = new LinkedHashMap<>(2);
+  private final AttemptCounts stagedCounts = new AttemptCounts();
   private final Map<Query, List<Consumer<Page>>> pendingReads = new HashMap<>(2);
 
   /** A copy of {@link #cursors} to iterate over, since listeners open and cancel cursors. */
@@ -67,7 +66,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     return nextOffset;
   }
 
-  Map<AttemptKey, Long> getStagedCounts() {
+  AttemptCounts getStagedCounts() {
     return stagedCounts;
   }
 
@@ -135,7 +134,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   public void onChange(StreamChange change) {
     if (change instanceof StreamChange.Staged staged) {
       AttemptKey key = new AttemptKey(staged.producer(), staged.epoch());
-      stagedCounts.put(key, staged.sequence() + staged.records().getRecordCount());
+      stagedCounts.setCount(key, staged.sequence() + staged.records().getRecordCount());
       var event =
           new TailEvent.Provisional(
               stream, key.producer(), key.epoch(), staged.sequence(), staged.records());
@@ -144,7 +143,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       applyCommit(committed);
     } else if (change instanceof StreamChange.Withdrawn withdrawn) {
       AttemptKey key = new AttemptKey(withdrawn.producer(), withdrawn.epoch());
-      stagedCounts.remove(key);
+      stagedCounts.removeAttempt(key);
       var event = new TailEvent.Withdraw(stream, key.producer(), key.epoch());
       getCursors().forEach(cursor -> cursor.onWithdrawn(key, event));
     } else if (change instanceof StreamChange.Ended ended) {
@@ -161,7 +160,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       return;
     }
     AttemptKey key = new AttemptKey(change.producer(), change.epoch());
-    stagedCounts.remove(key);
+    stagedCounts.removeAttempt(key);
     nextOffset = change.offset() + change.recordCount();
     var commit =
         new TailEvent.Commit(
@@ -183,7 +182,8 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     end = endReason == null ? null : new TailEvent.End(stream, nextOffset, endReason);
     stagedCounts.clear();
     for (StreamChange.StagedAttempt attempt : change.attempts()) {
-      stagedCounts.put(new AttemptKey(attempt.producer(), attempt.epoch()), attempt.recordCount());
+      stagedCounts.setCount(
+          new AttemptKey(attempt.producer(), attempt.epoch()), attempt.recordCount());
     }
     getCursors().forEach(cursor -> cursor.onSnapshot(info));
   }

@@ -7,9 +7,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +26,7 @@ public final class TailCursor implements Cancellable {
   private final EventLoop loop;
   private final StreamFeed feed;
   private final TailListener listener;
-  private final Map<AttemptKey, Long> deliveredCounts = new LinkedHashMap<>(2);
+  private final AttemptCounts deliveredCounts = new AttemptCounts();
 
   private TailPosition position;
 
@@ -159,7 +156,7 @@ public final class TailCursor implements Cancellable {
 
   void onStaged(AttemptKey key, TailEvent.Provisional event) {
     if (acceptsLiveEvents()
-        && deliveredCounts.getOrDefault(key, 0L) == event.sequence()
+        && deliveredCounts.getCount(key) == event.sequence()
         && (outcomesDelivered || event.sequence() > 0)) {
       deliverProvisional(key, event);
     } else {
@@ -169,7 +166,8 @@ public final class TailCursor implements Cancellable {
 
   void onCommitted(AttemptKey key, TailEvent.Commit commit, TailEvent.@Nullable Records records) {
     boolean contiguous = acceptsLiveEvents() && position.offset() == commit.offset();
-    if (contiguous && deliveredCounts.remove(key, commit.recordCount())) {
+    if (contiguous && deliveredCounts.getCount(key) == commit.recordCount()) {
+      deliveredCounts.removeAttempt(key);
       position = new TailPosition(position.incarnation(), commit.offset() + commit.recordCount());
       deliver(commit);
     } else if (contiguous && records != null) {
@@ -185,7 +183,7 @@ public final class TailCursor implements Cancellable {
   void onWithdrawn(AttemptKey key, TailEvent.Withdraw event) {
     if (!acceptsLiveEvents()) {
       outcomesDelivered = false;
-    } else if (deliveredCounts.remove(key) != null) {
+    } else if (deliveredCounts.removeAttempt(key)) {
       deliver(event);
     }
   }
@@ -232,28 +230,27 @@ public final class TailCursor implements Cancellable {
     // Every committed attempt has left deliveredCounts, so one that is not visible was withdrawn.
     if (!outcomesDelivered) {
       outcomesDelivered = true;
-      for (AttemptKey key : List.copyOf(deliveredCounts.keySet())) {
-        if (!feed.getStagedCounts().containsKey(key)) {
-          deliveredCounts.remove(key);
+      for (AttemptKey key : deliveredCounts.listAttempts()) {
+        if (feed.getStagedCounts().getCount(key) == 0) {
+          deliveredCounts.removeAttempt(key);
           deliver(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
         }
       }
     }
-    feed.getStagedCounts()
-        .forEach(
-            (key, stagedCount) -> {
-              long sequence = deliveredCounts.getOrDefault(key, 0L);
-              if (sequence < stagedCount && pendingRequestCount < MAX_CONCURRENT_STAGED_READS) {
-                readPage(
-                    new Query.ReadStaged(
-                        feed.getStream(),
-                        position.incarnation(),
-                        key.producer(),
-                        key.epoch(),
-                        sequence,
-                        PAGE_BYTES));
-              }
-            });
+    for (AttemptKey key : feed.getStagedCounts().listAttempts()) {
+      long stagedCount = feed.getStagedCounts().getCount(key);
+      long sequence = deliveredCounts.getCount(key);
+      if (sequence < stagedCount && pendingRequestCount < MAX_CONCURRENT_STAGED_READS) {
+        readPage(
+            new Query.ReadStaged(
+                feed.getStream(),
+                position.incarnation(),
+                key.producer(),
+                key.epoch(),
+                sequence,
+                PAGE_BYTES));
+      }
+    }
     if (pendingRequestCount == 0) {
       reportCaughtUp();
       TailEvent.End end = feed.getEnd();
@@ -313,8 +310,8 @@ public final class TailCursor implements Cancellable {
         && position.incarnation() == feed.getIncarnation()) {
       AttemptKey key = new AttemptKey(staged.producer(), staged.epoch());
       // Records that the feed has not announced yet are left to its live events.
-      long announcedCount = feed.getStagedCounts().getOrDefault(key, 0L) - staged.sequence();
-      if (announcedCount > 0 && deliveredCounts.getOrDefault(key, 0L) == staged.sequence()) {
+      long announcedCount = feed.getStagedCounts().getCount(key) - staged.sequence();
+      if (announcedCount > 0 && deliveredCounts.getCount(key) == staged.sequence()) {
         deliverProvisional(key, truncateEvent(staged, announcedCount));
       }
     }
@@ -332,15 +329,13 @@ public final class TailCursor implements Cancellable {
 
   private void deliverProvisional(AttemptKey key, TailEvent.Provisional event) {
     if (event.records().getRecordCount() > 0) {
-      deliveredCounts.put(key, event.sequence() + event.records().getRecordCount());
+      deliveredCounts.setCount(key, event.sequence() + event.records().getRecordCount());
       deliver(event);
     }
   }
 
   private void deliverRecords(TailEvent.Records event) {
-    if (!deliveredCounts.isEmpty()) {
-      deliveredCounts.remove(new AttemptKey(event.producer(), event.epoch()));
-    }
+    deliveredCounts.removeAttempt(new AttemptKey(event.producer(), event.epoch()));
     position =
         new TailPosition(position.incarnation(), event.offset() + event.records().getRecordCount());
     deliver(event);

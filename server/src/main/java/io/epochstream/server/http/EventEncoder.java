@@ -1,114 +1,164 @@
 package io.epochstream.server.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstream.client.tail.TailEvent;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the {@code event} and {@code data} lines of {@code /v1/events}, once for all readers on a
- * loop.
+ * loop. It writes JSON directly, since Jackson cannot embed raw UTF-8 without decoding it.
  */
 final class EventEncoder {
-  private final EventLoop loop;
+  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int MIN_LARGE_ENCODING_BYTES = 4 << 10;
+  private static final int MANY_READERS = 16;
 
-  /** The encodings made since the loop last ran its tasks. An event's fan-out ends before then. */
-  private @Nullable IdentityHashMap<TailEvent, ByteBuf> encodings;
+  private static final byte[] PROVISIONAL_EVENT = encodeEventStart("provisional");
+  private static final byte[] RECORDS_EVENT = encodeEventStart("records");
+  private static final byte[] COMMIT_EVENT = encodeEventStart("commit");
+  private static final byte[] PRODUCER = encodeFieldStart("producer");
+  private static final byte[] EPOCH = encodeFieldStart("epoch");
+  private static final byte[] SEQUENCE = encodeFieldStart("sequence");
+  private static final byte[] OFFSET = encodeFieldStart("offset");
+  private static final byte[] RECORDS = encodeFieldStart("records");
+  private static final byte[] RECORD_COUNT = encodeFieldStart("recordCount");
+  private static final byte[] DEFAULT_PRODUCER = JsonReplies.serialize(AttemptId.DEFAULT_PRODUCER);
+
+  private final EventLoop loop;
+  private final ByteBuf output = Unpooled.buffer();
+
+  /**
+   * Those made since the loop last ran its tasks. Readers that share a page each get all of its
+   * events in turn, so {@link #lastEvent} does not cover them.
+   */
+  private final IdentityHashMap<TailEvent, byte[]> largeEncodings = new IdentityHashMap<>();
+
+  private @Nullable TailEvent lastEvent;
+  private byte[] lastEncoding = {};
+  private int lastEventReaderCount;
 
   EventEncoder(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Returns a buffer that the caller must copy or retain before it returns to the loop. */
-  ByteBuf getEncoding(TailEvent event, ContentKind kind) {
-    if (encodings == null) {
-      IdentityHashMap<TailEvent, ByteBuf> batch = new IdentityHashMap<>();
-      loop.execute(
-          () -> {
-            encodings = null;
-            batch.values().forEach(ByteBuf::release);
-          });
-      encodings = batch;
+  /**
+   * Returns an array that the caller must not modify.
+   *
+   * @param quotedName the event's stream name as a JSON string
+   */
+  @SuppressWarnings("ReferenceEquality") // Cursors share an event by identity.
+  byte[] getEncoding(TailEvent event, byte[] quotedName, ContentKind kind) {
+    if (event != lastEvent) {
+      byte[] known = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
+      lastEncoding = known != null ? known : encodeEvent(event, quotedName, kind);
+      lastEvent = event;
+      lastEventReaderCount = 0;
     }
-    return encodings.computeIfAbsent(event, unused -> encodeEvent(event, kind));
+    lastEventReaderCount++;
+    return lastEncoding;
   }
 
-  private static ByteBuf encodeEvent(TailEvent event, ContentKind kind) {
-    EventBuilder builder;
+  /** Returns whether the last encoded event has already gone to many other readers. */
+  boolean hasManyReaders() {
+    return lastEventReaderCount > MANY_READERS;
+  }
+
+  private byte[] encodeEvent(TailEvent event, byte[] quotedName, ContentKind kind) {
+    output.clear();
+    writeFields(event, quotedName, kind);
+    byte[] encoding = ByteBufUtil.getBytes(output.writeByte('}').writeByte('\n'));
+    if (encoding.length >= MIN_LARGE_ENCODING_BYTES) {
+      if (largeEncodings.isEmpty()) {
+        loop.execute(this::releaseLargeEncodings);
+      }
+      largeEncodings.put(event, encoding);
+    }
+    return encoding;
+  }
+
+  private void releaseLargeEncodings() {
+    largeEncodings.clear();
+    lastEvent = null;
+    lastEncoding = new byte[0];
+    output.clear().capacity(Math.min(output.capacity(), BUFFER_BYTES));
+  }
+
+  private void writeFields(TailEvent event, byte[] quotedName, ContentKind kind) {
     if (event instanceof TailEvent.Provisional staged) {
-      builder =
-          new EventBuilder("provisional", event)
-              .putAttempt(staged.producer(), staged.epoch())
-              .putNumber("sequence", staged.sequence())
-              .putRecords(staged.records(), kind);
+      output.writeBytes(PROVISIONAL_EVENT).writeBytes(quotedName);
+      writeAttempt(staged.producer(), staged.epoch());
+      writeNumber(SEQUENCE, staged.sequence());
+      writeRecords(staged.records(), kind);
     } else if (event instanceof TailEvent.Records records) {
-      builder =
-          new EventBuilder("records", event)
-              .putNumber("offset", records.offset())
-              .putAttempt(records.producer(), records.epoch())
-              .putRecords(records.records(), kind);
+      output.writeBytes(RECORDS_EVENT).writeBytes(quotedName);
+      writeNumber(OFFSET, records.offset());
+      writeAttempt(records.producer(), records.epoch());
+      writeRecords(records.records(), kind);
     } else if (event instanceof TailEvent.Commit commit) {
-      builder =
-          new EventBuilder("commit", event)
-              .putAttempt(commit.producer(), commit.epoch())
-              .putNumber("offset", commit.offset())
-              .putNumber("recordCount", commit.recordCount());
+      output.writeBytes(COMMIT_EVENT).writeBytes(quotedName);
+      writeAttempt(commit.producer(), commit.epoch());
+      writeNumber(OFFSET, commit.offset());
+      writeNumber(RECORD_COUNT, commit.recordCount());
     } else if (event instanceof TailEvent.Withdraw withdraw) {
-      builder =
-          new EventBuilder("withdraw", event).putAttempt(withdraw.producer(), withdraw.epoch());
+      output.writeBytes(encodeEventStart("withdraw")).writeBytes(quotedName);
+      writeAttempt(withdraw.producer(), withdraw.epoch());
     } else if (event instanceof TailEvent.End end) {
-      builder =
-          new EventBuilder("end", event)
-              .putNumber("offset", end.offset())
-              .putString("reason", end.reason());
+      output.writeBytes(encodeEventStart("end")).writeBytes(quotedName);
+      writeNumber(OFFSET, end.offset());
+      RecordFormats.writeJsonString(output.writeBytes(encodeFieldStart("reason")), end.reason());
     } else if (event instanceof TailEvent.CaughtUp caughtUp) {
-      builder = new EventBuilder("caught-up", event).putNumber("offset", caughtUp.offset());
+      output.writeBytes(encodeEventStart("caught-up")).writeBytes(quotedName);
+      writeNumber(OFFSET, caughtUp.offset());
     } else {
-      builder = new EventBuilder("reset", event);
+      output.writeBytes(encodeEventStart("reset")).writeBytes(quotedName);
     }
-    return builder.writeText("}\n").output;
   }
 
-  /** Writes a JSON object directly, since Jackson cannot embed raw UTF-8 without decoding it. */
-  private static final class EventBuilder {
-    final ByteBuf output = ByteBufAllocator.DEFAULT.ioBuffer(512);
-
-    EventBuilder(String eventName, TailEvent event) {
-      writeText("event: " + eventName + "\ndata: {\"stream\":");
-      RecordFormats.writeJsonString(output, event.stream());
+  private void writeAttempt(String producer, Epoch epoch) {
+    output.writeBytes(PRODUCER);
+    if (producer.equals(AttemptId.DEFAULT_PRODUCER)) {
+      output.writeBytes(DEFAULT_PRODUCER);
+    } else {
+      RecordFormats.writeJsonString(output, producer);
     }
+    writeDigits(output.writeBytes(EPOCH).writeByte('['), epoch.run());
+    writeDigits(output.writeByte(','), epoch.task());
+    writeDigits(output.writeByte(','), epoch.attempt());
+    output.writeByte(']');
+  }
 
-    EventBuilder putAttempt(String producer, Epoch epoch) {
-      return putString("producer", producer)
-          .writeText(
-              ",\"epoch\":[" + epoch.run() + "," + epoch.task() + "," + epoch.attempt() + "]");
-    }
+  private void writeNumber(byte[] fieldStart, long value) {
+    writeDigits(output.writeBytes(fieldStart), value);
+  }
 
-    EventBuilder putNumber(String name, long value) {
-      return writeText(",\"" + name + "\":" + value);
-    }
+  private void writeRecords(RecordBatch records, ContentKind kind) {
+    output.writeBytes(RECORDS).ensureWritable(records.getSizeBytes() + 4);
+    RecordFormats.writeSingleLineArray(output, records, kind);
+  }
 
-    EventBuilder putString(String name, String value) {
-      RecordFormats.writeJsonString(writeText(",\"" + name + "\":").output, value);
-      return this;
+  /** Writes {@code value}, which must not be negative, in decimal. */
+  private static void writeDigits(ByteBuf output, long value) {
+    if (value >= 10) {
+      writeDigits(output, value / 10);
     }
+    output.writeByte((int) ('0' + value % 10));
+  }
 
-    EventBuilder putRecords(RecordBatch records, ContentKind kind) {
-      writeText(",\"records\":").output.ensureWritable(records.getSizeBytes() + 4);
-      RecordFormats.writeSingleLineArray(output, records, kind);
-      return this;
-    }
+  private static byte[] encodeEventStart(String name) {
+    return ("event: " + name + "\ndata: {\"stream\":").getBytes(UTF_8);
+  }
 
-    EventBuilder writeText(String text) {
-      output.writeCharSequence(text, US_ASCII);
-      return this;
-    }
+  private static byte[] encodeFieldStart(String name) {
+    return (",\"" + name + "\":").getBytes(UTF_8);
   }
 }

@@ -29,7 +29,7 @@ final class EventId {
   /** The header, and then the text of each stream's entry. */
   private final String[] parts;
 
-  private @Nullable String text;
+  private byte @Nullable [] encodedField;
 
   EventId(List<String> sortedStreams) {
     var hasher = Hashing.murmur3_32_fixed().newHasher();
@@ -66,13 +66,18 @@ final class EventId {
             + "."
             + Long.toString(position.offset(), RADIX)
             + (ended ? "!" : "");
-    text = null;
+    encodedField = null;
+  }
+
+  /** Returns the {@code id} line, and the blank line that ends an event. */
+  byte[] getEncodedField() {
+    if (encodedField == null) {
+      encodedField = ("id: " + getText() + "\n\n").getBytes(UTF_8);
+    }
+    return encodedField;
   }
 
   String getText() {
-    if (text == null) {
-      text = String.join("~", parts);
-    }
-    return text;
+    return String.join("~", parts);
   }
 }

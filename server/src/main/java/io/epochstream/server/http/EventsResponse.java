@@ -12,6 +12,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.server.http.FlushScheduler.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -110,9 +111,7 @@ final class EventsResponse {
   }
 
   private void writeId() {
-    writer.writeText("id: ");
-    writer.writeText(eventId.getText());
-    writer.writeText("\n\n");
+    writer.writeBytes(eventId.getEncodedField());
   }
 
   private void sendFailure(@Nullable String stream, Response.Refused refusal) {
@@ -129,7 +128,8 @@ final class EventsResponse {
     ObjectNode problem =
         JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal).put("stream", stream);
     writer.writeText("event: failure\ndata: ");
-    writer.getBuffer().writeBytes(JsonReplies.serialize(problem)).writeByte('\n');
+    writer.writeBytes(JsonReplies.serialize(problem));
+    writer.writeText("\n");
     if (readyCount == cursors.size()) {
       writeId();
     } else {
@@ -141,12 +141,14 @@ final class EventsResponse {
   private final class StreamListener implements TailListener {
     private final int streamIndex;
     private final int cursorIndex;
+    private final byte[] quotedName;
     private final TextEventAligner textAligner = new TextEventAligner();
     private ContentKind kind = ContentKind.JSON;
 
     StreamListener(int streamIndex, int cursorIndex) {
       this.streamIndex = streamIndex;
       this.cursorIndex = cursorIndex;
+      this.quotedName = JsonReplies.serialize(streams.get(streamIndex));
     }
 
     @Override
@@ -178,18 +180,19 @@ final class EventsResponse {
       if (event instanceof TailEvent.CaughtUp && !reportsCaughtUp) {
         return;
       }
-      writer.writeShared(
+      writer.writeBytes(
           encoder.getEncoding(
-              kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event, kind));
+              kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event, quotedName, kind));
       if (event instanceof TailEvent.Provisional) {
         writeId();
-        writer.requestCoalescedFlush();
+        writer.requestCoalescedFlush(
+            encoder.hasManyReaders() ? Priority.BULK : Priority.PROVISIONAL);
         return;
       }
       boolean ended = event instanceof TailEvent.End;
       eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), ended);
       writeId();
-      writer.requestFlush();
+      writer.requestFlush(encoder.hasManyReaders() ? Priority.BULK : Priority.URGENT);
       if (ended && ++endedCount == cursors.size()) {
         writer.finish();
       }

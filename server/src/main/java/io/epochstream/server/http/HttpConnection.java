@@ -66,7 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
-    idleSinceNanos = gateway.getLoop().nanoTime();
+    restartTimeout();
     checkTimeout();
     gateway.addConnection(this);
   }
@@ -260,7 +260,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       getContext().writeAndFlush(lastPart, getContext().voidPromise());
     }
     exchange = null;
-    idleSinceNanos = gateway.getLoop().nanoTime();
+
     dispatchRequests();
     updateReading();
   }
@@ -275,9 +275,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (exchange != null) {
-      exchange.onWritabilityChanged();
-    }
+
     dispatchRequests();
     updateReading();
   }
@@ -302,8 +300,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  void restartTimeout() {
+    idleSinceNanos = gateway.getLoop().nanoTime();
+  }
+
   private void checkTimeout() {
-    long idleNanos = exchange == null ? gateway.getLoop().nanoTime() - idleSinceNanos : 0;
+    long idleNanos =
+        exchange == null || exchange.isFinished()
+            ? gateway.getLoop().nanoTime() - idleSinceNanos
+            : 0;
     long remainingNanos = gateway.getSettings().requestTimeout().toNanos() - idleNanos;
     if (remainingNanos > 0) {
       timeoutTimer = gateway.getLoop().schedule(remainingNanos, this::checkTimeout);

@@ -42,7 +42,7 @@ public final class HttpExchange {
   private final IncomingRequest request;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private final List<Cancellable> resources = new ArrayList<>(0);
-  private Runnable writabilityListener = () -> {};
+
   private Consumer<Response.Refused> abortHandler = this::sendRefusal;
   private boolean finished;
   private boolean hasDeadline;
@@ -118,18 +118,32 @@ public final class HttpExchange {
             EmptyHttpHeaders.INSTANCE));
   }
 
-  /** Writes the headers of a 200 response of unknown length, without a flush. */
-  void beginStreamingResponse() {
+  /**
+   * Writes the headers of a 200 response of unknown length, without a flush, and frees the
+   * request's and the response's headers.
+   *
+   * @return whether the caller must frame the body in chunks
+   */
+  boolean beginStreamingResponse() {
     // nginx proxies with HTTP/1.0 by default, where only a close can end such a body.
-    if (request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-      HttpUtil.setKeepAlive(request.getHead(), false);
-    } else {
+    boolean chunked = !request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0);
+    if (chunked) {
       responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    } else {
+      HttpUtil.setKeepAlive(request.getHead(), false);
     }
     setConnectionHeader();
     getContext()
         .write(
             new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders));
+    responseHeaders.clear();
+    request.discardHeaders();
+    return chunked;
+  }
+
+  /** Ends a streaming response after {@link #markFinished}, once its body has been written. */
+  void endStreamingResponse() {
+    connection.finishResponse(request, LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
   private void setConnectionHeader() {
@@ -147,8 +161,16 @@ public final class HttpExchange {
     }
   }
 
+  boolean isFinished() {
+    return finished;
+  }
+
+  /**
+   * Releases the resources, and starts the timeout within which the client must read the response.
+   */
   void markFinished() {
     finished = true;
+    connection.restartTimeout();
     resources.forEach(Cancellable::cancel);
     resources.clear();
   }
@@ -241,14 +263,6 @@ public final class HttpExchange {
   /** Replaces the problem response, for use once the headers are sent. */
   void setAbortHandler(Consumer<Response.Refused> handler) {
     abortHandler = handler;
-  }
-
-  void setWritabilityListener(Runnable listener) {
-    writabilityListener = listener;
-  }
-
-  void onWritabilityChanged() {
-    writabilityListener.run();
   }
 
   ChannelHandlerContext getContext() {

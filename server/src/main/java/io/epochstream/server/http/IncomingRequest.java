@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Locale;
@@ -106,6 +107,13 @@ public final class IncomingRequest {
 
   void appendBody(ByteBuf content) {
     body.writeBytes(content);
+  }
+
+  /** Drops all headers but the one that decides whether the connection stays open. */
+  void discardHeaders() {
+    boolean keepAlive = HttpUtil.isKeepAlive(head);
+    head.headers().clear();
+    HttpUtil.setKeepAlive(head, keepAlive);
   }
 
   void discardBody() {

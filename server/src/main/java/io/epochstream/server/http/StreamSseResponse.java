@@ -15,13 +15,19 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.server.http.FlushScheduler.Priority;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code live=sse} response of the Durable Streams protocol. A data event and its control event
- * share one buffer, because a client that gets only the first delivers that data again on resume.
+ * are flushed together, because a client that gets only the first delivers that data again on
+ * resume.
  */
 final class StreamSseResponse implements TailListener {
   private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n|\r|\n");
@@ -89,7 +95,7 @@ final class StreamSseResponse implements TailListener {
     if (ended) {
       writer.finish();
     } else {
-      writer.requestFlush();
+      writer.requestFlush(Priority.URGENT);
     }
   }
 
@@ -101,24 +107,25 @@ final class StreamSseResponse implements TailListener {
   private void writeData(RecordBatch records) {
     writer.writeText("event: data\ndata:");
     switch (kind) {
-      case JSON -> RecordFormats.writeSingleLineArray(writer.getBuffer(), records, kind);
+      case JSON -> {
+        ByteBuf array = Unpooled.buffer(records.getSizeBytes() + 2);
+        RecordFormats.writeSingleLineArray(array, records, kind);
+        writer.writeBytes(ByteBufUtil.getBytes(array));
+      }
       case TEXT -> writeLines(RecordFormats.concatenate(aligner.alignRecords(records)));
       case BINARY ->
-          writer
-              .getBuffer()
-              .writeBytes(Base64.getEncoder().encode(RecordFormats.concatenate(records)));
+          writer.writeBytes(Base64.getEncoder().encode(RecordFormats.concatenate(records)));
     }
     writer.writeText("\n\n");
   }
 
   /** Gives each line its own data field. A parser drops one leading space, so that is doubled. */
   private void writeLines(byte[] text) {
-    String separator = "";
-    for (String line : LINE_SPLITTER.split(new String(text, UTF_8))) {
-      writer.writeText(line.startsWith(" ") ? separator + " " : separator);
-      writer.writeText(line);
-      separator = "\ndata:";
-    }
+    writer.writeText(
+        LINE_SPLITTER
+            .splitToStream(new String(text, UTF_8))
+            .map(line -> line.startsWith(" ") ? " " + line : line)
+            .collect(Collectors.joining("\ndata:")));
   }
 
   private TailCursor getCursor() {

@@ -1,0 +1,93 @@
+package io.epochstream.client.tail;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Epoch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A positive record count for each of some attempts.
+ *
+ * <p>Most streams have one running attempt. The last updated one is therefore kept in fields, where
+ * each of its records costs one cache miss and no allocation.
+ */
+final class AttemptCounts {
+  private @Nullable String latestProducer;
+  private long latestRun;
+  private long latestTask;
+  private long latestAttempt;
+  private long latestCount;
+  private @Nullable Map<AttemptKey, Long> otherCounts;
+
+  /** Returns 0 for an absent attempt. */
+  long getCount(AttemptKey key) {
+    if (isLatest(key)) {
+      return latestCount;
+    }
+    return otherCounts == null ? 0 : otherCounts.getOrDefault(key, 0L);
+  }
+
+  void setCount(AttemptKey key, long count) {
+    if (!isLatest(key)) {
+      replaceLatest(key);
+    }
+    latestCount = count;
+  }
+
+  /** Returns whether the attempt was present. */
+  boolean removeAttempt(AttemptKey key) {
+    if (isLatest(key)) {
+      latestProducer = null;
+      return true;
+    }
+    return otherCounts != null && otherCounts.remove(key) != null;
+  }
+
+  /** Returns a copy of the attempts, least recently updated first. */
+  List<AttemptKey> listAttempts() {
+    List<AttemptKey> keys =
+        otherCounts == null ? new ArrayList<>(1) : new ArrayList<>(otherCounts.keySet());
+    if (latestProducer != null) {
+      keys.add(createLatestKey(latestProducer));
+    }
+    return keys;
+  }
+
+  void clear() {
+    latestProducer = null;
+    otherCounts = null;
+  }
+
+  private boolean isLatest(AttemptKey key) {
+    Epoch epoch = key.epoch();
+    return epoch.task() == latestTask
+        && epoch.attempt() == latestAttempt
+        && epoch.run() == latestRun
+        && key.producer().equals(latestProducer);
+  }
+
+  private void replaceLatest(AttemptKey key) {
+    removeAttempt(key);
+    if (latestProducer != null) {
+      if (otherCounts == null) {
+        otherCounts = new LinkedHashMap<>();
+      }
+      otherCounts.put(createLatestKey(latestProducer), latestCount);
+    }
+    // The shared constant stays in the CPU cache.
+    latestProducer =
+        key.producer().equals(AttemptId.DEFAULT_PRODUCER)
+            ? AttemptId.DEFAULT_PRODUCER
+            : key.producer();
+    latestRun = key.epoch().run();
+    latestTask = key.epoch().task();
+    latestAttempt = key.epoch().attempt();
+  }
+
+  private AttemptKey createLatestKey(String producer) {
+    return new AttemptKey(producer, new Epoch(latestRun, latestTask, latestAttempt));
+  }
+}

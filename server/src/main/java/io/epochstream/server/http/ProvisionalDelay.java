@@ -1,0 +1,52 @@
+package io.epochstream.server.http;
+
+import java.util.concurrent.TimeUnit;
+
+/** How long one loop holds a provisional event, so that later ones share its socket write. */
+final class ProvisionalDelay {
+  /**
+   * Holds every event for the maximum delay, for comparison. See journal/sse-write-coalescing.md.
+   */
+  private static final boolean FIXED = Boolean.getBoolean("epochstream.fixedProvisionalDelay");
+
+  private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** At one write per event, these rates take about 1% and 5% of a core. */
+  private static final double MIN_DELAYED_EVENTS_PER_SECOND = 500;
+
+  private static final double FULLY_DELAYED_EVENTS_PER_SECOND = 3_000;
+
+  private final long maxDelayNanos;
+  private long windowStartNanos;
+  private long windowEventCount;
+  private long delayNanos;
+
+  ProvisionalDelay(long maxDelayNanos, long nowNanos) {
+    this.maxDelayNanos = Long.getLong("epochstream.provisionalDelayNanos", maxDelayNanos);
+    this.windowStartNanos = nowNanos;
+  }
+
+  /**
+   * Counts an event and returns its delay, which is 0 on a lightly loaded loop and grows with the
+   * loop's rate of events.
+   *
+   * @param gapNanos the time since its connection's previous one. After a long gap no second event
+   *     is likely to join it, and a delay would save nothing.
+   */
+  long computeDelayNanos(long nowNanos, long gapNanos) {
+    if (FIXED) {
+      return maxDelayNanos;
+    }
+    windowEventCount++;
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos >= RATE_WINDOW_NANOS) {
+      double load =
+          (windowEventCount * 1e9 / elapsedNanos - MIN_DELAYED_EVENTS_PER_SECOND)
+              / (FULLY_DELAYED_EVENTS_PER_SECOND - MIN_DELAYED_EVENTS_PER_SECOND);
+      delayNanos = (long) (maxDelayNanos * Math.max(0, Math.min(1, load)));
+      windowStartNanos = nowNanos;
+      windowEventCount = 0;
+    }
+    return gapNanos < 2 * delayNanos ? delayNanos : 0;
+  }
+}
