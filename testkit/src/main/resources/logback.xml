@@ -7,6 +7,7 @@
     </encoder>
   </appender>
   <logger name="io.netty" level="WARN"/>
+  <logger name="org.apache.kafka" level="ERROR"/>
   <root level="${epochstream.log.level:-INFO}">
     <appender-ref ref="stderr"/>
   </root>

@@ -11,12 +11,11 @@ import io.epochstream.bench.measure.Json;
 import io.epochstream.bench.report.Report;
 import io.epochstream.bench.report.ReportBuilder;
 import io.epochstream.bench.report.RunSamples;
-import io.epochstream.bench.report.Summary;
-import io.epochstream.bench.run.MaxRateSearch;
+import io.epochstream.bench.run.Comparison;
+import io.epochstream.bench.run.RateSeries;
 import io.epochstream.bench.run.RunOptions;
 import io.epochstream.bench.run.WorkloadRun;
 import io.epochstream.bench.schedule.PartitionId;
-import io.epochstream.bench.workload.ProducerGroup;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
@@ -76,8 +75,27 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--find-max", description = "Searches for the highest appends_per_s that passes.")
   private boolean findsMax;
 
-  @Option(names = "--target", paramLabel = "NAME", description = "The system under test.")
-  private String target = "epochstream";
+  @Option(
+      names = "--start-rate",
+      paramLabel = "RATES",
+      split = ",",
+      description = "Where --find-max starts, in appends/s: one value, or one per target.")
+  private List<Double> startRates = new ArrayList<>();
+
+  @Option(
+      names = "--rate",
+      paramLabel = "RATES",
+      split = ",",
+      description = "Runs once at each of these total rates, in appends/s.")
+  private List<Double> rates = new ArrayList<>();
+
+  @Option(
+      names = "--target",
+      paramLabel = "NAMES",
+      split = ",",
+      description =
+          "The systems under test, in turn: epochstream, valkey, kafka, kafka-transactional.")
+  private List<String> targets = new ArrayList<>(List.of("epochstream"));
 
   @Option(
       names = "--url",
@@ -150,33 +168,55 @@ final class BenchCommand implements Callable<Integer> {
       for (Path file : files) {
         parts.add(RunSamples.readFile(file));
       }
-      return publishReport(ReportBuilder.buildReport(RunSamples.mergeParts(parts)), List.of());
+      return publishReport(ReportBuilder.buildReport(RunSamples.mergeParts(parts)));
     }
     checkArgument(files.size() == 1, "expected one workload file, but got %s", files);
     WorkloadOverrides overrides =
         new WorkloadOverrides(parseScale(), warmupSeconds, durationSeconds, 1);
     Workload workload = WorkloadParser.parseFile(files.get(0), overrides);
-    RunOptions options = createRunOptions();
-    if (!findsMax) {
-      return publishReport(runWorkload(workload, options), List.of());
+    checkSeriesOptions();
+    if (!isSeries()) {
+      return publishReport(runWorkload(workload, createRunOptions(targets.get(0))));
     }
+    List<RateSeries> series = new ArrayList<>();
+    for (String target : targets) {
+      series.add(
+          new RateSeries(files.get(0), overrides, createRunOptions(target), this::printLine));
+    }
+    List<Double> givenRates = findsMax ? startRates : rates;
+    if (givenRates.isEmpty()) {
+      givenRates = List.of(workload.getAppendsPerSecond());
+    }
+    List<RateSeries.Result> results = new ArrayList<>();
+    for (int i = 0; i < series.size(); i++) {
+      results.add(
+          findsMax
+              ? series.get(i).findMaxRate(givenRates.get(i % givenRates.size()))
+              : series.get(i).runRates(givenRates));
+    }
+    return publishResults(results);
+  }
+
+  private boolean isSeries() {
+    return findsMax || !rates.isEmpty() || targets.size() > 1;
+  }
+
+  private void checkSeriesOptions() {
+    checkArgument(!findsMax || rates.isEmpty(), "--find-max takes --start-rate instead of --rate");
+    checkArgument(findsMax || startRates.isEmpty(), "--start-rate needs --find-max");
     checkArgument(
-        !workload.producers().stream().allMatch(ProducerGroup::fixed),
-        "--find-max needs a producer group with fixed = false");
-    MaxRateSearch.Result result =
-        MaxRateSearch.findMaxRate(
-            (trialNumber, rateFactor) -> {
-              Workload trial =
-                  WorkloadParser.parseFile(files.get(0), overrides.withRateFactor(rateFactor));
-              printLine(
-                  "trial "
-                      + trialNumber
-                      + ": offering "
-                      + Math.round(trial.getAppendsPerSecond())
-                      + " appends/s");
-              return runWorkload(trial, options.withSubdirectory("trial-" + trialNumber));
-            });
-    return publishReport(result.report(), result.trials());
+        startRates.size() <= 1 || startRates.size() == targets.size(),
+        "--start-rate has %s values for %s targets",
+        startRates.size(),
+        targets.size());
+    for (double rate : findsMax ? startRates : rates) {
+      checkArgument(rate > 0 && Double.isFinite(rate), "a rate must be positive, but is %s", rate);
+    }
+    checkArgument(addresses.isEmpty() || targets.size() == 1, "--url allows only one --target");
+    checkArgument(
+        !isSeries() || (startEpochSeconds == null && samplesFile == null),
+        "--start-at and --samples cannot be combined with --find-max, --rate or several targets");
+    targets.forEach(target -> Target.getByName(target).checkInstalled());
   }
 
   private @Nullable Double parseScale() {
@@ -191,16 +231,14 @@ final class BenchCommand implements Callable<Integer> {
     return value;
   }
 
-  private RunOptions createRunOptions() throws IOException {
+  private RunOptions createRunOptions(String target) throws IOException {
     PartitionId partId = PartitionId.parse(part);
     checkArgument(
         partId.count() == 1
             || (!addresses.isEmpty() && startEpochSeconds != null && samplesFile != null),
         "--part %s needs --url, --start-at and --samples",
         part);
-    checkArgument(
-        !findsMax || (startEpochSeconds == null && samplesFile == null),
-        "--find-max cannot be combined with --start-at or --samples");
+
     checkArgument(
         machineCount >= MIN_MACHINE_COUNT,
         "--machines must be at least %s, but is %s",
@@ -260,24 +298,29 @@ final class BenchCommand implements Callable<Integer> {
     return ReportBuilder.buildReport(samples);
   }
 
-  /** Prints the summary, writes the report file and returns the exit code. */
-  private int publishReport(Report report, List<MaxRateSearch.Trial> trials) throws IOException {
-    for (MaxRateSearch.Trial trial : trials) {
-      printLine(
-          "offered %d appends/s, acknowledged %d: %s"
-              .formatted(
-                  Math.round(trial.offeredAppendsPerSecond()),
-                  Math.round(trial.appendsPerSecond()),
-                  trial.limitedBy().isEmpty()
-                      ? "sustained"
-                      : "limited by " + String.join(", ", trial.limitedBy())));
-    }
-    Summary.formatReport(report).lines().forEach(this::printLine);
+  private int publishReport(Report report) throws IOException {
+    return publishResults(
+        List.of(new RateSeries.Result(report.environment().target(), report, List.of())));
+  }
+
+  /** Prints the summaries, writes the report file and returns the exit code. */
+  private int publishResults(List<RateSeries.Result> results) throws IOException {
+    Comparison.formatResults(results).forEach(this::printLine);
     if (reportFile != null) {
-      ObjectNode json = Json.MAPPER.valueToTree(report);
-      Json.writeFile(reportFile, json.putPOJO("trials", trials));
+      List<ObjectNode> json = results.stream().map(RateSeries.Result::toJson).toList();
+      Json.writeFile(reportFile, json.size() == 1 ? json.get(0) : json);
     }
-    return report.hasFailed() ? 1 : report.passed() && report.valid() ? 0 : EXIT_INCONCLUSIVE;
+    int exitCode = 0;
+    for (RateSeries.Result result : results) {
+      Report report = result.report();
+      if (report == null || report.hasFailed()) {
+        return 1;
+      }
+      if (!report.passed() || !report.valid()) {
+        exitCode = EXIT_INCONCLUSIVE;
+      }
+    }
+    return exitCode;
   }
 
   private void printLine(String line) {

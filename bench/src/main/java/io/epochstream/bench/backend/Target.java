@@ -1,17 +1,17 @@
 package io.epochstream.bench.backend;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.testkit.engine.WorkflowEngine;
+import io.epochstream.testkit.history.History;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.ServiceLoader;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * A system under test. The schedule, the checker and the measurements reach it only through this
@@ -20,6 +20,29 @@ import java.util.TreeMap;
 public interface Target {
   /** Returns the value of {@code --target}. */
   String getName();
+
+  /** Returns what the target can run. {@link SupportedWorkload} removes the rest. */
+  default Set<Feature> getFeatures() {
+    return EnumSet.allOf(Feature.class);
+  }
+
+  /** Returns what the user must install before {@link #startServers}, if anything. */
+  default Optional<String> findInstallationError() {
+    return Optional.empty();
+  }
+
+  default void checkInstalled() {
+    findInstallationError()
+        .ifPresent(
+            error -> {
+              throw new IllegalStateException(error);
+            });
+  }
+
+  /** Returns the additions to the class path of the generator processes. */
+  default List<Path> getClientJars() {
+    return List.of();
+  }
 
   /** Returns a target that presents {@code credentials} to running servers, if it supports them. */
   default Target withCredentials(Credentials credentials) {
@@ -32,12 +55,27 @@ public interface Target {
       throws IOException;
 
   /** Uses servers that are already running. */
-  Deployment attachToServers(List<URI> urls);
+  default Deployment attachToServers(List<URI> urls) {
+    throw new IllegalArgumentException(
+        "target " + getName() + " starts its own servers, and does not support --url");
+  }
 
-  /** Opens one worker's client, which shares no connection with another. */
+  /** Opens one worker's client. Only a peer target may share connections between workers. */
   ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls);
 
-  ReaderTransport createReaderTransport(NettyEventLoop loop, Workload workload);
+  ReaderTransport createReaderTransport(NettyEventLoop loop, List<URI> urls, Workload workload);
+
+  /**
+   * Reads every stream of the idle {@code engine} into {@code history}, then runs {@code onDone}.
+   */
+  default void readBack(
+      NettyEventLoop loop,
+      WorkflowEngine engine,
+      History history,
+      long timeoutNanos,
+      Runnable onDone) {
+    engine.readBack(timeoutNanos, onDone);
+  }
 
   /**
    * The shape of a local cluster.
@@ -46,12 +84,8 @@ public interface Target {
    */
   record Topology(int machineCount, int nodeCount) {}
 
+  /** Returns this process's only instance of the target. */
   static Target getByName(String name) {
-    Map<String, Target> targets = new TreeMap<>();
-    ServiceLoader.load(Target.class).forEach(target -> targets.put(target.getName(), target));
-    Target target = targets.get(name);
-    checkArgument(
-        target != null, "unknown target \"%s\"; expected one of %s", name, targets.keySet());
-    return target;
+    return TargetRegistry.getByName(name);
   }
 }

@@ -3,7 +3,9 @@ package io.epochstream.bench.generator;
 import com.google.common.base.Splitter;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.workload.Workload;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,9 +55,14 @@ final class GeneratorJvm {
         Splitter.on(' ')
             .omitEmptyStrings()
             .splitToList(System.getenv().getOrDefault("GENERATOR_JAVA_OPTS", "")));
-    command.addAll(
-        List.of("-cp", System.getProperty("java.class.path"), GeneratorMain.class.getName()));
+    command.addAll(List.of("-cp", createClassPath(plan), GeneratorMain.class.getName()));
     return command;
+  }
+
+  private static String createClassPath(GeneratorPlan plan) {
+    List<String> entries = new ArrayList<>(List.of(System.getProperty("java.class.path")));
+    Target.getByName(plan.target()).getClientJars().forEach(jar -> entries.add(jar.toString()));
+    return String.join(File.pathSeparator, entries);
   }
 
   /** Selects a concurrent collector, because a pause would count as scheduling lag. */

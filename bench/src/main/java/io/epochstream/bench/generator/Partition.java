@@ -44,6 +44,7 @@ final class Partition implements EngineListener {
   private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Workload workload;
+  private final Target target;
   private final NettyEventLoop loop;
   private final Recorder recorder = new Recorder();
   private final History history;
@@ -70,7 +71,7 @@ final class Partition implements EngineListener {
                 .putInt(index)
                 .hash()
                 .asLong());
-    Target target = Target.getByName(plan.target()).withCredentials(plan.credentials());
+    target = Target.getByName(plan.target()).withCredentials(plan.credentials());
     history =
         plan.historyDirectory() == null
             ? History.create(loop::nanoTime)
@@ -87,7 +88,7 @@ final class Partition implements EngineListener {
     ReaderContext context =
         new ReaderContext(
             loop,
-            target.createReaderTransport(loop, workload),
+            target.createReaderTransport(loop, plan.urls(), workload),
             history,
             recorder,
             this::addReaderViolation);
@@ -179,7 +180,7 @@ final class Partition implements EngineListener {
     engine.stopSteps(
         () -> {
           timeout.cancel();
-          engine.readBack(READ_BACK_TIMEOUT_NANOS, this::finishRun);
+          target.readBack(loop, engine, history, READ_BACK_TIMEOUT_NANOS, this::finishRun);
         });
   }
 

@@ -1,97 +1,67 @@
 package io.epochstream.bench.run;
 
-import io.epochstream.bench.report.Report;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the highest {@code appends_per_s} at which a workload passes: doubles or halves the rate
- * until one run passes and one does not, then bisects. A violation ends the search.
+ * Finds the highest rate that a target sustains. Short probes move away from the start rate in
+ * growing steps until the result changes, and then bisect. A run of the full length confirms the
+ * best probe, or else lower rates in growing steps.
  */
-public final class MaxRateSearch {
-  private static final double PRECISION = 1.05;
-  private static final double MIN_RATE_FACTOR = 1.0 / 16;
-  private static final int MAX_TRIAL_COUNT = 20;
+final class MaxRateSearch {
+  static final double PRECISION = 1.05;
+  private static final double FIRST_STEP = 1.2;
+  private static final double MAX_STEP = 2;
+  private static final double MIN_SHARE_OF_START_RATE = 1.0 / 100;
 
-  /** Beyond this share of postponed steps, the workload's slots limit the rate, not the servers. */
-  private static final double MAX_POSTPONED_SHARE = 0.5;
+  /** Runs the workload at {@code rate}, and returns whether that was sustained. */
+  @FunctionalInterface
+  interface TrialRunner {
+    boolean runTrial(double rate) throws IOException, InterruptedException;
+  }
 
   private MaxRateSearch() {}
 
-  /** Runs the workload with its rates multiplied by {@code rateFactor}. */
-  @FunctionalInterface
-  public interface TrialRunner {
-    Report runTrial(int trialNumber, double rateFactor) throws IOException, InterruptedException;
-  }
-
-  /** One run of the search. It counts as sustained if {@code limitedBy} is empty. */
-  public record Trial(
-      double offeredAppendsPerSecond,
-      double appendsPerSecond,
-      @Nullable Double worstWindowP99Ms,
-      @Nullable Double serverCoresUsed,
-      List<String> limitedBy) {}
-
-  /**
-   * The run with a violation, or else the fastest sustained run, or else the last run; and all
-   * trials.
-   */
-  public record Result(Report report, List<Trial> trials) {}
-
-  public static Result findMaxRate(TrialRunner runner) throws IOException, InterruptedException {
-    List<Trial> trials = new ArrayList<>();
-    Report best = null;
-    double passingFactor = 0;
-    double failingFactor = Double.POSITIVE_INFINITY;
-    double factor = 1;
-    while (true) {
-      Report report = runner.runTrial(trials.size() + 1, factor);
-      List<String> limitedBy = findLimitingFactors(report);
-      trials.add(
-          new Trial(
-              report.offeredAppendsPerSecond(),
-              report.appendsPerSecond(),
-              report.worstWindowP99Ms(),
-              report.serverCoresUsed(),
-              limitedBy));
-      if (report.violationCount() > 0) {
-        return new Result(report, trials);
-      }
-      if (limitedBy.isEmpty()) {
-        best = report;
-        passingFactor = factor;
+  /** Returns a sustained rate within {@link #PRECISION} of one that is not, or 0 without any. */
+  static double probeMaxRate(double startRate, TrialRunner runner)
+      throws IOException, InterruptedException {
+    double passingRate = 0;
+    double failingRate = Double.POSITIVE_INFINITY;
+    double rate = startRate;
+    double step = FIRST_STEP;
+    while (failingRate > passingRate * PRECISION && rate >= startRate * MIN_SHARE_OF_START_RATE) {
+      if (runner.runTrial(rate)) {
+        passingRate = rate;
       } else {
-        failingFactor = factor;
+        failingRate = rate;
       }
-      if (failingFactor / passingFactor <= PRECISION
-          || failingFactor <= MIN_RATE_FACTOR
-          || trials.size() == MAX_TRIAL_COUNT) {
-        return new Result(best == null ? report : best, trials);
+      if (passingRate == 0) {
+        rate /= step;
+      } else if (Double.isInfinite(failingRate)) {
+        rate *= step;
+      } else {
+        rate = Math.sqrt(passingRate * failingRate);
       }
-      factor =
-          best == null
-              ? factor / 2
-              : Math.min(2 * passingFactor, Math.sqrt(passingFactor * failingFactor));
+      step = growStep(step);
     }
+    return passingRate;
   }
 
-  private static List<String> findLimitingFactors(Report report) {
-    List<String> factors = new ArrayList<>(report.getMissedLimits());
-    factors.addAll(report.failures());
-    if (report.violationCount() > 0) {
-      factors.add("violations");
+  /** Returns the first sustained rate from {@code probedRate} downwards, or 0 without any. */
+  static double confirmRate(double probedRate, TrialRunner runner)
+      throws IOException, InterruptedException {
+    double rate = probedRate;
+    for (double step = PRECISION;
+        rate > probedRate * MIN_SHARE_OF_START_RATE;
+        step = growStep(step)) {
+      if (runner.runTrial(rate)) {
+        return rate;
+      }
+      rate /= step;
     }
-    if (!report.valid()) {
-      factors.add("generator lag");
-    }
-    Map<String, Long> counts = report.measuredCounts();
-    if (counts.getOrDefault("postponedSteps", 0L)
-        > MAX_POSTPONED_SHARE * counts.getOrDefault("scheduledSteps", 0L)) {
-      factors.add("no free slots in the workload");
-    }
-    return factors;
+    return 0;
+  }
+
+  private static double growStep(double step) {
+    return Math.min(MAX_STEP, step * step);
   }
 }

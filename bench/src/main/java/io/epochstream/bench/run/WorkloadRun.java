@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.epochstream.bench.backend.CpuAllocation;
 import io.epochstream.bench.backend.Deployment;
+import io.epochstream.bench.backend.SupportedWorkload;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.generator.GeneratorPlan;
 import io.epochstream.bench.generator.GeneratorProcesses;
@@ -34,17 +35,40 @@ public final class WorkloadRun {
   private final Workload workload;
   private final RunOptions options;
   private final Consumer<String> progress;
+  private final StatusListener statusListener;
+  private final Target target;
+  private final List<String> unsupportedKeys;
+
+  /** Follows the running load. It may end the run with an exception. */
+  @FunctionalInterface
+  interface StatusListener {
+    StatusListener NONE = (timeline, status, nowNanos) -> {};
+
+    void onStatus(Timeline timeline, GeneratorStatus status, long nowNanos);
+  }
 
   /** Creates a run that passes lines of text to {@code progress}, from several threads. */
   public WorkloadRun(Workload workload, RunOptions options, Consumer<String> progress) {
-    this.workload = workload;
+    this(workload, options, progress, StatusListener.NONE);
+  }
+
+  WorkloadRun(
+      Workload workload,
+      RunOptions options,
+      Consumer<String> progress,
+      StatusListener statusListener) {
+    target = Target.getByName(options.target()).withCredentials(options.credentials());
+    SupportedWorkload supported = SupportedWorkload.of(workload, target);
+    this.workload = supported.workload();
+    this.unsupportedKeys = supported.unsupported();
     this.options = options;
     this.progress = progress;
+    this.statusListener = statusListener;
   }
 
   /** Runs the workload. Temporary server files are kept after a violation or a failure. */
   public RunSamples collectSamples() throws IOException, InterruptedException {
-    Target target = Target.getByName(options.target()).withCredentials(options.credentials());
+
     if (!options.urls().isEmpty()) {
       Instant startTime = options.startTime() == null ? Instant.now() : options.startTime();
       try (Deployment deployment = target.attachToServers(options.urls())) {
@@ -54,6 +78,7 @@ public final class WorkloadRun {
             "bench-" + Long.toString(startTime.toEpochMilli(), Character.MAX_RADIX));
       }
     }
+    target.checkInstalled();
     CpuAllocation cpus =
         CpuAllocation.allocateCores(
             workload.limits().serverCores(), options.topology().machineCount());
@@ -66,6 +91,11 @@ public final class WorkloadRun {
     try (Deployment deployment =
         target.startServers(workload, options.topology(), cpus, directory)) {
       samples = driveLoad(deployment, cpus, "bench");
+    } catch (OverloadDetector.OverloadException e) {
+      if (options.dataDirectory() == null) {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+      throw e;
     }
     if (options.dataDirectory() == null
         && samples.result().violationCount() == 0
@@ -92,6 +122,7 @@ public final class WorkloadRun {
       awaitPreload(generators);
       Timeline timeline = new Timeline(workload, awaitStartTime() + getConnectNanos());
       generators.startLoad(timeline.getWarmupStartNanos());
+      tasks.unsupported.addAll(unsupportedKeys);
       tasks.startTasks(workload, timeline);
       GeneratorResult result = awaitResult(generators, timeline);
       tasks.awaitTasks();
@@ -177,6 +208,7 @@ public final class WorkloadRun {
       Thread.sleep(POLL_INTERVAL_MS);
       GeneratorStatus status = generators.pollStatus();
       printer.addStatus(status, System.nanoTime());
+      statusListener.onStatus(timeline, status, System.nanoTime());
       if (status.result() != null) {
         return status.result();
       }

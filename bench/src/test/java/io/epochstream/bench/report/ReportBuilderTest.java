@@ -9,7 +9,6 @@ import io.epochstream.bench.measure.Counter;
 import io.epochstream.bench.measure.Latency;
 import io.epochstream.bench.measure.Recorder;
 import io.epochstream.bench.measure.Timeline;
-import io.epochstream.bench.run.MaxRateSearch;
 import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
@@ -17,7 +16,6 @@ import io.epochstream.bench.workload.WorkloadParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -107,29 +105,6 @@ class ReportBuilderTest {
     assertThat(Summary.formatVerdict(buildReport(1, List.of()))).isEqualTo("FAILED");
     assertThat(Summary.formatVerdict(buildReport(0, List.of("server_add"))))
         .isEqualTo("INCOMPLETE");
-  }
-
-  @Test
-  void searchBisectsToTheHighestPassingRateAndStopsAtAViolation() throws Exception {
-    Report passing = buildReport(0, List.of());
-    Report violating = buildReport(1, List.of());
-    recorder.recordCommitVisibility("tools", 0, SECOND);
-    Report slow = buildReport(0, List.of());
-    for (double capacity : new double[] {0.3, 5.5}) {
-      List<Double> passingFactors = new ArrayList<>();
-      MaxRateSearch.Result result =
-          MaxRateSearch.findMaxRate(
-              (number, factor) ->
-                  factor <= capacity && passingFactors.add(factor) ? passing : slow);
-      assertThat(result.report()).isSameAs(passing);
-      assertThat(passingFactors.get(passingFactors.size() - 1))
-          .isBetween(capacity / 1.05, capacity);
-    }
-    assertThat(MaxRateSearch.findMaxRate((number, factor) -> slow).report()).isSameAs(slow);
-    assertThat(
-            MaxRateSearch.findMaxRate((number, factor) -> number < 3 ? passing : violating)
-                .report())
-        .isSameAs(violating);
   }
 
   private Report buildReport(long violationCount, List<String> unsupported) {

@@ -77,7 +77,8 @@ public final class EpochStreamTarget implements Target {
 
   /** Readers ask for keep-alives often enough to detect silence within the failover limit. */
   @Override
-  public ReaderTransport createReaderTransport(NettyEventLoop loop, Workload workload) {
+  public ReaderTransport createReaderTransport(
+      NettyEventLoop loop, List<URI> urls, Workload workload) {
     long failoverMs = Math.round(workload.limits().readerFailoverP99Ms());
     return new SseTransport(
         loop,

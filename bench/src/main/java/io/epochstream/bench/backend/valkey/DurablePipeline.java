@@ -1,0 +1,88 @@
+package io.epochstream.bench.backend.valkey;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.netty.NettyEventLoop;
+import io.netty.handler.codec.redis.RedisMessage;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Sends commands to one primary in batches that each end with {@code WAITAOF}, and holds their
+ * responses until that confirms the sync on the primary and one replica. One batch is in flight,
+ * because {@code WAITAOF} blocks the connection anyway, so batches grow with the load. The workers'
+ * buffer budgets bound the queue. Confined to one event loop.
+ */
+final class DurablePipeline {
+  /** The least time between two batches. Each batch costs three syncs and a round trip. */
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final NettyEventLoop loop;
+  private final ValkeyConnection connection;
+  private List<Call> queuedCalls = new ArrayList<>();
+  private List<Call> sentCalls = List.of();
+  private final List<Response> responses = new ArrayList<>();
+  private long nextBatchNanos;
+
+  private record Call(Function<RedisMessage, Response> decoder, Consumer<Response> callback) {}
+
+  /** Valkey has no failover here, so a failed connection ends the run. */
+  DurablePipeline(NettyEventLoop loop, URI primary) {
+    this.loop = loop;
+    nextBatchNanos = loop.nanoTime();
+    connection =
+        new ValkeyConnection(
+            loop,
+            primary,
+            this::handleReply,
+            detail -> {
+              throw new IllegalStateException(detail);
+            });
+  }
+
+  /** Queues a call, and returns the connection, to which the caller adds exactly one command. */
+  ValkeyConnection startCall(
+      Function<RedisMessage, Response> decoder, Consumer<Response> callback) {
+    queuedCalls.add(new Call(decoder, callback));
+    if (queuedCalls.size() == 1 && sentCalls.isEmpty()) {
+      scheduleBatch();
+    }
+    return connection;
+  }
+
+  private void scheduleBatch() {
+    loop.schedule(nextBatchNanos - loop.nanoTime(), this::sendBatch);
+  }
+
+  private void sendBatch() {
+    nextBatchNanos = loop.nanoTime() + BATCH_INTERVAL_NANOS;
+    sentCalls = queuedCalls;
+    queuedCalls = new ArrayList<>();
+    connection.addCommand("WAITAOF", "1", "1", "0");
+    connection.flushCommands();
+  }
+
+  private void handleReply(RedisMessage reply) {
+    if (responses.size() < sentCalls.size()) {
+      responses.add(sentCalls.get(responses.size()).decoder().apply(reply));
+      return;
+    }
+    checkState(
+        Replies.getInteger(reply, 0) == 1 && Replies.getInteger(reply, 1) >= 1,
+        "WAITAOF confirmed too few syncs: %s",
+        Replies.getElements(reply));
+    for (int i = 0; i < sentCalls.size(); i++) {
+      sentCalls.get(i).callback().accept(responses.get(i));
+    }
+    sentCalls = List.of();
+    responses.clear();
+    if (!queuedCalls.isEmpty()) {
+      scheduleBatch();
+    }
+  }
+}
