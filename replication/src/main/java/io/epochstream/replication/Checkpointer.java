@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,13 +16,23 @@ final class Checkpointer {
   /** A snapshot transfer may hold the log at this multiple of {@code retainedLogBytes}. */
   private static final int PINNED_RETENTION_FACTOR = 8;
 
+  /**
+   * A checkpoint cuts every write batch and memtable short. Within this time of the previous one,
+   * the next therefore waits for {@code retainedLogBytes} instead of {@code checkpointBytes}.
+   */
+  private static final long PREFERRED_INTERVAL_NANOS = 5_000_000_000L;
+
+  private final EventLoop loop;
   private final WriteAheadLog wal;
   private final ReplicationSettings settings;
   private final Consumer<Runnable> storeFlusher;
   private final Map<Integer, Replica> replicas;
   private boolean running;
+  private long lastStartNanos;
 
   Checkpointer(NodeContext node, Consumer<Runnable> storeFlusher, Map<Integer, Replica> replicas) {
+    loop = node.loop();
+    lastStartNanos = loop.nanoTime() - PREFERRED_INTERVAL_NANOS;
     wal = node.wal();
     settings = node.settings();
     this.storeFlusher = storeFlusher;
@@ -30,11 +41,16 @@ final class Checkpointer {
 
   void maintainLog() {
     releaseEntries();
+    long limitBytes =
+        loop.nanoTime() - lastStartNanos < PREFERRED_INTERVAL_NANOS
+            ? settings.retainedLogBytes()
+            : settings.checkpointBytes();
     if (!running
-        && (wal.getPinningGroups(settings.checkpointBytes()).stream()
-                .anyMatch(this::needsCheckpoint)
+        && (wal.getPinningGroups(limitBytes).stream()
+                .anyMatch(groupId -> needsCheckpoint(groupId, limitBytes))
             || replicas.values().stream().anyMatch(Checkpointer::hasNewMembership))) {
       running = true;
+      lastStartNanos = loop.nanoTime();
       writeCheckpoint(() -> running = false);
     }
   }
@@ -74,12 +90,12 @@ final class Checkpointer {
         && index <= replica.getDriver().getCheckpointableIndex();
   }
 
-  private boolean needsCheckpoint(int groupId) {
+  private boolean needsCheckpoint(int groupId, long limitBytes) {
     Replica replica = replicas.get(groupId);
     return replica != null
         && Math.min(
                 replica.getDriver().getCheckpointableIndex(),
-                wal.getLastPinningIndex(groupId, settings.checkpointBytes()))
+                wal.getLastPinningIndex(groupId, limitBytes))
             > replica.getLog().getMarkerIndex();
   }
 

@@ -50,12 +50,14 @@ final class Leadership {
   private final List<byte[]> heldProposals = new ArrayList<>();
 
   private long lastSequence;
+  private long dueConfirmationSequence = -1;
   private long durableIndex;
   private long awaitedDurableIndex;
   private long noQuorumNanos;
   private int transferTargetId;
   private long transferDeadlineNanos;
   private boolean flushScheduled;
+  private boolean confirmationScheduled;
   private boolean ended;
 
   Leadership(NodeContext node, ReplicaLog log, Listener listener) {
@@ -96,7 +98,19 @@ final class Leadership {
 
   void confirm(Runnable callback) {
     confirmations.add(new Confirmation(lastSequence, callback));
-    scheduleFlush();
+    if (!confirmationScheduled) {
+      confirmationScheduled = true;
+      node.wal().whenBatchDue(this::startConfirmations);
+    }
+  }
+
+  /** Confirmations start with a batch, so that they add no packet on a busy node. */
+  private void startConfirmations() {
+    confirmationScheduled = false;
+    if (!confirmations.isEmpty()) {
+      dueConfirmationSequence = confirmations.getLast().sequence();
+      scheduleFlush();
+    }
   }
 
   long getMatchIndex(int peerId) {
@@ -289,7 +303,7 @@ final class Leadership {
     for (FollowerProgress follower : followers.values()) {
       follower.sendEntries();
       if (!confirmations.isEmpty()) {
-        follower.requestConfirmation(confirmations.getLast().sequence());
+        follower.requestConfirmation(dueConfirmationSequence);
       }
     }
     if (!confirmations.isEmpty()) {

@@ -121,6 +121,11 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   @Override
+  public void whenBatchDue(Runnable task) {
+    node.wal().whenBatchDue(task);
+  }
+
+  @Override
   public void confirmLeadership(Runnable callback) {
     if (leadingTerm != 0) {
       requireNonNull(getLeadership()).confirm(callback);

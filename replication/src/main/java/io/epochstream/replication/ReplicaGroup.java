@@ -13,6 +13,13 @@ public interface ReplicaGroup {
    */
   void propose(byte[] entry);
 
+  /**
+   * Runs {@code task} when the node next writes its log and sends entries, and never inline. An
+   * idle node does so at once, and a busy one every few milliseconds. A caller that proposes only
+   * from such tasks shares one fsync and one packet per peer with all other groups.
+   */
+  void whenBatchDue(Runnable task);
+
   /** Returns the latest time that the wall clocks of a majority of the voters have reached. */
   long getMajorityWallClockMs();
 

@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param failureTimeout silence after which a peer counts as failed, before the allowances for
  *     round-trip time and scheduling delay
  * @param diskStallTimeout duration of one fsync after which a leader hands its groups over
- * @param checkpointBytes log growth that triggers a checkpoint; bounds the replay after a restart
+ * @param checkpointBytes log growth that triggers a checkpoint, and so bounds the replay after a
+ *     restart. A log that grows this much within seconds uses {@code retainedLogBytes} instead
  * @param retainedLogBytes log kept on disk so that a lagging replica needs no snapshot
  * @param logCacheBytes entries kept on the heap per group, beside a leader's unapplied proposals
  * @param catchUpBytesPerSecond limit on the snapshots and on-disk log that this node sends

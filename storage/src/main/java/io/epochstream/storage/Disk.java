@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * is durable after {@link #syncDirectory}.
  */
 public interface Disk {
+  int MIN_BLOCK_BYTES = 32;
+
   /** Returns the names of the regular files in ascending order. */
   List<String> listFiles();
 
@@ -19,6 +21,27 @@ public interface Disk {
   DiskFile createFile(String name);
 
   DiskFile openFile(String name);
+
+  /**
+   * Opens a file whose reads and writes bypass the page cache, where the file system supports that.
+   * The offset and length of each write must be multiples of {@link #getBlockBytes}. While the file
+   * is being written, it must not be read through {@link #openFile}.
+   */
+  DiskFile openDirectFile(String name);
+
+  /** Combines {@link #createFile} and {@link #openDirectFile}. */
+  default DiskFile createDirectFile(String name) {
+    createFile(name).close();
+    return openDirectFile(name);
+  }
+
+  /** Returns the alignment of direct writes: a power of two, at least {@link #MIN_BLOCK_BYTES}. */
+  int getBlockBytes();
+
+  /** Rounds {@code bytes} up to a multiple of {@code blockBytes}, which is a power of two. */
+  static long alignUp(long bytes, int blockBytes) {
+    return (bytes + blockBytes - 1) & -blockBytes;
+  }
 
   /** Atomically renames a file, replacing any file called {@code targetName}. */
   void renameFile(String sourceName, String targetName);

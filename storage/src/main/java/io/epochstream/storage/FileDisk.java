@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,15 +17,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link Disk} in a directory of the local file system. */
 public final class FileDisk implements Disk {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+
   private final Path directory;
+  private volatile boolean directIoSupported;
 
   /** Durably creates {@code directory} and its missing parents. */
   public FileDisk(Path directory) {
     this.directory = directory.toAbsolutePath();
     createDirectories(this.directory);
+    long blockBytes =
+        callIo("inspect", directory, () -> Files.getFileStore(directory).getBlockSize());
+    directIoSupported = DirectIo.BLOCK_BYTES % blockBytes == 0;
   }
 
   static void createDirectories(Path directory) {
@@ -62,9 +71,33 @@ public final class FileDisk implements Disk {
     return openChannel(name, READ, WRITE);
   }
 
+  @Override
+  public DiskFile openDirectFile(String name) {
+    Path path = directory.resolve(name);
+    if (!directIoSupported) {
+      return openFile(name);
+    }
+    try {
+      return new ChannelFile(
+          path, FileChannel.open(path, READ, WRITE, ExtendedOpenOption.DIRECT), true);
+    } catch (IOException | UnsupportedOperationException e) {
+      DiskFile file = openFile(name);
+      LOGGER.info(
+          "Using the page cache in {}, because direct I/O failed: {}", directory, e.toString());
+      directIoSupported = false;
+      return file;
+    }
+  }
+
+  @Override
+  public int getBlockBytes() {
+    return DirectIo.BLOCK_BYTES;
+  }
+
   private DiskFile openChannel(String name, OpenOption... options) {
     Path path = directory.resolve(name);
-    return new ChannelFile(path, callIo("open", path, () -> FileChannel.open(path, options)));
+    return new ChannelFile(
+        path, callIo("open", path, () -> FileChannel.open(path, options)), false);
   }
 
   @Override
@@ -129,7 +162,7 @@ public final class FileDisk implements Disk {
     void run() throws IOException;
   }
 
-  private record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+  private record ChannelFile(Path path, FileChannel channel, boolean isDirect) implements DiskFile {
     @Override
     public long getSize() {
       return callIo("get the size of", path, channel::size);
@@ -143,7 +176,12 @@ public final class FileDisk implements Disk {
           path,
           () -> {
             while (target.hasRemaining()) {
-              if (channel.read(target, bufferOffset + target.position()) < 0) {
+              long position = bufferOffset + target.position();
+              int length =
+                  isDirect
+                      ? DirectIo.readBytes(channel, target, position)
+                      : channel.read(target, position);
+              if (length < 0) {
                 throw new EOFException(
                     "file ends before offset " + (bufferOffset + target.limit()));
               }
@@ -159,7 +197,12 @@ public final class FileDisk implements Disk {
           path,
           () -> {
             while (source.hasRemaining()) {
-              channel.write(source, bufferOffset + source.position());
+              long position = bufferOffset + source.position();
+              if (isDirect) {
+                DirectIo.writeBytes(channel, source, position);
+              } else {
+                channel.write(source, position);
+              }
             }
           });
     }

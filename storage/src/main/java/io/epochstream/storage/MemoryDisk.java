@@ -44,6 +44,16 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public DiskFile openDirectFile(String name) {
+    return openFile(name);
+  }
+
+  @Override
+  public int getBlockBytes() {
+    return MIN_BLOCK_BYTES;
+  }
+
+  @Override
   public synchronized void renameFile(String sourceName, String targetName) {
     files.put(targetName, requireFile(sourceName, files.remove(sourceName)));
     recordDirectoryVersion();

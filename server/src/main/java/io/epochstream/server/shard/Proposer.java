@@ -18,12 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Packs a leader's accepted operations into log entries, and orders replies behind them.
  *
- * <p>An entry is proposed at the end of the current loop tasks if few entries are in flight;
- * otherwise it grows until one of them is applied or it is full. Under load, an entry of
- * provisional appends also waits for the {@link AppendLinger}; any other operation ends that wait.
+ * <p>An entry grows until it is full or the node's next batch is due; see {@link
+ * ReplicaGroup#whenBatchDue}. While many entries are in flight it waits for a later batch.
  */
 final class Proposer {
-  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
+  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
   private static final int FULL_ENTRY_BYTES = 128 << 10;
 
   private final AppliedState state;
@@ -47,7 +46,6 @@ final class Proposer {
   private long proposedCount;
   private long appliedCount;
   private boolean flushQueued;
-  private boolean lingering;
   private boolean closed;
 
   private record Proposal(ShardEntry entry, byte[] encoded) {}
@@ -81,17 +79,7 @@ final class Proposer {
       openEntry.writeHeader(openBuffer);
       unloggedSettings = null;
       openedCount++;
-      lingering = state.context.appendLinger.isLoaded();
-      if (lingering) {
-        state.context.appendLinger.awaitExpiry(this::endLinger);
-      } else {
-        queueFlush();
-      }
-    }
-    if (operation.isAppend()) {
-      state.context.appendLinger.countAppend();
-    } else {
-      endLinger();
+      queueFlush();
     }
     openEntry.operations().add(operation);
     operation.writeTo(openBuffer);
@@ -125,7 +113,6 @@ final class Proposer {
    * confirmed the leadership after this call. The callback is dropped if leadership is lost first.
    */
   void awaitBarrier(Runnable callback) {
-    endLinger();
     Barrier barrier = new Barrier(openedCount, callback);
     group.confirmLeadership(
         () -> {
@@ -189,23 +176,15 @@ final class Proposer {
     }
   }
 
-  private void endLinger() {
-    if (lingering) {
-      lingering = false;
-      queueFlush();
-    }
-  }
-
   private void queueFlush() {
     if (!flushQueued && proposedCount < openedCount) {
       flushQueued = true;
-      state.context.loop.execute(this::flushEntries);
+      group.whenBatchDue(this::flushEntries);
     }
   }
 
   private void flushEntries() {
-    if (!lingering
-        && proposedCount + sealedProposals.size() - appliedCount < MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
+    if (proposedCount + sealedProposals.size() - appliedCount < MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
       sealOpenEntry();
     }
     flushQueued = false;

@@ -25,7 +25,6 @@ public final class ShardContext {
   final BlockingExecutor readExecutor;
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
-  final AppendLinger appendLinger;
   final ShardCounters counters = new ShardCounters();
 
   /** Memory that eviction can free. */
@@ -65,7 +64,6 @@ public final class ShardContext {
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
     this.freeDiskBytes = freeDiskBytes;
-    appendLinger = new AppendLinger(loop);
   }
 
   public ShardCounters getCounters() {

@@ -42,6 +42,11 @@ final class TestReplica implements ReplicaGroup {
   }
 
   @Override
+  public void whenBatchDue(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
   public void confirmLeadership(Runnable callback) {
     confirmations.add(callback);
   }

@@ -1,5 +1,6 @@
 package io.epochstream.storage.wal;
 
+import io.epochstream.storage.Disk;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,24 +9,32 @@ final class Block {
   final Segment segment;
   final long startPosition;
   final List<LogRecord> records = new ArrayList<>();
-  private long endPosition;
+  private final int alignmentBytes;
+  private long nextRecordPosition;
 
-  Block(Segment segment, long startPosition) {
+  Block(Segment segment, long startPosition, int alignmentBytes) {
     this.segment = segment;
     this.startPosition = startPosition;
-    this.endPosition = startPosition + Segment.BLOCK_HEADER_BYTES;
+    this.alignmentBytes = alignmentBytes;
+    this.nextRecordPosition = startPosition + Segment.BLOCK_HEADER_BYTES;
   }
 
   void addRecord(LogRecord record) {
     records.add(record);
-    endPosition += record.getEncodedBytes();
+    nextRecordPosition += record.getEncodedBytes();
   }
 
   boolean isFirstInSegment() {
     return startPosition == segment.basePosition + Segment.HEADER_BYTES;
   }
 
+  long getNextRecordPosition() {
+    return nextRecordPosition;
+  }
+
+  /** Includes the padding, which keeps a later write from touching a durable sector. */
   long getEndPosition() {
-    return endPosition;
+    return segment.basePosition
+        + Disk.alignUp(nextRecordPosition - segment.basePosition, alignmentBytes);
   }
 }

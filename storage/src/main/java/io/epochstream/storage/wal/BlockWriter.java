@@ -3,6 +3,7 @@ package io.epochstream.storage.wal;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes, writes and syncs blocks through one fixed buffer. Owned by the write executor. */
 final class BlockWriter {
@@ -11,30 +12,42 @@ final class BlockWriter {
   private final Disk disk;
   private final ByteBuffer buffer;
   private long fileOffset;
+  private @Nullable Segment lastSegment;
 
   BlockWriter(Disk disk, long segmentBytes) {
     this.disk = disk;
-    // A direct buffer saves a copy in FileChannel, but is too costly for a log of tiny segments.
-    this.buffer =
-        segmentBytes < MAX_BUFFER_BYTES
-            ? ByteBuffer.allocate((int) segmentBytes)
-            : ByteBuffer.allocateDirect(MAX_BUFFER_BYTES);
+    buffer =
+        ByteBuffer.allocate(
+            (int) Disk.alignUp(Math.min(segmentBytes, MAX_BUFFER_BYTES), disk.getBlockBytes()));
   }
 
   /** Returns the block's end position once the block is durable. */
   long writeBlock(Block block) {
     Segment segment = block.segment;
-    segment.ensureCreated(disk);
-    DiskFile file = segment.getFile();
+    DiskFile file = segment.openForWriting(disk);
     fileOffset = block.startPosition - segment.basePosition;
-    long recordBytes = block.getEndPosition() - block.startPosition - Segment.BLOCK_HEADER_BYTES;
-    writeBytes(file, segment.encodeBlockHeader(recordBytes));
+    if (block.isFirstInSegment()) {
+      fileOffset = 0;
+      writeBytes(file, segment.encodeHeader());
+    }
+    int paddingBytes = (int) (block.getEndPosition() - block.getNextRecordPosition());
+    long recordBytes =
+        block.getNextRecordPosition() - block.startPosition - Segment.BLOCK_HEADER_BYTES;
+    writeBytes(file, segment.encodeBlockHeader(recordBytes, paddingBytes));
     for (LogRecord record : block.records) {
-      writeBytes(file, record.encodeHeader());
+      writeBytes(file, record.encodeHeader(segment.salt));
       writeBytes(file, record.payload());
     }
+    writeBytes(file, new byte[paddingBytes]);
     flushBuffer(file);
     file.sync();
+    if (block.isFirstInSegment()) {
+      segment.publishFile(disk);
+      if (lastSegment != null) {
+        lastSegment.finishWriting(disk);
+      }
+    }
+    lastSegment = segment;
     return block.getEndPosition();
   }
 

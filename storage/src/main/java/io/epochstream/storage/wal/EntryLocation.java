@@ -8,7 +8,7 @@ record EntryLocation(int groupId, long index, Segment segment, long position, in
     long offset = position - segment.basePosition;
     LogRecord record =
         LogRecord.readRecord(
-            segment.getFile(), offset, offset + LogRecord.HEADER_BYTES + payloadBytes);
+            segment.readBytes(offset, LogRecord.HEADER_BYTES + payloadBytes), segment.salt);
     if (record == null || record.groupId() != groupId || record.index() != index) {
       throw new CorruptStorageException(
           "log segment "

@@ -1,6 +1,5 @@
 package io.epochstream.storage.wal;
 
-import io.epochstream.storage.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * crc32c:4 payloadLength:4 type:1 groupId:4 index:8 term:8 argument:4 payload
  * </pre>
  *
- * <p>The checksum covers everything after itself.
+ * <p>The checksum covers everything after itself. It is combined with the segment's salt, so that a
+ * record from an earlier use of a recycled file is invalid.
  */
 record LogRecord(Type type, int groupId, long index, long term, int argument, byte[] payload) {
   static final int HEADER_BYTES = 33;
@@ -61,33 +61,30 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
     return HEADER_BYTES + payload.length;
   }
 
-  byte[] encodeHeader() {
+  byte[] encodeHeader(long salt) {
     byte[] header = new byte[HEADER_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(header).putInt(0).putInt(payload.length).put(type.code);
     buffer.putInt(groupId).putLong(index).putLong(term).putInt(argument);
-    buffer.putInt(0, computeChecksum(header, payload));
+    buffer.putInt(0, computeChecksum(header, payload, salt));
     return header;
   }
 
-  /**
-   * Returns the record at {@code offset}, or null if it is damaged or exceeds {@code endOffset}.
-   */
-  static @Nullable LogRecord readRecord(DiskFile file, long offset, long endOffset) {
-    if (endOffset - offset < HEADER_BYTES) {
+  /** Consumes one record, or returns null if it is damaged or exceeds {@code input}. */
+  static @Nullable LogRecord readRecord(ByteBuffer input, long salt) {
+    if (input.remaining() < HEADER_BYTES) {
       return null;
     }
     byte[] header = new byte[HEADER_BYTES];
-    file.read(offset, ByteBuffer.wrap(header));
+    input.get(header);
     ByteBuffer buffer = ByteBuffer.wrap(header);
     int checksum = buffer.getInt();
     int payloadLength = buffer.getInt();
-    long maxLength = Math.min(WriteAheadLog.MAX_PAYLOAD_BYTES, endOffset - offset - HEADER_BYTES);
-    if (payloadLength < 0 || payloadLength > maxLength) {
+    if (payloadLength < 0 || payloadLength > input.remaining()) {
       return null;
     }
     byte[] payload = new byte[payloadLength];
-    file.read(offset + HEADER_BYTES, ByteBuffer.wrap(payload));
-    if (checksum != computeChecksum(header, payload)) {
+    input.get(payload);
+    if (checksum != computeChecksum(header, payload, salt)) {
       return null;
     }
     byte code = buffer.get();
@@ -100,10 +97,10 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
     return null;
   }
 
-  private static int computeChecksum(byte[] header, byte[] payload) {
+  private static int computeChecksum(byte[] header, byte[] payload, long salt) {
     CRC32C checksum = new CRC32C();
     checksum.update(header, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
     checksum.update(payload);
-    return (int) checksum.getValue();
+    return (int) checksum.getValue() ^ Long.hashCode(salt);
   }
 }

@@ -5,11 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the heap state of a log from its segments, holding one block in memory at a time.
@@ -20,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * a torn tail; it leaves an old log, against which replica recovery guards on every start.
  */
 final class LogRecovery {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+  /** A larger last segment gets no more blocks, so that replay reads it through the page cache. */
+  private static final long MAX_RESUMED_BYTES = 1 << 20;
 
   final TreeMap<Long, Segment> segments = new TreeMap<>();
   final TreeMap<Integer, GroupIndex> groups = new TreeMap<>();
@@ -44,6 +44,7 @@ final class LogRecovery {
       return recovery;
     } catch (RuntimeException e) {
       recovery.openFiles.forEach(DiskFile::close);
+      recovery.segments.values().forEach(Segment::closeFiles);
       throw e;
     }
   }
@@ -54,12 +55,7 @@ final class LogRecovery {
     long fileSize = file.getSize();
     Segment segment = Segment.readHeader(fileName, file);
     if (segment == null) {
-      if (!isLast || fileSize > Segment.HEADER_BYTES) {
-        throw createException(fileName, "its header is damaged");
-      }
-      file.close();
-      disk.deleteFile(fileName);
-      return;
+      throw createException(fileName, "its header is damaged");
     }
     if (!segment.getFileName().equals(fileName)
         || (!segments.isEmpty() && segment.basePosition != endPosition)) {
@@ -73,40 +69,48 @@ final class LogRecovery {
     segments.put(segment.basePosition, segment);
 
     long offset = Segment.HEADER_BYTES;
-    while (offset < fileSize) {
-      long blockEnd = segment.readBlockEnd(offset, fileSize);
-      if (blockEnd < 0 || blockEnd > fileSize || !replayBlock(segment, offset, blockEnd)) {
-        if (!isLast
-            || (blockEnd < 0 ? segment.hasBlockAfter(offset, fileSize) : blockEnd < fileSize)) {
-          throw createException(fileName, "the block at offset " + offset + " is damaged");
-        }
-        LOGGER.info(
-            "Removing a torn tail of {} bytes from log segment {}", fileSize - offset, fileName);
-        file.truncate(offset);
-        break;
-      }
-      offset = blockEnd;
+    for (long end = replayBlock(segment, offset, fileSize);
+        end > 0;
+        end = replayBlock(segment, offset, fileSize)) {
+      offset = end;
     }
-    if (isLast) {
-      // After a process crash, the last block may be readable but only in the page cache.
-      file.sync();
-    }
+    // A recycled file continues after its last block. If a damaged block ends a segment early, the
+    // next segment's position reveals it.
     endPosition = segment.basePosition + offset;
+    if (!isLast) {
+      return;
+    }
+    if (offset == Segment.HEADER_BYTES || segment.hasBlockAfter(offset, fileSize)) {
+      throw createException(fileName, "the block at offset " + offset + " is damaged");
+    }
+    file.truncate(offset);
+    // After a process crash, the last block may be readable but not yet durable.
+    file.sync();
+    if (offset <= MAX_RESUMED_BYTES && offset % disk.getBlockBytes() == 0) {
+      segment.resumeWriting(disk);
+    }
   }
 
-  /** Applies all records of a block, or none and returns false if one is damaged. */
-  private boolean replayBlock(Segment segment, long blockOffset, long blockEnd) {
-    List<LogRecord> records = new ArrayList<>();
+  /** Applies all records of a block and returns its end offset, or none and -1 if it is damaged. */
+  private long replayBlock(Segment segment, long blockOffset, long fileSize) {
+    Segment.BlockHeader header = segment.readBlockHeader(blockOffset, fileSize);
     long offset = blockOffset + Segment.BLOCK_HEADER_BYTES;
-    long position = segment.basePosition + offset;
-    while (offset < blockEnd) {
-      LogRecord record = LogRecord.readRecord(segment.getFile(), offset, blockEnd);
+    if (header == null || offset + header.recordBytes() + header.paddingBytes() > fileSize) {
+      return -1;
+    }
+    ByteBuffer body = segment.readBytes(offset, header.recordBytes() + header.paddingBytes());
+    List<LogRecord> records = new ArrayList<>();
+    while (body.position() < header.recordBytes()) {
+      LogRecord record = LogRecord.readRecord(body, segment.salt);
       if (record == null) {
-        return false;
+        return -1;
       }
       records.add(record);
-      offset += record.getEncodedBytes();
     }
+    if (!body.equals(ByteBuffer.allocate(header.paddingBytes()))) {
+      return -1;
+    }
+    long position = segment.basePosition + offset;
     for (LogRecord record : records) {
       GroupIndex.applyToGroups(groups, record, position);
       position += record.getEncodedBytes();
@@ -117,7 +121,7 @@ final class LogRecovery {
             "index " + record.index() + " of group " + record.groupId() + " is out of sequence");
       }
     }
-    return true;
+    return offset + body.limit();
   }
 
   private static void verifyGroup(int groupId, GroupIndex group) {

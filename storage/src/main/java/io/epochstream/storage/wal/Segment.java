@@ -8,7 +8,9 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -17,29 +19,41 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header: magic:4 version:4 basePosition:8 salt:8 crc32c:4
- * block:  salt:8 recordBytes:8 crc32c:4 record...
+ * block:  salt:8 recordBytes:4 paddingBytes:4 crc32c:4 record... zero...
  * </pre>
  *
  * <p>A <em>position</em> is a byte offset in the concatenation of all segments ever written. The
- * random salt lets recovery search for block headers without mistaking user payload for one.
+ * random salt lets recovery search for block headers without mistaking user payload, or the earlier
+ * contents of a recycled file, for one. A file gets its name once its first block is durable.
  */
 final class Segment {
   static final int HEADER_BYTES = 28;
   static final int BLOCK_HEADER_BYTES = 20;
   private static final int MAGIC = 0x4553574c; // "ESWL"
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int SEARCH_WINDOW_BYTES = 64 << 10;
+  private static final String NEW_FILE_NAME = "wal.tmp";
   private static final Pattern FILE_NAME = Pattern.compile("0[0-9]{18}\\.wal");
 
   final long basePosition;
-  private final long salt;
+  final long salt;
 
-  /** Set by the write executor before any position in this segment is reported durable. */
-  private volatile @Nullable DiskFile file;
+  /** The name of the recycled file that this segment overwrites, or null for a new file. */
+  private final @Nullable String spareFileName;
 
-  Segment(long basePosition, long salt) {
+  /** Set by the write executor before any position that it writes is reported durable. */
+  private volatile @Nullable DiskFile directFile;
+
+  /** Serves reads through the page cache. Null while the segment can receive more blocks. */
+  private volatile @Nullable DiskFile cachedFile;
+
+  /** A valid block header. */
+  record BlockHeader(int recordBytes, int paddingBytes) {}
+
+  Segment(long basePosition, long salt, @Nullable String spareFileName) {
     this.basePosition = basePosition;
     this.salt = salt;
+    this.spareFileName = spareFileName;
   }
 
   /** Returns the names of the segments on {@code disk}, oldest first. */
@@ -61,8 +75,8 @@ final class Segment {
         fileName,
         version,
         FORMAT_VERSION);
-    Segment segment = new Segment(header.getLong(), header.getLong());
-    segment.file = file;
+    Segment segment = new Segment(header.getLong(), header.getLong(), null);
+    segment.cachedFile = file;
     return segment;
   }
 
@@ -70,63 +84,89 @@ final class Segment {
     return Strings.padStart(Long.toString(basePosition), 19, '0') + ".wal";
   }
 
-  DiskFile getFile() {
-    return requireNonNull(file);
+  ByteBuffer readBytes(long offset, int length) {
+    DiskFile file = cachedFile;
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    (file != null ? file : requireNonNull(directFile)).read(offset, bytes);
+    return bytes.flip();
   }
 
-  /** Durably creates the file with its header, unless it exists. */
-  void ensureCreated(Disk disk) {
+  boolean isWritable() {
+    return cachedFile == null;
+  }
+
+  /** Lets a recovered segment receive more blocks. Must precede all concurrent reads. */
+  void resumeWriting(Disk disk) {
+    closeFiles();
+    cachedFile = null;
+    directFile = disk.openDirectFile(getFileName());
+  }
+
+  DiskFile openForWriting(Disk disk) {
+    DiskFile file = directFile;
     if (file == null) {
-      DiskFile created = disk.createFile(getFileName());
-      file = created;
-      byte[] header = new byte[HEADER_BYTES];
-      ByteBuffer.wrap(header)
-          .putInt(MAGIC)
-          .putInt(FORMAT_VERSION)
-          .putLong(basePosition)
-          .putLong(salt)
-          .putInt(computeChecksum(header));
-      created.write(0, ByteBuffer.wrap(header));
-      created.sync();
-      disk.syncDirectory();
+      file =
+          spareFileName == null
+              ? disk.createDirectFile(NEW_FILE_NAME)
+              : disk.openDirectFile(spareFileName);
+      directFile = file;
     }
+    return file;
   }
 
-  void closeFile() {
-    DiskFile openFile = file;
-    if (openFile != null) {
-      openFile.close();
-    }
+  /** Durably makes the file a part of the log. */
+  void publishFile(Disk disk) {
+    disk.renameFile(spareFileName == null ? NEW_FILE_NAME : spareFileName, getFileName());
+    disk.syncDirectory();
   }
 
-  byte[] encodeBlockHeader(long recordBytes) {
-    byte[] header = new byte[BLOCK_HEADER_BYTES];
-    ByteBuffer.wrap(header).putLong(salt).putLong(recordBytes).putInt(computeChecksum(header));
+  /** The direct file stays open, because a read may be using it. */
+  void finishWriting(Disk disk) {
+    cachedFile = disk.openFile(getFileName());
+  }
+
+  void closeFiles() {
+    Stream.of(directFile, cachedFile).filter(Objects::nonNull).forEach(DiskFile::close);
+  }
+
+  byte[] encodeHeader() {
+    byte[] header = new byte[HEADER_BYTES];
+    ByteBuffer.wrap(header)
+        .putInt(MAGIC)
+        .putInt(FORMAT_VERSION)
+        .putLong(basePosition)
+        .putLong(salt)
+        .putInt(computeChecksum(header));
     return header;
   }
 
-  /**
-   * Returns the offset after the block at {@code offset}, or -1 if no valid block header is there.
-   */
-  long readBlockEnd(long offset, long fileSize) {
-    ByteBuffer header = readChecksummed(getFile(), offset, BLOCK_HEADER_BYTES, fileSize);
-    if (header == null || header.getLong() != salt) {
-      return -1;
-    }
-    long recordBytes = header.getLong();
-    return recordBytes > 0 ? offset + BLOCK_HEADER_BYTES + recordBytes : -1;
+  byte[] encodeBlockHeader(long recordBytes, int paddingBytes) {
+    byte[] header = new byte[BLOCK_HEADER_BYTES];
+    ByteBuffer.wrap(header)
+        .putLong(salt)
+        .putInt(Math.toIntExact(recordBytes))
+        .putInt(paddingBytes)
+        .putInt(computeChecksum(header));
+    return header;
+  }
+
+  /** Returns null if no valid block header is at {@code offset}. Only for recovery. */
+  @Nullable BlockHeader readBlockHeader(long offset, long fileSize) {
+    ByteBuffer header =
+        readChecksummed(requireNonNull(cachedFile), offset, BLOCK_HEADER_BYTES, fileSize);
+    return header == null || header.getLong() != salt
+        ? null
+        : new BlockHeader(header.getInt(), header.getInt());
   }
 
   /** Returns whether a valid block header starts anywhere above {@code offset}. */
   boolean hasBlockAfter(long offset, long fileSize) {
-    for (long start = offset + 1;
+    for (long start = Disk.alignUp(offset + 1, Disk.MIN_BLOCK_BYTES);
         start + BLOCK_HEADER_BYTES <= fileSize;
         start += SEARCH_WINDOW_BYTES) {
-      ByteBuffer window =
-          ByteBuffer.allocate((int) Math.min(SEARCH_WINDOW_BYTES + Long.BYTES, fileSize - start));
-      getFile().read(start, window);
-      for (int i = 0; i + Long.BYTES <= window.capacity(); i++) {
-        if (window.getLong(i) == salt && readBlockEnd(start + i, fileSize) >= 0) {
+      ByteBuffer window = readBytes(start, (int) Math.min(SEARCH_WINDOW_BYTES, fileSize - start));
+      for (int i = 0; i + Long.BYTES <= window.capacity(); i += Disk.MIN_BLOCK_BYTES) {
+        if (window.getLong(i) == salt && readBlockHeader(start + i, fileSize) != null) {
           return true;
         }
       }

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The durable logs and hard state of all Raft groups of one node, in one sequence of segment files.
  *
  * <p>A write returns a <em>position</em> at once, and is visible to the getters at once. It is
- * durable when {@link #getDurablePosition} reaches that position. Writes made during one fsync
- * share the next. A crash retains a prefix of the writes, and never separates those of one loop
- * task. Payload arrays are not copied, so callers must not modify them. Callers bound the queue by
- * means of {@link #getPendingBytes}.
+ * durable when {@link #getDurablePosition} reaches that position. Writes share fsyncs, as timed by
+ * a {@link CommitPacer}. A crash retains a prefix of the writes, and never separates those of one
+ * loop task. Payload arrays are not copied, so callers must not modify them. Callers bound the
+ * queue by means of {@link #getPendingBytes}.
  *
  * <p>Each segment starts with every group's hard state and snapshot marker, so only unreleased
  * entries keep an old segment alive. An unknown group behaves like one with an empty log.
@@ -43,6 +43,8 @@ public final class WriteAheadLog implements AutoCloseable {
   private final BlockingExecutor readExecutor;
   private final long segmentBytes;
   private final BlockWriter writer;
+  private final SpareFiles spareFiles;
+  private final CommitPacer pacer;
   private final TreeMap<Long, Segment> segments;
   private final TreeMap<Integer, GroupIndex> groups;
   private final GroupIndex emptyGroup = new GroupIndex();
@@ -53,6 +55,10 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private @Nullable Block openBlock;
   private boolean writing;
+
+  /** Whether a round ended during the current write, so that the next one starts at once. */
+  private boolean writeOverdue;
+
   private boolean deleting;
   private long writeStartNanos;
   private long appendedPosition;
@@ -74,6 +80,8 @@ public final class WriteAheadLog implements AutoCloseable {
     this.segmentBytes = segmentBytes;
     LogRecovery recovery = LogRecovery.recoverLog(disk);
     writer = new BlockWriter(disk, segmentBytes);
+    spareFiles = new SpareFiles(disk, readExecutor);
+    pacer = new CommitPacer(loop, this::startWrite);
     segments = recovery.segments;
     groups = recovery.groups;
     appendedPosition = recovery.endPosition;
@@ -111,6 +119,7 @@ public final class WriteAheadLog implements AutoCloseable {
   public static void deleteAll(Disk disk) {
     disk.replaceFile(DELETION_MARKER, new byte[0]);
     Segment.listFileNames(disk).forEach(disk::deleteFile);
+    SpareFiles.listFileNames(disk).forEach(disk::deleteFile);
     disk.syncDirectory();
     disk.deleteFile(DELETION_MARKER);
     disk.syncDirectory();
@@ -208,6 +217,14 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code task} just before the next group commit, which includes what the task appends. An
+   * idle log runs it after the tasks that are queued on the loop.
+   */
+  public void whenBatchDue(Runnable task) {
+    pacer.addBatchTask(task);
+  }
+
   /** Returns the ids of all groups in ascending order. */
   public List<Integer> getGroupIds() {
     return List.copyOf(groups.keySet());
@@ -301,7 +318,7 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Closes the files without writing pending records. The executors must have stopped. */
   @Override
   public void close() {
-    segments.values().forEach(Segment::closeFile);
+    segments.values().forEach(Segment::closeFiles);
   }
 
   private long getRetentionBoundary(long retainedBytes) {
@@ -327,11 +344,10 @@ public final class WriteAheadLog implements AutoCloseable {
     if (block == null) {
       block = createBlock();
       openBlock = block;
-      if (!writing) {
-        loop.execute(this::startWrite);
-      }
+      pacer.requestRound();
     }
-    GroupIndex.applyToGroups(groups, record, block.getEndPosition());
+    GroupIndex.applyToGroups(groups, record, block.getNextRecordPosition());
+    pacer.countBytes(record.payload().length);
     block.addRecord(record);
     appendedPosition = block.getEndPosition();
     return appendedPosition;
@@ -339,16 +355,22 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private Block createBlock() {
     Map.Entry<Long, Segment> last = segments.lastEntry();
-    if (last != null && appendedPosition - last.getKey() < segmentBytes) {
+    if (last != null
+        && last.getValue().isWritable()
+        && appendedPosition - last.getKey() < segmentBytes) {
+      if (durablePosition - last.getKey() > segmentBytes / 2) {
+        spareFiles.ensureAvailable(segmentBytes);
+      }
       return createBlockAt(last.getValue(), appendedPosition);
     }
-    Segment segment = new Segment(appendedPosition, loop.getRandom().nextLong());
+    long salt = loop.getRandom().nextLong() ^ appendedPosition;
+    Segment segment = new Segment(appendedPosition, salt, spareFiles.pollFileName());
     segments.put(segment.basePosition, segment);
     return createBlockAt(segment, segment.basePosition + Segment.HEADER_BYTES);
   }
 
   private Block createBlockAt(Segment segment, long position) {
-    Block block = new Block(segment, position);
+    Block block = new Block(segment, position, disk.getBlockBytes());
     if (block.isFirstInSegment()) {
       groups.forEach(
           (groupId, group) -> {
@@ -364,6 +386,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private void startWrite() {
     Block block = openBlock;
+    writeOverdue = writing && block != null;
     if (writing || block == null) {
       return;
     }
@@ -375,7 +398,9 @@ public final class WriteAheadLog implements AutoCloseable {
         endPosition -> {
           writing = false;
           durablePosition = endPosition;
-          startWrite();
+          if (writeOverdue) {
+            startWrite();
+          }
           if (block.isFirstInSegment()) {
             deleteUnusedSegments();
           }
@@ -403,8 +428,7 @@ public final class WriteAheadLog implements AutoCloseable {
     for (GroupIndex group : groups.values()) {
       firstUsedPosition = Math.min(firstUsedPosition, group.getFirstPosition());
     }
-    // A recovered last segment may consist of its header only, without a copy of the hard state.
-    firstUsedPosition = Math.min(firstUsedPosition, appendedPosition - Segment.HEADER_BYTES - 1);
+
     Segment oldest = requireNonNull(segments.firstEntry()).getValue();
     if (findSegmentBase(firstUsedPosition) <= oldest.basePosition) {
       return;
@@ -413,15 +437,11 @@ public final class WriteAheadLog implements AutoCloseable {
     whenDurable(
         appendedPosition,
         () ->
-            readExecutor.submit(
+            spareFiles.recycleSegment(
+                oldest,
+                segments.size(),
                 () -> {
-                  oldest.closeFile();
-                  disk.deleteFile(oldest.getFileName());
-                  disk.syncDirectory();
-                  return oldest.basePosition;
-                },
-                basePosition -> {
-                  segments.remove(basePosition);
+                  segments.remove(oldest.basePosition);
                   deleting = false;
                   deleteUnusedSegments();
                 }));

@@ -5,6 +5,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,17 @@ import java.util.random.RandomGenerator;
 final class ManualLoop implements EventLoop, BlockingExecutor {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(1);
+
+  private final TreeMap<Long, Runnable> timers = new TreeMap<>();
+  private long nowNanos;
+
+  void advanceTime(long nanos) {
+    nowNanos += nanos;
+    while (!timers.isEmpty() && timers.firstKey() <= nowNanos) {
+      tasks.add(timers.pollFirstEntry().getValue());
+    }
+    runUntilIdle();
+  }
 
   void runTasks(int maxCount) {
     for (int i = 0; i < maxCount && !tasks.isEmpty(); i++) {
@@ -44,12 +56,14 @@ final class ManualLoop implements EventLoop, BlockingExecutor {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    throw new UnsupportedOperationException("the log must not use timers");
+    long deadlineNanos = nowNanos + delayNanos;
+    timers.put(deadlineNanos, task);
+    return () -> timers.remove(deadlineNanos);
   }
 
   @Override
   public long nanoTime() {
-    return 0;
+    return nowNanos;
   }
 
   @Override

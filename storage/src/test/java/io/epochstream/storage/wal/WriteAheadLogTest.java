@@ -123,7 +123,7 @@ class WriteAheadLogTest {
     releaseThrough(2, 3);
     loop.runUntilIdle();
     assertThat(entries).hasSize(3);
-    assertThat(disk.listFiles()).hasSize(1);
+    assertThat(Segment.listFileNames(disk)).hasSize(1);
     openLog(disk);
     assertThat(log.getHardState(2)).isEqualTo(new HardState(7, 3));
   }
@@ -134,9 +134,10 @@ class WriteAheadLogTest {
     appendDurably(1, 14);
     long lastBlockPosition = log.getAppendedPosition();
     appendDurably(1, 1);
-    assertThat(disk.listFiles()).hasSize(2);
+    long endPosition = log.getAppendedPosition();
+    assertThat(Segment.listFileNames(disk)).hasSize(2);
     long position = 0;
-    for (String name : disk.listFiles()) {
+    for (String name : Segment.listFileNames(disk)) {
       for (int offset = 0; offset < disk.readFile(name).length; offset++, position++) {
         MemoryDisk damaged = disk.copy();
         byte[] contents = damaged.readFile(name);
@@ -148,9 +149,51 @@ class WriteAheadLogTest {
           WriteAheadLog.deleteAll(damaged);
         }
         openLog(damaged);
-        assertThat(log.getLastIndex(1)).isEqualTo(position < lastBlockPosition ? 0 : 14);
+        assertThat(log.getLastIndex(1))
+            .isEqualTo(position < lastBlockPosition ? 0 : position < endPosition ? 14 : 15);
       }
     }
+  }
+
+  @Test
+  void recycledFileYieldsNoneOfItsEarlierRecords() {
+    openLog(disk);
+    for (int round = 0; round < 40; round++) {
+      appendDurably(1, 3);
+      releaseThrough(1, log.getLastIndex(1) - 1);
+      loop.runUntilIdle();
+      String expected = describeLog();
+      WriteAheadLog runningLog = log;
+      log = WriteAheadLog.open(disk.copy(), loop, loop, loop, SEGMENT_BYTES);
+      assertThat(describeLog()).isEqualTo(expected);
+      log = runningLog;
+    }
+    assertThat(SpareFiles.listFileNames(disk)).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void busyLogPacesItsSyncsAndIdleLogSyncsAtOnce() {
+    openLog(disk);
+    for (int i = 1; i <= 40; i++) {
+      log.appendEntry(1, new LogEntry(i, 1, (byte) 0, new byte[100_000]));
+      loop.runUntilIdle();
+      loop.advanceTime(CommitPacer.MAX_INTERVAL_NANOS);
+    }
+    appendDurably(2, 1);
+    assertThat(log.getPendingBytes()).isZero();
+
+    appendEntry(2, 1);
+    log.whenBatchDue(() -> appendEntry(3, 1));
+    loop.runUntilIdle();
+    assertThat(log.getPendingBytes()).isPositive();
+    assertThat(log.getLastIndex(3)).isZero();
+    loop.advanceTime(CommitPacer.MAX_INTERVAL_NANOS);
+    assertThat(log.getLastIndex(3)).isOne();
+    assertThat(log.getPendingBytes()).isZero();
+
+    loop.advanceTime(10_000_000_000L);
+    appendDurably(2, 3);
+    assertThat(log.getPendingBytes()).isZero();
   }
 
   @Test
@@ -169,13 +212,13 @@ class WriteAheadLogTest {
     openLog(disk);
     appendDurably(1, 1);
     String name = Iterables.getOnlyElement(disk.listFiles());
-    ByteBuffer contents = ByteBuffer.wrap(disk.readFile(name)).putInt(4, 2);
+    ByteBuffer contents = ByteBuffer.wrap(disk.readFile(name)).putInt(4, 3);
     CRC32C checksum = new CRC32C();
     checksum.update(contents.array(), 0, 24);
     disk.replaceFile(name, contents.putInt(24, (int) checksum.getValue()).array());
     assertThatThrownBy(() -> openLog(disk))
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("version 3");
   }
 
   @Test

@@ -29,6 +29,16 @@ record FaultInjectingDisk(Disk delegate, Supplier<NodeFaults> faults) implements
   }
 
   @Override
+  public DiskFile openDirectFile(String name) {
+    return new WriteBackFile(delegate.openDirectFile(name), faults);
+  }
+
+  @Override
+  public int getBlockBytes() {
+    return delegate.getBlockBytes();
+  }
+
+  @Override
   public void renameFile(String sourceName, String targetName) {
     delegate.renameFile(sourceName, targetName);
   }

@@ -107,6 +107,11 @@ final class OfflineReplica implements ReplicaGroup {
   }
 
   @Override
+  public void whenBatchDue(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
   public void confirmLeadership(Runnable callback) {
     loop.execute(
         () -> {

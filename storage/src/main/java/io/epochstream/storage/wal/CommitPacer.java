@@ -1,0 +1,92 @@
+package io.epochstream.storage.wal;
+
+import io.epochstream.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides when the next group commit starts. Owned by the loop.
+ *
+ * <p>A <em>round</em> lets every group append what it has collected, and then syncs the log. Its
+ * fsync, thread wake-ups and peer packets cost the same for one record as for a thousand, so a busy
+ * log keeps a minimum interval between rounds. The interval grows with the square root of the write
+ * rate, and is zero on a nearly idle log. See journal/group-commit-pacing.md.
+ */
+final class CommitPacer {
+  static final long MAX_INTERVAL_NANOS = 5_000_000;
+  private static final long SAMPLE_NANOS = 100_000_000;
+  private static final double MIN_PACED_BYTES_PER_SECOND = 512 << 10;
+
+  /** The write rate at which the interval is one millisecond. */
+  private static final double REFERENCE_BYTES_PER_SECOND = 2 << 20;
+
+  private final EventLoop loop;
+  private final Runnable commitAction;
+  private List<Runnable> batchTasks = new ArrayList<>();
+  private boolean roundScheduled;
+  private long lastRoundNanos;
+  private long intervalNanos;
+  private long sampleStartNanos;
+  private long sampleBytes;
+
+  /** {@code commitAction} ends each round. */
+  CommitPacer(EventLoop loop, Runnable commitAction) {
+    this.loop = loop;
+    this.commitAction = commitAction;
+    sampleStartNanos = loop.nanoTime();
+    lastRoundNanos = sampleStartNanos;
+  }
+
+  void countBytes(int bytes) {
+    sampleBytes += bytes;
+  }
+
+  /** Runs {@code task} at the start of the next round. */
+  void addBatchTask(Runnable task) {
+    batchTasks.add(task);
+    requestRound();
+  }
+
+  void requestRound() {
+    if (roundScheduled) {
+      return;
+    }
+    roundScheduled = true;
+    long delayNanos = lastRoundNanos + intervalNanos - loop.nanoTime();
+    if (delayNanos > 0) {
+      loop.schedule(delayNanos, this::runRound);
+    } else {
+      loop.execute(this::runRound);
+    }
+  }
+
+  private void runRound() {
+    lastRoundNanos = loop.nanoTime();
+    updateInterval();
+    List<Runnable> dueTasks = batchTasks;
+    batchTasks = new ArrayList<>();
+    // The flag is still set, because this round commits whatever the tasks append.
+    dueTasks.forEach(Runnable::run);
+    roundScheduled = false;
+    commitAction.run();
+    if (!batchTasks.isEmpty()) {
+      requestRound();
+    }
+  }
+
+  private void updateInterval() {
+    long elapsedNanos = lastRoundNanos - sampleStartNanos;
+    if (elapsedNanos < SAMPLE_NANOS) {
+      return;
+    }
+    double bytesPerSecond = sampleBytes * 1e9 / elapsedNanos;
+    sampleStartNanos = lastRoundNanos;
+    sampleBytes = 0;
+    intervalNanos =
+        bytesPerSecond < MIN_PACED_BYTES_PER_SECOND
+            ? 0
+            : Math.min(
+                MAX_INTERVAL_NANOS,
+                (long) (1e6 * Math.sqrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND)));
+  }
+}
