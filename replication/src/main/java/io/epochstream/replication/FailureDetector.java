@@ -19,7 +19,7 @@ final class FailureDetector {
   /** Halves the delay allowance in about 3.5 s. */
   private static final double DELAY_DECAY_PER_TICK = 0.995;
 
-  private static final int DELAY_FACTOR = 4;
+  private static final int DELAY_FACTOR = 6;
 
   private final long baseTimeoutNanos;
   private long silenceNanos;
@@ -61,14 +61,16 @@ final class FailureDetector {
     return silenceNanos;
   }
 
+  /** The limit on the allowance keeps a failover below 500 ms with the default timeout. */
   boolean isTimedOut() {
-    return silenceNanos > baseTimeoutNanos + roundTripNanos + delayAllowanceNanos;
+    long allowanceNanos = Math.min(delayAllowanceNanos, baseTimeoutNanos * 3 / 2);
+    return silenceNanos > baseTimeoutNanos + roundTripNanos + allowanceNanos;
   }
 
-  /** The limit keeps a failover below 500 ms with the default timeout. */
+  /** Records up to twice the limit, so that the allowance stays at the limit between two delays. */
   private void recordDelay(long delayNanos) {
     if (delayNanos < MAX_DELAY_SAMPLE_NANOS) {
-      long allowanceNanos = Math.min(DELAY_FACTOR * delayNanos, baseTimeoutNanos * 3 / 2);
+      long allowanceNanos = Math.min(DELAY_FACTOR * delayNanos, baseTimeoutNanos * 3);
       delayAllowanceNanos = Math.max(delayAllowanceNanos, allowanceNanos);
     }
   }
