@@ -181,7 +181,9 @@ class FailoverTest {
     assertThat(awaitSuccessor()).isBetween(1000L, 1250L);
 
     // The timeout allowance that the stall has caused must decay first.
-cluster.runMillis(30_000); cluster.awaitPreferredLeaders(); leader.loop.pause(2000 * MILLISECOND);
+    cluster.runMillis(30_000);
+    cluster.awaitPreferredLeaders();
+    leader.loop.pause(2000 * MILLISECOND);
     watchdogLoop.pause(2000 * MILLISECOND);
     assertThat(awaitSuccessor()).isLessThan(250);
   }

@@ -135,6 +135,11 @@ final class TimedReplica implements EventLoop, ReplicaGroup, BlockingExecutor {
   }
 
   @Override
+  public void whenBatchDue(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
   public void confirmLeadership(Runnable callback) {
     tasks.add(callback);
   }
