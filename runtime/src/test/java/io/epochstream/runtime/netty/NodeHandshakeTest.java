@@ -3,10 +3,10 @@ package io.epochstream.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,9 +48,10 @@ class NodeHandshakeTest {
                 HostAndPort.fromParts("127.0.0.1", 0),
                 createSecurity(acceptorSecrets),
                 selected -> PortListener.Endpoint.ofFramed(loop, connection -> handler))) {
-      new NettyNetwork(loop, createSecurity(initiatorSecrets))
-          .connect(HostAndPort.fromParts("127.0.0.1", listener.getPort()), service, handler)
-          .send(Unpooled.copyInt(1));
+      Connection connection =
+          new NettyNetwork(loop, createSecurity(initiatorSecrets))
+              .connect(HostAndPort.fromParts("127.0.0.1", listener.getPort()), service, handler);
+      connection.send(connection.allocateFrame().writeInt(1));
       assertThat(delivered.get(30, TimeUnit.SECONDS)).isEqualTo(expected);
     }
   }
