@@ -6,7 +6,9 @@ import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
@@ -24,12 +26,15 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
   public Membership {
     voters = List.copyOf(voters);
     learners = List.copyOf(learners);
-    List<Integer> members = concatenate(voters, learners);
-    checkArgument(
-        members.stream().filter(nodeId -> nodeId > 0).distinct().count() == members.size(),
-        "voters %s and learners %s must be distinct, positive node ids",
-        voters,
-        learners);
+
+    Set<Integer> seenIds = new HashSet<>();
+    for (int nodeId : concatenate(voters, learners)) {
+      checkArgument(
+          nodeId > 0 && seenIds.add(nodeId),
+          "voters %s and learners %s must be distinct, positive node ids",
+          voters,
+          learners);
+    }
   }
 
   /** Returns the voters, then the learners. */
@@ -104,7 +109,7 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
   }
 
   private static List<Integer> concatenate(List<Integer> first, List<Integer> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 
   private static List<Integer> exclude(List<Integer> nodeIds, int excludedId) {

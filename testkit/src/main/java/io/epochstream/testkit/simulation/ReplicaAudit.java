@@ -81,7 +81,7 @@ final class ReplicaAudit {
     List<String> expected = null;
     for (int nodeId : route.replicaNodeIds()) {
       NodeStorage storage = cluster.getNode(nodeId).getStorage();
-      searchLog(storage.disk(), route.id(), commitIndex);
+      searchLog(storage.disk().copy(), route.id(), commitIndex);
       List<String> actual =
           new OfflineReplica(cluster, loop, executor, storage.store().copy(), route).readContents();
       if (expected != null && !actual.equals(expected)) {

@@ -9,7 +9,12 @@ import java.util.function.BooleanSupplier;
 
 /** The virtual clock, the event queue and the random source of one simulation. */
 public final class Scheduler {
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private static final long MAX_NEAR_DELAY_NANOS = 10_000_000;
+
+  // Most events are near, and a queue of their own keeps them clear of the many pending timeouts.
+  private final PriorityQueue<Event> nearEvents = new PriorityQueue<>();
+  private final PriorityQueue<Event> farEvents = new PriorityQueue<>();
+
   private final SplittableRandom random;
   private long nowNanos;
   private long eventCount;
@@ -48,14 +53,17 @@ public final class Scheduler {
   }
 
   public void schedule(long delayNanos, Runnable action) {
-    events.add(
-        new Event(LongMath.saturatedAdd(nowNanos, Math.max(0, delayNanos)), eventCount++, action));
+    (delayNanos <= MAX_NEAR_DELAY_NANOS ? nearEvents : farEvents)
+        .add(
+            new Event(
+                LongMath.saturatedAdd(nowNanos, Math.max(0, delayNanos)), eventCount++, action));
   }
 
   /** Runs events until {@code condition} holds. Returns false if {@code timeout} passes first. */
   public boolean runUntil(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = nowNanos + timeout.toNanos();
     while (!condition.getAsBoolean()) {
+      PriorityQueue<Event> events = selectEarlierQueue();
       if (events.isEmpty() || events.element().timeNanos > deadlineNanos) {
         nowNanos = deadlineNanos;
         return false;
@@ -81,6 +89,12 @@ public final class Scheduler {
   /** Returns the host whose task is running, or an empty string between tasks. */
   public String getRunningHost() {
     return runningHost;
+  }
+
+  private PriorityQueue<Event> selectEarlierQueue() {
+    Event near = nearEvents.peek();
+    Event far = farEvents.peek();
+    return near == null || (far != null && far.compareTo(near) < 0) ? farEvents : nearEvents;
   }
 
   void setRunningHost(String host) {
