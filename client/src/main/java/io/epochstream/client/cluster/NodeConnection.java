@@ -37,6 +37,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final Connection connection;
   private final ClientMessageEncoder encoder;
   private final FlushTimer flushTimer;
+  private final OpenPacer openPacer = new OpenPacer();
 
   /** By id. Those from {@link #nextUnsentId} on form the send queue. */
   private final Long2ObjectMap<PendingRequest> requests = new Long2ObjectOpenHashMap<>(16);
@@ -73,6 +74,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   Endpoint getEndpoint() {
     return endpoint;
+  }
+
+  OpenPacer getOpenPacer() {
+    return openPacer;
   }
 
   boolean isReady() {

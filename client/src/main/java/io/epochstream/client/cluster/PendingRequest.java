@@ -93,6 +93,18 @@ final class PendingRequest {
     return request;
   }
 
+  boolean isOpen() {
+    return request instanceof Command.Open;
+  }
+
+  /** Returns whether this request cannot succeed before {@code other} has. */
+  boolean dependsOn(PendingRequest other) {
+    return other.request instanceof Command.Open open
+        && request instanceof Command.AttemptCommand command
+        && !(command instanceof Command.Abort)
+        && command.attempt().equals(open.attempt());
+  }
+
   /** Returns whether a second application has no further effect. */
   boolean isIdempotent() {
     if (request instanceof Command.PlainAppend append) {

@@ -25,6 +25,9 @@ final class RequestPipeline {
   /** How long a deposed leader may take to answer a request that cannot be resent. */
   private static final long DEPOSED_LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A node admits opens per 100 ms, so the first, shortest backoffs would be wasted. */
+  private static final int SKIPPED_OPEN_BACKOFF_STEPS = 3;
+
   private final RequestTracker tracker;
   private final Object key;
   private final long hash;
@@ -38,6 +41,11 @@ final class RequestPipeline {
   private @Nullable Cancellable backoffTimer;
   private boolean overloaded;
   private int failureCount;
+
+  /** Not null while only the first request, an open, may be sent. */
+  private @Nullable OpenPacer pacer;
+
+  private boolean awaitsWindow;
 
   /** The retryable refusal that ended a request, which may explain the refusals behind it. */
   private Response.@Nullable Refused predecessorFailure;
@@ -70,7 +78,16 @@ final class RequestPipeline {
             tracker.loop.nanoTime(),
             tracker.options.requestTimeout().toNanos());
     requests.add(pending);
-    if (target != null && !resendNeeded) {
+    if (pacer != null && !pending.dependsOn(requests.element())) {
+      stopPacing();
+      updateRoute();
+    } else if (last == null
+        && target != null
+        && pending.isOpen()
+        && target.getOpenPacer().isActive()) {
+      startPacing(target.getOpenPacer());
+      updateRoute();
+    } else if (target != null && !resendNeeded) {
       attachedCount++;
       target.enqueueRequest(pending, request instanceof Command.Append);
     }
@@ -105,6 +122,14 @@ final class RequestPipeline {
             < tracker.options.overloadTimeout().toNanos()) {
       request.lastOverload = refusal;
       overloaded = true;
+      if (request == requests.peekFirst() && request.isOpen()) {
+        OpenPacer targetPacer = requireNonNull(target).getOpenPacer();
+        targetPacer.onOpenRefused();
+        failureCount = Math.max(failureCount, SKIPPED_OPEN_BACKOFF_STEPS);
+        if (pacer == null && requests.stream().allMatch(other -> other.dependsOn(request))) {
+          startPacing(targetPacer);
+        }
+      }
       retryRequest(request, false);
     } else if (refusal.code().isRetryable()) {
       failRequest(request, refusal);
@@ -119,7 +144,7 @@ final class RequestPipeline {
       failUnanswered(request);
       return;
     }
-    if (!resendNeeded) {
+    if (!resendNeeded || (pacer != null && backoffTimer == null)) {
       resendNeeded = true;
       long delayNanos = Backoff.RESEND.drawDelayNanos(++failureCount, tracker.loop.getRandom());
       backoffTimer =
@@ -130,6 +155,26 @@ final class RequestPipeline {
                 updateRoute();
               });
     }
+  }
+
+  private void startPacing(OpenPacer targetPacer) {
+    pacer = targetPacer;
+    resendNeeded = true;
+    awaitsWindow = !targetPacer.addPipeline(this);
+  }
+
+  private void stopPacing() {
+    if (pacer != null) {
+      pacer.removePipeline(this);
+      pacer = null;
+      awaitsWindow = false;
+    }
+  }
+
+  void onWindowOpened() {
+    awaitsWindow = false;
+    // In a task, because a changed route would make this pipeline release the next, recursively.
+    tracker.loop.execute(this::updateRoute);
   }
 
   private void cancelBackoff() {
@@ -157,14 +202,19 @@ final class RequestPipeline {
     if (leader != target) {
       target = leader;
       resendNeeded = true;
+      stopPacing();
       cancelBackoff();
       requests.forEach(this::abandonTransmission);
     }
-    if (resendNeeded && leader != null && backoffTimer == null && attachedCount == 0) {
-      resendNeeded = false;
+    if (resendNeeded
+        && leader != null
+        && backoffTimer == null
+        && attachedCount == 0
+        && !awaitsWindow) {
+      resendNeeded = pacer != null;
       for (PendingRequest request : requests) {
-        if (request.finalResponse == null) {
-          request.heldRefusal = null;
+        request.heldRefusal = null;
+        if (request.finalResponse == null && (pacer == null || request == requests.peekFirst())) {
           attachedCount++;
           leader.enqueueRequest(request, false);
         }
@@ -189,7 +239,8 @@ final class RequestPipeline {
   /** Applies the timeouts, and returns whether the oldest request is late. */
   boolean checkProgress(long nowNanos) {
     long waitNanos = nowNanos - requests.element().startNanos;
-    if (waitNanos < RoutingChannel.TICK_NANOS) {
+    if (waitNanos < RoutingChannel.TICK_NANOS
+        || (awaitsWindow && nowNanos - requests.element().deadlineNanos < 0)) {
       return false;
     }
     tracker.topology.searchLeader(hash, waitNanos);
@@ -262,6 +313,7 @@ final class RequestPipeline {
             head, inherits ? qualifyFailure(head, requireNonNull(predecessorFailure)) : refusal);
       }
       requests.remove();
+      stopPacing();
       successorCount = Math.max(0, successorCount - 1);
     }
     cancelBackoff();

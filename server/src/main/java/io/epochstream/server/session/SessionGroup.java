@@ -7,6 +7,8 @@ import io.epochstream.protocol.ShardLeader;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.overload.AttemptRateLimiter;
+import io.epochstream.server.overload.LoopDelayProbe;
 import io.epochstream.server.shard.ShardService;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,12 +43,16 @@ public final class SessionGroup {
   // Owned by the I/O loop.
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+  private final LoopDelayProbe loopDelayProbe;
+  private final AttemptRateLimiter rateLimiter;
   private @Nullable RoutingTable table;
 
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
       EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits) {
     this.ioLoop = ioLoop;
+    this.loopDelayProbe = new LoopDelayProbe(ioLoop);
+    this.rateLimiter = new AttemptRateLimiter(ioLoop.nanoTime());
     this.directory = directory;
     this.limits = limits;
     this.validator = new RequestValidator(limits);
@@ -88,6 +94,11 @@ public final class SessionGroup {
           RoutingTable routes = directory.findRoutes(region);
           toIoLoop.execute(() -> callback.accept(routes));
         });
+  }
+
+  /** Returns whether the I/O loop has time for one more attempt. */
+  boolean tryAdmitAttempt(long nowNanos) {
+    return rateLimiter.tryAdmit(loopDelayProbe.isCongested(nowNanos), nowNanos);
   }
 
   void removeSession(ClientSession session) {

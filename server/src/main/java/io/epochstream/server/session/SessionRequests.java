@@ -10,6 +10,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.server.overload.AttemptRateLimiter;
 import io.epochstream.server.shard.AttemptHandle;
 import io.epochstream.server.shard.ShardService;
 import java.util.ArrayList;
@@ -108,6 +109,9 @@ final class SessionRequests {
 
   /** Outcomes are exempt from the byte bounds, so that they keep flowing under overload. */
   private Response.@Nullable Refused checkCapacity(Request request) {
+    if (AttemptRateLimiter.startsWork(request) && !group.tryAdmitAttempt(group.ioLoop.nanoTime())) {
+      return AttemptRateLimiter.REFUSAL;
+    }
     boolean bytesExhausted = inFlightBytes >= MAX_IN_FLIGHT_BYTES || group.budget.isFull();
     if (inFlightCount < MAX_IN_FLIGHT_REQUESTS
         && (!bytesExhausted

@@ -7,6 +7,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.Pressure;
 import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.server.overload.AttemptRateLimiter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +28,23 @@ public final class Admission {
   private static final int RECORD_LIMIT_PERCENT = 80;
   private static final int OTHER_LIMIT_PERCENT = 150;
 
+  /** Longer than a round trip between continents and an fsync. */
+  private static final long CONGESTED_DELAY_NANOS = 300_000_000;
+
   private final ShardContext context;
   private final ReplicaGroup group;
+  private final AttemptRateLimiter rateLimiter;
+  private long admittedCount;
+
+  // The requests that were admitted by markNanos. Their age is the leader's queueing delay.
+  private long markedCount;
+  private long markNanos;
 
   Admission(ShardContext context, ReplicaGroup group) {
     this.context = context;
     this.group = group;
+    markNanos = context.loop.nanoTime();
+    rateLimiter = new AttemptRateLimiter(markNanos);
   }
 
   /** Returns what a node reports to the leaders of the shards that it follows. */
@@ -64,7 +76,33 @@ public final class Admission {
    * @param requestCount their number
    */
   Response.@Nullable Refused checkRequest(Request request, long leaderBytes, int requestCount) {
-    boolean startsWork = request instanceof Command.Open || request instanceof Command.Create;
+    boolean startsWork = AttemptRateLimiter.startsWork(request);
+    Response.Refused refusal = checkSpace(request, startsWork, leaderBytes, requestCount);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (startsWork) {
+      long nowNanos = context.loop.nanoTime();
+      if (!rateLimiter.tryAdmit(isCongested(requestCount, nowNanos), nowNanos)) {
+        return AttemptRateLimiter.REFUSAL;
+      }
+    }
+    admittedCount++;
+    return null;
+  }
+
+  private boolean isCongested(int requestCount, long nowNanos) {
+    if (admittedCount - requestCount >= markedCount) {
+      markedCount = admittedCount;
+      markNanos = nowNanos;
+    }
+    return context.loopDelayProbe.isCongested(nowNanos)
+        || nowNanos - markNanos > CONGESTED_DELAY_NANOS
+        || group.getFollowerPressure() == Pressure.BUSY;
+  }
+
+  private Response.@Nullable Refused checkSpace(
+      Request request, boolean startsWork, long leaderBytes, int requestCount) {
     RecordBatch records = findRecords(request);
 
     if (!startsWork && (records == null || records.getRecordCount() == 0)) {

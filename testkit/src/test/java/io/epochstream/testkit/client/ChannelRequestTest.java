@@ -111,6 +111,25 @@ class ChannelRequestTest extends ChannelFixture {
   }
 
   @Test
+  void resendsDoNotGrowWithTheNumberOfRefusedAttempts() {
+    cluster.script = request -> request instanceof Command.Open ? OVERLOADED : null;
+    for (int i = 0; i < 1000; i++) {
+      AttemptId attempt = new AttemptId("s" + i, "workflow", ATTEMPT.epoch(), "w");
+      sendRequests(
+          new Command.Open(attempt, 1, List.of(), 0, "application/json", ""),
+          new Command.Append(attempt, 0, RecordBatch.ofStrings("1")));
+      cluster.runForMillis(i == 500 ? 1000 : 0);
+    }
+    cluster.requests.clear();
+    cluster.runForMillis(2000);
+    assertThat(cluster.requests).hasSizeBetween(10, 60).allMatch(Command.Open.class::isInstance);
+
+    cluster.script = request -> null;
+    cluster.runForMillis(1000);
+    assertThat(responses).hasSize(2000).containsOnly(OPENED, new Response.Appended(1));
+  }
+
+  @Test
   void outcomePassesAnOverloadedOpenOfItsStream() {
     cluster.script = request -> request instanceof Command.Open ? OVERLOADED : null;
     sendRequests(OPEN);

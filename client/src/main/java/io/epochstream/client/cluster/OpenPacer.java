@@ -1,0 +1,54 @@
+package io.epochstream.client.cluster;
+
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Queues new attempts in the client while their node refuses opens as overloaded. Otherwise the
+ * resends would grow with the backlog, until the node did nothing but refuse them.
+ *
+ * <p>Only a window of the paced pipelines may send. A refusal halves the window, and a window's
+ * worth of answered opens widens it by one. Pacing ends when no paced pipeline is left.
+ */
+final class OpenPacer {
+  private final Set<RequestPipeline> waitingPipelines = new LinkedHashSet<>();
+  private int sendingCount;
+  private double windowSize = 1;
+
+  boolean isActive() {
+    return sendingCount > 0;
+  }
+
+  /**
+   * Returns whether {@code pipeline} may send now. If not, it gets {@link
+   * RequestPipeline#onWindowOpened} later.
+   */
+  boolean addPipeline(RequestPipeline pipeline) {
+    if (sendingCount + 1 > windowSize) {
+      waitingPipelines.add(pipeline);
+      return false;
+    }
+    sendingCount++;
+    return true;
+  }
+
+  void onOpenRefused() {
+    windowSize = Math.max(1, windowSize / 2);
+  }
+
+  void removePipeline(RequestPipeline pipeline) {
+    if (waitingPipelines.remove(pipeline)) {
+      return;
+    }
+    sendingCount--;
+    windowSize += 1 / windowSize;
+    while (sendingCount + 1 <= windowSize && !waitingPipelines.isEmpty()) {
+      Iterator<RequestPipeline> oldest = waitingPipelines.iterator();
+      RequestPipeline next = oldest.next();
+      oldest.remove();
+      sendingCount++;
+      next.onWindowOpened();
+    }
+  }
+}
