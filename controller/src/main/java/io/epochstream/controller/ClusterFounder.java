@@ -1,11 +1,13 @@
 package io.epochstream.controller;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.protocol.NodeInfo;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,10 +17,15 @@ import java.util.function.Consumer;
  * Owned by one loop.
  */
 public final class ClusterFounder implements ControlSession.RequestHandler {
+  /** The first map spreads along a tree, in which each node sends it to this many others. */
+  private static final int FAN_OUT = 64;
+
   private final int nodeCount;
   private final int replicationFactor;
   private final Consumer<List<NodeInfo>> callback;
-  private final Map<HostAndPort, NodeInfo> candidates = new LinkedHashMap<>();
+  private final List<NodeInfo> nodes = new ArrayList<>();
+  private final Map<HostAndPort, Integer> indexesByAddress = new HashMap<>();
+  private final ListMultimap<String, NodeInfo> nodesByMachine = ArrayListMultimap.create();
   private boolean complete;
 
   /**
@@ -43,12 +50,11 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
       return;
     }
     NodeInfo node = join.node();
-    if (candidates.values().stream()
+    if (nodesByMachine.get(node.machine()).stream()
         .anyMatch(
             other ->
-                !other.address().equals(node.address())
-                    && other.machine().equals(node.machine())
-                    && !other.zone().equals(node.zone()))) {
+                !other.address().equals(node.address()) && !other.zone().equals(node.zone()))) {
+
       replyCallback.accept(
           new ControlMessage.Refused(
               "another node of machine "
@@ -58,33 +64,31 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
                   + "'"));
       return;
     }
-    addCandidate(node);
+    int index = addCandidate(node);
     replyCallback.accept(
         new ControlMessage.Enlisted(
-            "the new cluster has %d of %d nodes, on %d of %d machines"
-                .formatted(candidates.size(), nodeCount, countMachines(), replicationFactor)));
+            "the new cluster has %d of %d nodes, on %d of at least %d machines"
+                .formatted(
+                    nodes.size(), nodeCount, nodesByMachine.keySet().size(), replicationFactor),
+            nodes.get((index - 1) / FAN_OUT).address()));
   }
 
-  private void addCandidate(NodeInfo candidate) {
-    candidates.put(candidate.address(), candidate);
-    if (candidates.size() >= nodeCount && countMachines() == replicationFactor) {
-      complete = true;
-      List<NodeInfo> nodes = new ArrayList<>();
-      candidates
-          .values()
-          .forEach(
-              node ->
-                  nodes.add(
-                      new NodeInfo(nodes.size() + 1, node.address(), node.machine(), node.zone())));
-      callback.accept(nodes);
+  /** Adds {@code candidate} or replaces the node at its address, and returns its index. */
+  private int addCandidate(NodeInfo candidate) {
+    int index = indexesByAddress.computeIfAbsent(candidate.address(), unused -> nodes.size());
+    NodeInfo node =
+        new NodeInfo(index + 1, candidate.address(), candidate.machine(), candidate.zone());
+    if (index == nodes.size()) {
+      nodes.add(node);
+    } else {
+      NodeInfo replaced = nodes.set(index, node);
+      nodesByMachine.remove(replaced.machine(), replaced);
     }
-  }
-
-  private long countMachines() {
-    return candidates.values().stream()
-        .map(NodeInfo::machine)
-        .distinct()
-        .limit(replicationFactor)
-        .count();
+    nodesByMachine.put(node.machine(), node);
+    if (nodes.size() >= nodeCount && nodesByMachine.keySet().size() >= replicationFactor) {
+      complete = true;
+      callback.accept(List.copyOf(nodes));
+    }
+    return index;
   }
 }

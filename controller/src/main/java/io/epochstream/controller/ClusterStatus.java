@@ -8,7 +8,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
-import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.controller.placement.OutageBrake;
 import java.util.Comparator;
 import java.util.List;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     String clusterId,
-    ControlMessage.@Nullable Statistics controller,
+    @Nullable ControllerStatistics controller,
     List<Integer> controllerNodeIds,
     boolean settled,
     boolean repairSuspended,
@@ -63,7 +63,7 @@ public record ClusterStatus(
       String clusterId,
       ClusterMap map,
       int shardsPerNode,
-      ControlMessage.@Nullable Statistics controller) {
+      @Nullable ControllerStatistics controller) {
     int underReplicatedCount = 0;
     int unavailableCount = 0;
     for (ShardDescriptor shard : map.getShards()) {

@@ -1,5 +1,7 @@
 package io.epochstream.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -15,6 +17,8 @@ import io.epochstream.controller.network.ControlMessage.Refused;
 import io.epochstream.controller.network.ControlMessage.RequestSplit;
 import io.epochstream.controller.network.ControlMessage.SetNodeState;
 import io.epochstream.controller.network.ControlMessage.Statistics;
+import io.epochstream.controller.network.ControllerStatistics;
+import io.epochstream.controller.placement.PlacementLoader;
 import io.epochstream.controller.placement.Planner;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
@@ -23,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +40,15 @@ final class ControllerLeader {
   private static final long TICK_NANOS = 100_000_000;
 
   // Planning shares the shard loop, so it runs in short tasks with pauses between them.
-  private static final int STEPS_PER_TASK = 16;
+  private static final int STEPS_PER_TASK = 64;
+  private static final int RECORDS_PER_TASK = 128;
+  private static final long MAX_TASK_NANOS = 2_000_000;
   private static final long TASK_PAUSE_NANOS = 1_000_000;
 
   private final ControlContext context;
   private final ReplicaGroup group;
   private final long term;
-  private final Planner planner;
+  private final PlacementLoader loader;
   private final Cancellable mapSubscription;
   private final Set<Integer> pingedNodeIds = new HashSet<>();
 
@@ -49,6 +56,10 @@ final class ControllerLeader {
   private final List<Runnable> unproposedReplies = new ArrayList<>();
 
   private final List<Runnable> proposedReplies = new ArrayList<>();
+
+  /** Null until {@link #loader} has finished. */
+  private @Nullable Planner planner;
+
   private Cancellable timer;
   private boolean proposing;
   private long requestCount;
@@ -59,10 +70,17 @@ final class ControllerLeader {
     this.context = context;
     this.group = group;
     this.term = term;
-    planner =
-        new Planner(context.map(), context.settings().planner(), term, context.loop().nanoTime());
-    mapSubscription = context.map().addListener(record -> planner.onMapChanged());
-    timer = context.loop().schedule(TICK_NANOS, this::runPlanner);
+    loader = new PlacementLoader(context.map());
+    mapSubscription =
+        context
+            .map()
+            .addListener(
+                record -> {
+                  if (planner != null) {
+                    planner.onRecordChanged(record);
+                  }
+                });
+    timer = context.loop().schedule(0, this::loadPlacement);
   }
 
   /** Drops the waiting replies, whose senders time out and repeat their requests. */
@@ -72,15 +90,20 @@ final class ControllerLeader {
   }
 
   void handleRequest(ControllerRequest request, Consumer<ControlMessage> callback) {
+    if (planner == null) {
+      callback.accept(new ControlMessage.Unavailable("the controller is loading the placement"));
+      return;
+    }
     if (request instanceof GetStatistics) {
       callback.accept(
           new Statistics(
-              context.nodeId(),
-              term,
-              requestCount,
-              planner.getStepCount(),
-              logEntryCount,
-              recordCount));
+              new ControllerStatistics(
+                  context.nodeId(),
+                  term,
+                  requestCount,
+                  planner.getStepCount(),
+                  logEntryCount,
+                  recordCount)));
       return;
     }
     requestCount++;
@@ -121,18 +144,42 @@ final class ControllerLeader {
               new Ping(nodeId),
               reply -> {
                 pingedNodeIds.remove(nodeId);
-                planner.setNodeDown(nodeId, !(reply instanceof Accepted));
+                requireNonNull(planner).setNodeDown(nodeId, !(reply instanceof Accepted));
               });
     }
   }
 
+  private void loadPlacement() {
+    if (loader.loadRecords(RECORDS_PER_TASK)) {
+      timer = context.loop().schedule(TASK_PAUSE_NANOS, this::loadPlacement);
+    } else {
+      planner = new Planner(loader, context.settings().planner(), term, context.loop().nanoTime());
+      timer = context.loop().schedule(TICK_NANOS, this::runPlanner);
+    }
+  }
+
+  /** Returns whether more steps are due. */
+  private boolean runPlanningSteps() {
+    long startNanos = context.loop().nanoTime();
+    for (int i = 0;
+        i < STEPS_PER_TASK && context.loop().nanoTime() - startNanos < MAX_TASK_NANOS;
+        i++) {
+      if (!requireNonNull(planner).runSteps(startNanos, 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void runPlanner() {
-    boolean hasMoreSteps = planner.runSteps(context.loop().nanoTime(), STEPS_PER_TASK);
-    timer = context.loop().schedule(hasMoreSteps ? TASK_PAUSE_NANOS : TICK_NANOS, this::runPlanner);
+    timer =
+        context
+            .loop()
+            .schedule(runPlanningSteps() ? TASK_PAUSE_NANOS : TICK_NANOS, this::runPlanner);
     if (proposing) {
       return;
     }
-    List<MetadataRecord> records = planner.collectChanges();
+    List<MetadataRecord> records = requireNonNull(planner).collectChanges();
     if (!records.isEmpty() || !unproposedReplies.isEmpty()) {
       proposing = true;
       proposedReplies.addAll(unproposedReplies);

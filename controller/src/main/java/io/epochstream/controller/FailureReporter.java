@@ -15,13 +15,21 @@ import java.util.TreeSet;
  *
  * <p>The evidence is the heartbeats that Raft peers exchange anyway. Each node also pings its
  * successor by id occasionally, which covers nodes that have no live peer. Owned by the shard loop.
+ *
+ * <p>Only the leaders of a suspect's groups report it promptly. Other and repeated reports wait
+ * longer in a larger cluster, which bounds the controller's request rate during a cold start or a
+ * mass outage.
  */
 public final class FailureReporter {
   private static final int TICKS_PER_PING = 10;
   private static final int TICKS_PER_REPEATED_REPORT = 5;
+  private static final int NODES_PER_EXTRA_TICK = 100;
 
   private final ControlContext context;
-  private Map<Integer, Integer> suspectTickCounts = new TreeMap<>();
+
+  /** The tick of the next report, by the id of each suspect. */
+  private final Map<Integer, Integer> reportTicks = new TreeMap<>();
+
   private Cancellable timer;
   private int tickCount;
 
@@ -36,19 +44,44 @@ public final class FailureReporter {
 
   private void runTick() {
     timer = context.loop().schedule(context.settings().reportInterval().toNanos(), this::runTick);
-    Map<Integer, Integer> previousCounts = suspectTickCounts;
-    suspectTickCounts = new TreeMap<>();
-    for (int nodeId : listSuspects()) {
-      int count = previousCounts.getOrDefault(nodeId, 0) + 1;
-      suspectTickCounts.put(nodeId, count);
-      if (count % TICKS_PER_REPEATED_REPORT == 2) {
+    tickCount++;
+    int extraTickCount = context.map().getNodes().size() / NODES_PER_EXTRA_TICK;
+    Set<Integer> suspectIds = listSuspects();
+    boolean starting = tickCount <= 2 * extraTickCount;
+    if (starting) {
+      // The peers may be starting too.
+      suspectIds.retainAll(Set.of(context.nodeId()));
+    }
+    reportTicks.keySet().retainAll(suspectIds);
+    for (int nodeId : suspectIds) {
+      if (!reportTicks.containsKey(nodeId)) {
+        reportTicks.put(
+            nodeId,
+            tickCount
+                + 1
+                + (reportsPromptly(nodeId)
+                    ? 0
+                    : context.loop().getRandom().nextInt(extraTickCount + 1)));
+      } else if (reportTicks.replace(
+          nodeId, tickCount, tickCount + TICKS_PER_REPEATED_REPORT + extraTickCount)) {
         reportNode(nodeId);
       }
     }
-    NodeRecord successor =
-        ++tickCount % TICKS_PER_PING == 0
-            ? context.map().findLiveSuccessor(context.nodeId())
-            : null;
+    if (!starting && tickCount % TICKS_PER_PING == 0) {
+      pingSuccessor();
+    }
+  }
+
+  private boolean reportsPromptly(int nodeId) {
+    return nodeId == context.nodeId()
+        || context.replication().getGroupStatuses().stream()
+            .anyMatch(
+                status ->
+                    status.leaderId() == context.nodeId() && status.membership().contains(nodeId));
+  }
+
+  private void pingSuccessor() {
+    NodeRecord successor = context.map().findLiveSuccessor(context.nodeId());
     if (successor != null && !context.replication().isPeerAlive(successor.id())) {
       context
           .client()

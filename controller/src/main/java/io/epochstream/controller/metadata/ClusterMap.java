@@ -2,7 +2,6 @@ package io.epochstream.controller.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.RoutingTable;
@@ -10,15 +9,10 @@ import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +26,14 @@ public final class ClusterMap {
   /** The controller's Raft group has a plan and a descriptor like a shard, with an empty range. */
   public static final int CONTROLLER_GROUP_ID = 0;
 
-  public static final int DIGEST_BUCKET_COUNT = 128;
+  public static final int DIGEST_BUCKET_COUNT = 1024;
 
-  private final NavigableMap<Integer, NodeRecord> nodes = new TreeMap<>();
-  private final Map<Integer, ShardDescriptor> shards = new HashMap<>();
-  private final Map<Integer, ShardPlan> plans = new HashMap<>();
+  private final RecordTable<NodeRecord> nodes = new RecordTable<>();
+  private final RecordTable<ShardDescriptor> shards = new RecordTable<>();
+  private final RecordTable<ShardPlan> plans = new RecordTable<>();
   private final long[] digest = new long[DIGEST_BUCKET_COUNT];
   private final Set<Consumer<MetadataRecord>> listeners = new LinkedHashSet<>();
+  private byte @Nullable [] encodedRecords;
 
   /**
    * Stores {@code record} unless the map has that version or a later one, and returns whether it
@@ -53,15 +48,16 @@ public final class ClusterMap {
         : mergeInto(shards, (ShardDescriptor) record);
   }
 
-  private <T extends MetadataRecord> boolean mergeInto(Map<Integer, T> records, T record) {
-    T previous = records.get(record.id());
+  private <T extends MetadataRecord> boolean mergeInto(RecordTable<T> records, T record) {
+    T previous = records.findRecord(record.id());
     if (previous != null) {
       if (!record.version().isAfter(previous.version())) {
         return false;
       }
       addToDigest(previous, -1);
     }
-    records.put(record.id(), record);
+    records.putRecord(record);
+    encodedRecords = null;
     addToDigest(record, 1);
     listeners.forEach(listener -> listener.accept(record));
     return true;
@@ -70,8 +66,14 @@ public final class ClusterMap {
   private void addToDigest(MetadataRecord record, int sign) {
     long rank = record.version().toRank();
     long type = record instanceof NodeRecord ? 1 : record instanceof ShardPlan ? 2 : 3;
-    long keyHash = Hashing.murmur3_128().hashLong(type << Integer.SIZE | record.id()).asLong();
-    digest[getBucket(record)] += sign * Hashing.murmur3_128().hashLong(keyHash + rank).asLong();
+    long hash =
+        Hashing.murmur3_128()
+            .newHasher()
+            .putLong(type << Integer.SIZE | record.id())
+            .putLong(rank)
+            .hash()
+            .asLong();
+    digest[getBucket(record)] += sign * hash;
   }
 
   private static int getBucket(MetadataRecord record) {
@@ -85,7 +87,7 @@ public final class ClusterMap {
   }
 
   public @Nullable NodeRecord findNode(int nodeId) {
-    return nodes.get(nodeId);
+    return nodes.findRecord(nodeId);
   }
 
   /** Returns the node at {@code address} that is not removed, or null. */
@@ -97,7 +99,7 @@ public final class ClusterMap {
   }
 
   public @Nullable HostAndPort findAddress(int nodeId) {
-    NodeRecord node = nodes.get(nodeId);
+    NodeRecord node = nodes.findRecord(nodeId);
     return node == null ? null : node.info().address();
   }
 
@@ -106,43 +108,46 @@ public final class ClusterMap {
    * removed.
    */
   public @Nullable NodeRecord findLiveSuccessor(int nodeId) {
-    for (NodeRecord node :
-        Iterables.concat(nodes.tailMap(nodeId, false).values(), nodes.headMap(nodeId).values())) {
-      if (!node.down() && node.state() != NodeRecord.State.REMOVED) {
-        return node;
+    NodeRecord first = null;
+    for (NodeRecord node : nodes) {
+      if (node.id() != nodeId && !node.down() && node.state() != NodeRecord.State.REMOVED) {
+        if (node.id() > nodeId) {
+          return node;
+        }
+        first = first == null ? node : first;
       }
     }
-    return null;
+    return first;
   }
 
   public @Nullable ShardDescriptor findShard(int shardId) {
-    return shards.get(shardId);
+    return shards.findRecord(shardId);
   }
 
   public @Nullable ShardPlan findPlan(int shardId) {
-    return plans.get(shardId);
+    return plans.findRecord(shardId);
   }
 
   /** Returns all nodes, including removed ones, by ascending id. */
   public Collection<NodeRecord> getNodes() {
-    return Collections.unmodifiableCollection(nodes.values());
+    return nodes;
   }
 
   /** Returns the nodes that are not removed, by ascending id. */
   public Stream<NodeRecord> streamMembers() {
-    return nodes.values().stream().filter(node -> node.state() != NodeRecord.State.REMOVED);
+    return nodes.stream().filter(node -> node.state() != NodeRecord.State.REMOVED);
   }
 
   public Collection<ShardDescriptor> getShards() {
-    return Collections.unmodifiableCollection(shards.values());
+    return shards;
   }
 
   public Collection<ShardPlan> getPlans() {
-    return Collections.unmodifiableCollection(plans.values());
+    return plans;
   }
 
   public int getReplicationFactor() {
-    return requireNonNull(plans.get(CONTROLLER_GROUP_ID)).voters().size();
+    return requireNonNull(plans.findRecord(CONTROLLER_GROUP_ID)).voters().size();
   }
 
   public int getRecordCount() {
@@ -150,10 +155,21 @@ public final class ClusterMap {
   }
 
   public List<MetadataRecord> listRecords() {
-    List<MetadataRecord> records = new ArrayList<>(nodes.values());
-    records.addAll(shards.values());
-    records.addAll(plans.values());
+    List<MetadataRecord> records = new ArrayList<>(nodes);
+    records.addAll(shards);
+    records.addAll(plans);
     return records;
+  }
+
+  /**
+   * Returns all records in the format of {@link MetadataCodec}. Callers share the array until the
+   * map changes.
+   */
+  public byte[] encodeRecords() {
+    if (encodedRecords == null) {
+      encodedRecords = MetadataCodec.encodeRecords(listRecords());
+    }
+    return encodedRecords;
   }
 
   /** Returns a hash of the keys and versions in each bucket. */

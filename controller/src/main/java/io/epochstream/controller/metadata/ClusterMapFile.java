@@ -24,6 +24,7 @@ public final class ClusterMapFile {
   private final Disk disk;
   private final BlockingExecutor executor;
   private boolean dirty;
+  private int savedNodeCount;
 
   /** Starts to save the changes of {@code map} on {@code executor}, which must be serial. */
   public ClusterMapFile(ClusterMap map, Disk disk, EventLoop loop, BlockingExecutor executor) {
@@ -48,9 +49,21 @@ public final class ClusterMapFile {
       return;
     }
     dirty = false;
+    savedNodeCount = map.getNodes().size();
     List<MetadataRecord> records = map.listRecords();
     executor.submit(
         Executors.callable(() -> writeRecords(disk, records), true), unused -> callback.run());
+  }
+
+  /** Runs {@code callback} once the file holds the address of every node that is in the map now. */
+  public void saveNewNodes(Runnable callback) {
+    if (savedNodeCount < map.getNodes().size()) {
+      dirty = true;
+      saveChanges(callback);
+    } else {
+      // An earlier write may be in flight.
+      executor.submit(() -> true, unused -> callback.run());
+    }
   }
 
   public static void writeRecords(Disk disk, List<MetadataRecord> records) {

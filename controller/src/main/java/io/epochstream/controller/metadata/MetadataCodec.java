@@ -1,5 +1,6 @@
 package io.epochstream.controller.metadata;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import com.fasterxml.jackson.datatype.guava.GuavaModule;
 import com.google.common.hash.Hashing;
 import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.Membership;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,24 +19,39 @@ import java.util.List;
 
 /**
  * The disk and wire format of the control plane: a version byte, a CRC-32C, and the value as Smile
- * (binary JSON). The record declarations are the schema, so their component names are part of the
- * format.
+ * (binary JSON). The record declarations are the schema, so the names and the order of their
+ * components are part of the format.
  */
 public final class MetadataCodec {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
-  private static final ObjectMapper MAPPER =
-      SmileMapper.builder()
-          .addModule(new GuavaModule())
-          .withConfigOverride(
-              Membership.class,
-              override ->
-                  override.setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties("members")))
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
-          .build();
+
+  /** The types that a map holds thousands of. They are written as arrays, without names. */
+  private static final List<Class<?>> POSITIONAL_TYPES =
+      List.of(
+          NodeRecord.class, NodeInfo.class, ShardPlan.class, ShardDescriptor.class, Version.class);
+
+  private static final ObjectMapper MAPPER = createMapper();
 
   private MetadataCodec() {}
+
+  private static ObjectMapper createMapper() {
+    SmileMapper.Builder builder =
+        SmileMapper.builder()
+            .addModule(new GuavaModule())
+            .withConfigOverride(
+                Membership.class,
+                override ->
+                    override.setIgnorals(
+                        JsonIgnoreProperties.Value.forIgnoredProperties("members")))
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL));
+    for (Class<?> type : POSITIONAL_TYPES) {
+      builder.withConfigOverride(
+          type, override -> override.setFormat(JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)));
+    }
+    return builder.build();
+  }
 
   private record RecordList(List<MetadataRecord> records) {}
 

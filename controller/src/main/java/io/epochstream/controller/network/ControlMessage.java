@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -94,23 +95,15 @@ public sealed interface ControlMessage {
 
   /**
    * The joining node will be a founding member of a cluster that does not exist yet. It keeps
-   * asking.
+   * asking, mostly at {@code source}, which receives the first map before it.
    */
-  record Enlisted(String progress) implements ControlMessage {}
+  record Enlisted(String progress, HostAndPort source) implements ControlMessage {}
 
-  /** The identity of a joining node, and the answering node's whole map. */
-  record Joined(String clusterId, NodeInfo node, List<MetadataRecord> records)
-      implements ControlMessage {}
+  /** The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}. */
+  record Joined(String clusterId, NodeInfo node, byte[] encodedRecords) implements ControlMessage {}
 
-  /** The work of the controller's leader, {@code nodeId}, in its current term. */
-  record Statistics(
-      int nodeId,
-      long term,
-      long requestCount,
-      long planningStepCount,
-      long logEntryCount,
-      long recordCount)
-      implements ControlMessage {}
+  /** The answer to {@link GetStatistics}. */
+  record Statistics(ControllerStatistics counters) implements ControlMessage {}
 
   /** A message with the id of the sender's cluster, which is empty until the sender has joined. */
   record Envelope(String clusterId, ControlMessage message) {

@@ -8,6 +8,7 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,13 +21,21 @@ public final class JoinClient {
   private static final long MAX_RETRY_NANOS = 2_000_000_000L;
   private static final int ATTEMPTS_PER_LOG_LINE = 15;
 
+  /**
+   * An enlisted node still asks the seeds, in case its source has stopped or the founder has
+   * restarted.
+   */
+  private static final int ATTEMPTS_PER_SEED_REQUEST = 16;
+
   private final EventLoop loop;
   private final ControlClient client;
   private final NodeInfo node;
   private final List<HostAndPort> seeds;
   private final Consumer<Result> callback;
   private int attemptCount;
-  private boolean founding;
+
+  /** The node that the founder named as the source of the first map, or null. */
+  private @Nullable HostAndPort source;
 
   /**
    * The end of a join.
@@ -63,23 +72,34 @@ public final class JoinClient {
     loop.execute(new JoinClient(loop, network, node, seeds, callback)::sendRequest);
   }
 
+  private HostAndPort selectAddress() {
+    if (source == null) {
+      return seeds.get((attemptCount - 1) % seeds.size());
+    }
+    return attemptCount % ATTEMPTS_PER_SEED_REQUEST == 0
+        ? seeds.get(attemptCount / ATTEMPTS_PER_SEED_REQUEST % seeds.size())
+        : source;
+  }
+
   private void sendRequest() {
+    attemptCount++;
     client.sendRequest(
-        seeds.get(attemptCount++ % seeds.size()),
+        selectAddress(),
         new ControlMessage.Join(node),
         reply -> {
-          if (reply instanceof ControlMessage.Enlisted) {
-            founding = true;
+          if (reply instanceof ControlMessage.Enlisted enlisted) {
+            source = enlisted.source();
           } else if (!(reply instanceof ControlMessage.Unavailable)) {
-            callback.accept(new Result(reply, founding));
+            callback.accept(new Result(reply, source != null));
             return;
           }
           if (attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
             LOG.info("Still waiting to join: {}", reply);
           }
+          int addressCount = source == null ? seeds.size() : 1;
           long delayNanos =
               Math.min(MAX_RETRY_NANOS, MIN_RETRY_NANOS * (1 + attemptCount / seeds.size()))
-                  / seeds.size();
+                  / addressCount;
           loop.schedule(loop.getRandom().nextLong(delayNanos / 2, delayNanos), this::sendRequest);
         });
   }

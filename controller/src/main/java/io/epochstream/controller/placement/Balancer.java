@@ -53,6 +53,9 @@ abstract class Balancer {
 
   abstract void applyMove(PlacedShard shard, PlacedNode source, PlacedNode target);
 
+  /** Returns whether the imbalance between the two nodes is worth the cost of a move. */
+  abstract boolean justifiesMove(PlacedNode source, PlacedNode target);
+
   /** Ranks moves with equal gain. */
   abstract int getCost(Move move);
 
@@ -84,6 +87,9 @@ abstract class Balancer {
 
   /** Returns whether it moved some load away from {@code node}. */
   boolean reduceLoad(PlacedNode node) {
+    if (!justifiesMove(node, nodesByLoad.first())) {
+      return false;
+    }
     long excess = getLoad(node) - getLoad(nodesByLoad.first());
     List<Long> weights =
         listShards(node).stream()
@@ -124,7 +130,10 @@ abstract class Balancer {
       }
       Optional<Move> best =
           moves.stream()
-              .filter(move -> getLoad(move.target()) + weight < getLoad(origin))
+              .filter(
+                  move ->
+                      getLoad(move.target()) + weight < getLoad(origin)
+                          && justifiesMove(origin, move.target()))
               .min(
                   Comparator.<Move>comparingLong(move -> getLoad(move.target()))
                       .thenComparingInt(this::getCost));
@@ -146,7 +155,9 @@ abstract class Balancer {
    */
   private boolean exchangeShards(PlacedNode node) {
     for (PlacedShard heavy : listShards(node)) {
-      for (PlacedNode partner : listTargets(heavy, node, other -> getLoad(other) < getLoad(node))) {
+      for (PlacedNode partner :
+          listTargets(
+              heavy, node, other -> getLoad(other) < getLoad(node) && justifiesMove(node, other))) {
         for (PlacedShard light : listShards(partner)) {
           PlacedNode target = findExchangeTarget(node, heavy, partner, light);
           if (target != null) {

@@ -38,6 +38,11 @@ final class LeaderBalancer extends Balancer {
   }
 
   @Override
+  boolean justifiesMove(PlacedNode source, PlacedNode target) {
+    return true;
+  }
+
+  @Override
   int getCost(Move move) {
     ShardPlan issued = move.shard().issuedPlan;
     return issued != null && issued.voters().get(0) == move.source().getId() ? 1 : 0;

@@ -45,10 +45,16 @@ final class Placement {
   final Set<PlacedShard> changedShards = new LinkedHashSet<>();
 
   private final Multiset<Set<String>> copysets = HashMultiset.create();
+  private long totalWeight;
 
   Placement(int replicationFactor) {
     this.replicationFactor = replicationFactor;
     ring = new MachineRing(replicationFactor);
+  }
+
+  /** Returns the leader load of each node that accepts replicas, if it were exactly even. */
+  double getMeanLeaderLoad() {
+    return (double) totalWeight / Math.max(1, nodesByLeaderLoad.size());
   }
 
   PlacedNode addNewNode(NodeInfo info) {
@@ -135,6 +141,7 @@ final class Placement {
   }
 
   private void addLoad(PlacedShard shard, long weight) {
+    totalWeight += shard.voters.isEmpty() ? 0 : weight;
     for (int i = 0; i < shard.voters.size(); i++) {
       PlacedNode node = shard.voters.get(i);
       unindexNode(node);

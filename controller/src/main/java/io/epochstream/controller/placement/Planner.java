@@ -1,12 +1,9 @@
 package io.epochstream.controller.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
-import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
 import java.util.ArrayList;
@@ -54,17 +51,18 @@ public final class Planner {
   private long lastChangeNanos;
   private long stepCount;
   private boolean mapChanged = true;
+  private boolean nodesChanged = true;
   private boolean mayHaveSplits;
   private boolean brakeEngaged;
   private boolean converged;
 
-  /** {@code map} must hold every record that the controller has committed. */
-  public Planner(ClusterMap map, PlannerSettings settings, long term, long nowNanos) {
-    this.map = map;
+  /** Takes over the placement of {@code loader}, which must have finished. */
+  public Planner(PlacementLoader loader, PlannerSettings settings, long term, long nowNanos) {
+    map = loader.map;
     this.settings = settings;
     this.term = term;
     this.nowNanos = nowNanos;
-    placement = new Placement(map.getReplicationFactor());
+    placement = loader.getPlacement();
     leaderBalancer = new LeaderBalancer(placement);
     replicaBalancer = new ReplicaBalancer(placement, leaderBalancer);
     repairer = new Repairer(placement, map, this::enqueueForBalance);
@@ -73,22 +71,10 @@ public final class Planner {
     for (NodeRecord record : map.getNodes()) {
       if (record.state() == NodeRecord.State.REMOVED) {
         removedNodes.put(record.info().address(), record);
-      } else {
-        trackNode(placement.addNode(record));
       }
     }
+    placement.nodes.values().forEach(this::trackNode);
     unissuedNodes.clear();
-    for (ShardPlan plan : map.getPlans()) {
-      PlacedShard shard =
-          new PlacedShard(plan.id(), plan.startHash(), plan.endHash(), plan.weight());
-      shard.issuedPlan = plan;
-      placement.addShard(
-          shard,
-          plan.voters().stream()
-              .map(nodeId -> requireNonNull(placement.nodes.get(nodeId)))
-              .toList());
-    }
-    placement.changedShards.clear();
   }
 
   /**
@@ -160,17 +146,22 @@ public final class Planner {
   }
 
   /** Must follow each change of the map. */
-  public void onMapChanged() {
+  public void onRecordChanged(MetadataRecord record) {
     mapChanged = true;
+    nodesChanged |= record instanceof NodeRecord;
   }
 
   /** Runs up to {@code maxStepCount} searches, and returns whether more are due at once. */
   public boolean runSteps(long timeNanos, int maxStepCount) {
     nowNanos = timeNanos;
+    if (nodesChanged) {
+      nodesChanged = false;
+      brakeEngaged = (brakeEngaged || !downSinceNanos.isEmpty()) && OutageBrake.isEngaged(map);
+    }
     if (mapChanged) {
       mapChanged = false;
       mayHaveSplits = true;
-      brakeEngaged = (brakeEngaged || !downSinceNanos.isEmpty()) && OutageBrake.isEngaged(map);
+
       finishRemovals();
     }
     expireNodes();
@@ -233,7 +224,7 @@ public final class Planner {
       return false;
     }
     mayHaveSplits = false;
-    return splitter.splitForGrowth();
+    return splitter.splitDueShards();
   }
 
   private void trackNode(PlacedNode node) {

@@ -10,6 +10,12 @@ import java.util.function.Predicate;
 final class ReplicaBalancer extends Balancer {
   private static final int RELOCATION_TARGET_COUNT = 3;
 
+  /**
+   * A move copies data, so none happens between two nodes that are within this share of the mean
+   * load.
+   */
+  private static final double LOAD_TOLERANCE = 0.15;
+
   private final Placement placement;
   private final ReplicaSelector selector;
   private final LeaderBalancer leaderBalancer;
@@ -52,6 +58,13 @@ final class ReplicaBalancer extends Balancer {
     shard.voters.forEach(leaderBalancer::enqueueNode);
   }
 
+  @Override
+  boolean justifiesMove(PlacedNode source, PlacedNode target) {
+    double meanLoad = placement.getMeanLeaderLoad() * placement.replicationFactor;
+    return (double) source.replicaLoad > meanLoad * (1 + LOAD_TOLERANCE)
+        || (double) target.replicaLoad < meanLoad * (1 - LOAD_TOLERANCE);
+  }
+
   /** Prefers to redirect a move that is not issued yet, and then to reuse a copyset. */
   @Override
   int getCost(Move move) {
@@ -75,7 +88,9 @@ final class ReplicaBalancer extends Balancer {
     for (PlacedNode target :
         placement.nodesByReplicaLoad.stream().limit(RELOCATION_TARGET_COUNT).toList()) {
       List<PlacedNode> voters =
-          target.replicaLoad < node.replicaLoad ? selector.completeVoters(List.of(target)) : null;
+          target.replicaLoad < node.replicaLoad && justifiesMove(node, target)
+              ? selector.completeVoters(List.of(target))
+              : null;
       for (PlacedShard shard : listShards(node)) {
         if (voters != null
             && improvesBalance(shard, voters)

@@ -2,6 +2,7 @@ package io.epochstream.controller.placement;
 
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Version;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,6 +20,14 @@ final class Splitter {
    */
   private static final int MAX_WEIGHT_FACTOR = 3;
 
+  /**
+   * A node that leads more than this multiple of the mean load splits a shard, to hand over a part.
+   */
+  private static final double MAX_LEADER_IMBALANCE = 1.2;
+
+  /** A shard that is lighter than this share of the mean leader load does not split for balance. */
+  private static final double MIN_BALANCING_SPLIT_SHARE = 0.2;
+
   private final Placement placement;
   private final ClusterMap map;
   private final int shardsPerNode;
@@ -32,23 +41,53 @@ final class Splitter {
     this.loadListener = loadListener;
   }
 
-  /**
-   * Splits the heaviest shards while there are too few for the nodes, and returns whether it split
-   * any.
-   */
-  boolean splitForGrowth() {
+  /** Splits shards for new nodes, or else for even leader load. Returns whether it split any. */
+  boolean splitDueShards() {
     int missingCount =
         shardsPerNode * placement.nodesByReplicaLoad.size()
             - placement.shardsByDescendingWeight.size();
+    return missingCount > 0 ? splitForGrowth(missingCount) : splitForLeaderBalance();
+  }
+
+  private boolean splitForGrowth(int missingCount) {
     List<PlacedShard> heaviest =
         placement.shardsByDescendingWeight.stream()
             .filter(PlacedShard::isMovable)
-            .limit(Math.max(0, missingCount))
+            .limit(missingCount)
             .toList();
     // The halves of a much heavier shard must split first.
     List<PlacedShard> due =
         heaviest.stream()
             .filter(shard -> 3 * shard.weight > 2 * heaviest.get(0).weight && canSplit(shard))
+            .toList();
+    due.forEach(shard -> splitShard(shard, Math.max(1, shard.weight / 2)));
+    return !due.isEmpty();
+  }
+
+  /**
+   * With two equal shards per node, one more shard is 50% more load. Its halves can have different
+   * leaders, which copies no data.
+   */
+  private boolean splitForLeaderBalance() {
+    double meanLoad = placement.getMeanLeaderLoad();
+    int spareCount =
+        2 * shardsPerNode * placement.nodesByLeaderLoad.size()
+            - placement.shardsByDescendingWeight.size();
+    List<PlacedShard> due =
+        placement.nodesByLeaderLoad.descendingSet().stream()
+            .takeWhile(node -> (double) node.leaderLoad > MAX_LEADER_IMBALANCE * meanLoad)
+            .flatMap(
+                node ->
+                    node.shards.stream()
+                        .filter(
+                            shard ->
+                                shard.voters.get(0).equals(node)
+                                    && (double) shard.weight
+                                        >= MIN_BALANCING_SPLIT_SHARE * meanLoad)
+                        .min(Comparator.comparingLong(shard -> shard.weight))
+                        .stream())
+            .filter(shard -> shard.isMovable() && canSplit(shard))
+            .limit(Math.max(0, spareCount))
             .toList();
     due.forEach(shard -> splitShard(shard, Math.max(1, shard.weight / 2)));
     return !due.isEmpty();

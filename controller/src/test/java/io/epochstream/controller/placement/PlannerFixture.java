@@ -41,7 +41,9 @@ final class PlannerFixture {
   }
 
   Planner createPlanner() {
-    return new Planner(map, PlannerSettings.DEFAULTS, ++term, nowNanos);
+    PlacementLoader loader = new PlacementLoader(map);
+    assertThat(loader.loadRecords(Integer.MAX_VALUE)).isFalse();
+    return new Planner(loader, PlannerSettings.DEFAULTS, ++term, nowNanos);
   }
 
   NodeInfo createNode() {
@@ -69,7 +71,7 @@ final class PlannerFixture {
         if (record instanceof ShardPlan plan) {
           fulfillPlan(plan);
         }
-        planner.onMapChanged();
+        planner.onRecordChanged(record);
       }
     }
   }
@@ -114,7 +116,7 @@ final class PlannerFixture {
                     .subList(0, voterCount)
                     .forEach(nodeId -> loads.merge(nodeId, plan.weight(), Long::sum)));
     return (double) Collections.max(loads.values())
-        * (double) map.streamMembers().count()
+        * (double) map.streamMembers().filter(node -> !node.down()).count()
         / (double) loads.values().stream().mapToLong(Long::longValue).sum();
   }
 

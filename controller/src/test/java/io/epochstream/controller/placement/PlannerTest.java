@@ -36,10 +36,12 @@ final class PlannerTest {
     for (int machineCount = 4; machineCount <= 48; machineCount++) {
       cluster.addMachines(1);
       cluster.checkRules();
-      assertThat(cluster.map.getPlans()).hasSize(2 * machineCount * nodesPerMachine + 1);
+      assertThat(cluster.map.getPlans())
+          .hasSizeBetween(
+              2 * machineCount * nodesPerMachine + 1, 3 * machineCount * nodesPerMachine + 1);
       if (machineCount % zoneCount == 0) {
         assertThat(cluster.computeImbalance(3)).isLessThan(1.2);
-        assertThat(cluster.computeImbalance(1)).isLessThan(1.51);
+        assertThat(cluster.computeImbalance(1)).isLessThan(1.26);
       }
     }
   }
@@ -72,6 +74,21 @@ final class PlannerTest {
     cluster.planner.setNodeDown(1, false);
     cluster.runForSeconds(5);
     assertThat(cluster.countReplicas(1)).isEqualTo(6);
+  }
+
+  @Test
+  void repairCopiesLittleMoreThanTheLostReplicas() {
+    PlannerFixture cluster = new PlannerFixture(100, 3, 1);
+    cluster.addMachines(10);
+    cluster.copiedReplicaCount = 0;
+    long lostCount = IntStream.rangeClosed(31, 45).mapToLong(cluster::countReplicas).sum();
+
+    IntStream.rangeClosed(31, 45).forEach(nodeId -> cluster.planner.setNodeDown(nodeId, true));
+    cluster.runForSeconds(100);
+
+    assertThat((long) cluster.copiedReplicaCount).isBetween(lostCount, lostCount * 3 / 2);
+    assertThat(cluster.computeImbalance(3)).isLessThan(1.16);
+    assertThat(cluster.computeImbalance(1)).isLessThan(1.26);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import com.google.common.primitives.Ints;
+import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.ErrorCode;
@@ -11,6 +12,8 @@ import io.epochstream.server.http.HttpExchange;
 import io.epochstream.server.http.HttpGateway;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The HTTP routes that report on and change the cluster's membership. */
 final class ClusterEndpoints {
@@ -35,7 +38,8 @@ final class ClusterEndpoints {
         Access.Action.ADMIN,
         exchange ->
             shardLoop.execute(
-                () -> node.getControlPlane().fetchStatus(status -> sendResult(exchange, status))));
+                () ->
+                    node.getControlPlane().fetchStatus(builder -> sendStatus(exchange, builder))));
     gateway.addRoute(
         HttpMethod.POST,
         "/v1/cluster/drain",
@@ -97,6 +101,10 @@ final class ClusterEndpoints {
           sendResult(
               exchange, new RecoveryResult(node.getDirectory().getLocalNodeId(), forced, replicas));
         });
+  }
+
+  private static void sendStatus(HttpExchange exchange, Supplier<ClusterStatus> builder) {
+    CompletableFuture.supplyAsync(builder).thenAccept(status -> sendResult(exchange, status));
   }
 
   private static void sendResult(HttpExchange exchange, Object result) {

@@ -9,6 +9,7 @@ import io.epochstream.controller.FailureReporter;
 import io.epochstream.controller.RejoinRequester;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.Accepted;
@@ -23,7 +24,7 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * One node's part in running the cluster: it serves control connections and operators' requests.
@@ -59,7 +60,7 @@ public final class ControlPlane {
     mapFile =
         new ClusterMapFile(
             context.map(), environment.disk(), context.loop(), environment.storeFlushExecutor());
-    reconciler = new ReplicaReconciler(context, replicas);
+    reconciler = new ReplicaReconciler(context, replicas, mapFile);
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
     rejoinRequester = new RejoinRequester(context, identity.node(), identity.removalVersion());
@@ -74,22 +75,18 @@ public final class ControlPlane {
     return context.map();
   }
 
-  /** Returns this node's view of the cluster, without contacting the controller. */
-  public ClusterStatus getLocalStatus() {
-    return createStatus(null);
-  }
-
   /**
    * Passes this node's view of the cluster to {@code callback}, with the controller's statistics if
-   * it answers.
+   * it answers. The supplier takes time in proportion to the cluster's size, and may run on any
+   * thread.
    */
-  public void fetchStatus(Consumer<ClusterStatus> callback) {
+  public void fetchStatus(Consumer<Supplier<ClusterStatus>> callback) {
     context.sendToController(
         new ControlMessage.GetStatistics(),
-        reply ->
-            callback.accept(
-                createStatus(
-                    reply instanceof ControlMessage.Statistics statistics ? statistics : null)));
+        reply -> {
+          List<MetadataRecord> records = context.map().listRecords();
+          callback.accept(() -> createStatus(records, reply));
+        });
   }
 
   /** Passes {@link Accepted} to {@code callback} once the controller has committed the state. */
@@ -126,9 +123,16 @@ public final class ControlPlane {
     mapFile.saveChanges(callback);
   }
 
-  private ClusterStatus createStatus(ControlMessage.@Nullable Statistics statistics) {
+  private ClusterStatus createStatus(List<MetadataRecord> records, ControlMessage controllerReply) {
+    ClusterMap map = new ClusterMap();
+    records.forEach(map::mergeRecord);
     return ClusterStatus.fromMap(
-        clusterId, context.map(), context.settings().planner().shardsPerNode(), statistics);
+        clusterId,
+        map,
+        context.settings().planner().shardsPerNode(),
+        controllerReply instanceof ControlMessage.Statistics statistics
+            ? statistics.counters()
+            : null);
   }
 
   private void handleRequest(ControlMessage request, Consumer<ControlMessage> callback) {
@@ -157,7 +161,7 @@ public final class ControlPlane {
     if (member != null) {
       NodeInfo node = member.info();
       return node.machine().equals(candidate.machine()) && node.zone().equals(candidate.zone())
-          ? new ControlMessage.Joined(clusterId, node, context.map().listRecords())
+          ? new ControlMessage.Joined(clusterId, node, context.map().encodeRecords())
           : new Refused(
               "%s is node %d, with --machine=%s --zone='%s'; use those values, or remove that node first"
                   .formatted(node.address(), node.id(), node.machine(), node.zone()));
@@ -178,7 +182,7 @@ public final class ControlPlane {
         return new ControlMessage.Joined(
             clusterId,
             new NodeInfo(removed.id(), candidate.address(), candidate.machine(), candidate.zone()),
-            context.map().listRecords());
+            context.map().encodeRecords());
       }
     }
     context.sendToController(new ControlMessage.AddNode(candidate), reply -> {});

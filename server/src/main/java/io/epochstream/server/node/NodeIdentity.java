@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.datatype.guava.GuavaModule;
 import com.google.common.hash.Hashing;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.Version;
@@ -76,8 +77,9 @@ public record NodeIdentity(
           "the cluster refused this node: "
               + (reply instanceof ControlMessage.Refused refused ? refused.reason() : reply));
     }
+    List<MetadataRecord> records = MetadataCodec.decodeRecords(joined.encodedRecords());
     Version removalVersion =
-        joined.records().stream()
+        records.stream()
             .filter(
                 record ->
                     record instanceof NodeRecord nodeRecord
@@ -87,7 +89,7 @@ public record NodeIdentity(
             .findFirst()
             .orElse(null);
     return new NodeIdentity(joined.clusterId(), joined.node(), result.founding(), removalVersion)
-        .initializeDisk(disk, joined.records());
+        .initializeDisk(disk, records);
   }
 
   public int nodeId() {

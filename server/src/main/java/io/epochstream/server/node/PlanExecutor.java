@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.MembershipSteps;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.server.shard.ShardReplica;
 import java.util.Comparator;
@@ -21,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class PlanExecutor {
   private final ControlContext context;
   private final LocalReplicas replicas;
+  private final LearnerAdmission admission;
 
-  PlanExecutor(ControlContext context, LocalReplicas replicas) {
+  PlanExecutor(ControlContext context, LocalReplicas replicas, ClusterMapFile mapFile) {
     this.context = context;
     this.replicas = replicas;
+    admission = new LearnerAdmission(context, mapFile);
   }
 
   /**
@@ -52,22 +56,26 @@ final class PlanExecutor {
           .ifPresent(child -> shard.proposeSplit(child.id(), child.startHash()));
     } else if (Stream.concat(plan.voters().stream(), status.membership().voters().stream())
         .allMatch(nodeId -> context.map().findNode(nodeId) != null)) {
-      context
-          .replication()
-          .changeMembership(
-              status.shardId(),
-              MembershipSteps.computeNextStep(
-                  status.membership(),
-                  plan.voters(),
-                  nodeId -> requireNonNull(context.map().findNode(nodeId)).info().machine(),
-                  nodeId -> nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId),
-                  nodeId ->
-                      context.replication().isPeerAlive(nodeId)
-                          && status.followerLag().getOrDefault(nodeId, Long.MAX_VALUE)
-                              < Math.min(
-                                  status.lastIndex(), ReplicaGroup.MAX_UNAPPLIED_PROPOSALS)));
+      Membership next = computeNextMembership(status, plan);
+      if (next.learners().stream()
+          .allMatch(
+              nodeId -> status.membership().contains(nodeId) || admission.tryAdmitNode(nodeId))) {
+        context.replication().changeMembership(status.shardId(), next);
+      }
     }
     return true;
+  }
+
+  private Membership computeNextMembership(GroupStatus status, ShardPlan plan) {
+    return MembershipSteps.computeNextStep(
+        status.membership(),
+        plan.voters(),
+        nodeId -> requireNonNull(context.map().findNode(nodeId)).info().machine(),
+        nodeId -> nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId),
+        nodeId ->
+            context.replication().isPeerAlive(nodeId)
+                && status.followerLag().getOrDefault(nodeId, Long.MAX_VALUE)
+                    < Math.min(status.lastIndex(), ReplicaGroup.MAX_UNAPPLIED_PROPOSALS));
   }
 
   /**

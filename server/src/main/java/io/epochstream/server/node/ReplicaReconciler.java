@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
@@ -43,10 +44,10 @@ final class ReplicaReconciler {
   private boolean passRequested;
   private boolean closed;
 
-  ReplicaReconciler(ControlContext context, LocalReplicas replicas) {
+  ReplicaReconciler(ControlContext context, LocalReplicas replicas, ClusterMapFile mapFile) {
     this.context = context;
     this.replicas = replicas;
-    planExecutor = new PlanExecutor(context, replicas);
+    planExecutor = new PlanExecutor(context, replicas, mapFile);
     context.map().getShards().forEach(this::onRecordChanged);
     context.map().addListener(this::onRecordChanged);
     context.replication().setMembershipListener((groupId, membership) -> requestPass());

@@ -9,6 +9,7 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Sees every record that any node has, checks the placement rules on it, and decides when a cluster
@@ -70,10 +71,23 @@ final class PlacementObserver {
    * own replicas.
    */
   boolean isSettled() {
-    return isQuiet() && listOutstandingWork().isEmpty();
+    // Comparing the contents of all maps takes time in proportion to the square of the node count.
+    return isQuiet() && listUnfinishedChanges().isEmpty() && listNodesWithOtherContents().isEmpty();
   }
 
   List<String> listOutstandingWork() {
+    return Stream.concat(listUnfinishedChanges().stream(), listNodesWithOtherContents().stream())
+        .toList();
+  }
+
+  private List<String> listNodesWithOtherContents() {
+    return cluster.nodes.stream()
+        .filter(node -> !node.hasMap(map))
+        .map(node -> node.getHost() + " has other records")
+        .toList();
+  }
+
+  private List<String> listUnfinishedChanges() {
     List<String> work = new ArrayList<>();
     map.getPlans().stream()
         .filter(plan -> !plan.isFulfilledBy(map.findShard(plan.id())))
@@ -83,7 +97,7 @@ final class PlacementObserver {
         .forEach(node -> work.add("unsettled: " + node));
     int replicaCount = 0;
     for (SimulatedNode node : cluster.nodes) {
-      if (!node.hasSameMapVersions(cluster.nodes.get(0)) || !node.hasMap(map)) {
+      if (!node.hasSameMapVersions(cluster.nodes.get(0))) {
         work.add(node.getHost() + " lacks records");
       }
       replicaCount += node.getGroupStatuses().size();

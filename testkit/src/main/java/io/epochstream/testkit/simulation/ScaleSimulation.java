@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.ControllerSettings;
-import io.epochstream.controller.network.ControlMessage.Statistics;
+import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.controller.placement.PlannerSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
@@ -33,7 +33,7 @@ public final class ScaleSimulation {
   private final SimulatedCluster cluster;
   private final int machineCount;
   private final Consumer<Phase> listener;
-  private Statistics previous = new Statistics(0, 0, 0, 0, 0, 0);
+  private ControllerStatistics previous = new ControllerStatistics(0, 0, 0, 0, 0, 0);
 
   /**
    * The outcome of one phase, with the controller's work in it.
@@ -167,10 +167,11 @@ public final class ScaleSimulation {
 
   private void reportPhase(String name, long durationNanos) {
     ClusterStatus status = cluster.fetchStatus();
-    Statistics current = requireNonNull(status.controller(), "the controller has no leader");
+    ControllerStatistics current =
+        requireNonNull(status.controller(), "the controller has no leader");
     // A new leader counts from zero.
-    Statistics base =
-        current.term() == previous.term() ? previous : new Statistics(0, 0, 0, 0, 0, 0);
+    ControllerStatistics base =
+        current.term() == previous.term() ? previous : new ControllerStatistics(0, 0, 0, 0, 0, 0);
     listener.accept(
         new Phase(
             name,

@@ -90,7 +90,7 @@ final class SimulatedCluster {
         .filter(node -> node.getProcess().isAlive())
         .findFirst()
         .orElseThrow()
-        .runOnControlPlane(control -> control.fetchStatus(results::add));
+        .runOnControlPlane(control -> control.fetchStatus(builder -> results.add(builder.get())));
     awaitCondition("the cluster's status", () -> !results.isEmpty());
     return results.get(0);
   }
