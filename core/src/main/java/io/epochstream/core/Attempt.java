@@ -13,17 +13,13 @@ public final class Attempt {
     HIDDEN
   }
 
-  /** The values that {@code open} fixes, which copies share. */
-  record Identity(
-      String producer,
-      Epoch epoch,
-      String writer,
-      String reference,
-      long number,
-      long startedAtMs,
-      long deadlineMs) {}
-
-  final Identity identity;
+  private final String producer;
+  private final Epoch epoch;
+  private final String writer;
+  private final long number;
+  final String reference;
+  final long startedAtMs;
+  final long deadlineMs;
   Phase phase = Phase.OPEN;
   boolean closesStream;
 
@@ -34,13 +30,26 @@ public final class Attempt {
   long stagedBytes;
   long lastWriteMs;
 
-  Attempt(Identity identity, long lastWriteMs) {
-    this.identity = identity;
-    this.lastWriteMs = lastWriteMs;
+  Attempt(
+      String producer,
+      Epoch epoch,
+      String writer,
+      String reference,
+      long number,
+      long startedAtMs,
+      long deadlineMs) {
+    this.producer = producer;
+    this.epoch = epoch;
+    this.writer = writer;
+    this.reference = reference;
+    this.number = number;
+    this.startedAtMs = startedAtMs;
+    this.deadlineMs = deadlineMs;
   }
 
   Attempt copy() {
-    Attempt copy = new Attempt(identity, lastWriteMs);
+    Attempt copy = new Attempt(producer, epoch, writer, reference, number, startedAtMs, deadlineMs);
+    copy.lastWriteMs = lastWriteMs;
     copy.phase = phase;
     copy.closesStream = closesStream;
     copy.recordCount = recordCount;
@@ -49,20 +58,20 @@ public final class Attempt {
   }
 
   public String getProducer() {
-    return identity.producer();
+    return producer;
   }
 
   public Epoch getEpoch() {
-    return identity.epoch();
+    return epoch;
   }
 
   public String getWriter() {
-    return identity.writer();
+    return writer;
   }
 
   /** Returns a number that is unique within the shard, for log entries and storage keys. */
   public long getNumber() {
-    return identity.number();
+    return number;
   }
 
   /** Returns the number of staged records, which is also the next sequence. */
@@ -96,8 +105,8 @@ public final class Attempt {
     return new AttemptInfo(
         getId(streamName),
         isPrepared(),
-        identity.reference(),
-        identity.startedAtMs(),
+        reference,
+        startedAtMs,
         recordCount,
         Math.max(0, nowMs - lastWriteMs));
   }

@@ -31,7 +31,7 @@ final class AttemptOutcomes {
     }
     AttemptId id = command.attempt();
     ProducerState producer = stream.producers.get(id.producer());
-    Attempt attempt = producer.attempts.get(id.epoch());
+    Attempt attempt = producer.findAttempt(id.epoch());
     if (attempt == null) {
       return canOpen(id, stream, producer)
           ? Refusals.refuseNotOpen(id)
@@ -47,7 +47,8 @@ final class AttemptOutcomes {
     long offset = transitions.commitAttempt(stream, producer, attempt);
     transitions.recordWrite(stream, producer);
     if (attempt.closesStream && !stream.isClosed()) {
-      lifecycle.closeStream(stream, StreamStateMachine.REASON_COMPLETED, producer.outcomes, null);
+      lifecycle.closeStream(
+          stream, StreamStateMachine.REASON_COMPLETED, producer.listOutcomes(), null);
     } else {
       lifecycle.endIfDecided(stream);
     }
@@ -62,7 +63,7 @@ final class AttemptOutcomes {
       return StreamStateMachine.DONE;
     }
     ProducerState producer = stream.producers.get(id.producer());
-    Attempt attempt = producer.attempts.get(id.epoch());
+    Attempt attempt = producer.findAttempt(id.epoch());
     if (attempt == null) {
       return canOpen(id, stream, producer)
           ? fenceUnopenedAttempt(command, stream, producer)
@@ -113,7 +114,7 @@ final class AttemptOutcomes {
     }
     stream.header.highestStartedAtMs =
         Math.max(stream.header.highestStartedAtMs, command.startedAtMs());
-    producer.fences.raiseFence(id.epoch());
+    producer.fences = producer.fences.withRaisedFence(id.epoch());
     transitions.enforceFences(stream, producer, id.epoch());
     transitions.recordWrite(stream, producer);
     return StreamStateMachine.DONE;
@@ -157,7 +158,7 @@ final class AttemptOutcomes {
    */
   private static @Nullable Outcome findDecidingOutcome(
       AttemptId id, StreamState stream, ProducerState producer) {
-    for (Outcome outcome : Iterables.concat(producer.outcomes, stream.header.finalOutcomes)) {
+    for (Outcome outcome : Iterables.concat(producer.listOutcomes(), stream.header.finalOutcomes)) {
       boolean isDeciding =
           outcome.isCommitted()
               ? outcome.epoch().isSameTask(id.epoch())

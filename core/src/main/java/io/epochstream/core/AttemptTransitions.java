@@ -1,7 +1,5 @@
 package io.epochstream.core;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochstream.protocol.Epoch;
 import java.util.function.Predicate;
 
@@ -81,7 +79,7 @@ final class AttemptTransitions {
     }
     long offset = stream.header.nextOffset;
     stream.header.nextOffset += attempt.recordCount;
-    producer.fences.finishTask(epoch);
+    producer.fences = producer.fences.withFinishedTask(epoch);
     removeAttempt(stream, producer, attempt, offset);
     effects.onAttemptCommitted(stream, attempt, offset);
     return offset;
@@ -90,8 +88,7 @@ final class AttemptTransitions {
   private static void removeAttempt(
       StreamState stream, ProducerState producer, Attempt attempt, long offset) {
     StreamHeader header = stream.header;
-    // In a speculative state, attempt may be the applied original of the producer's copy.
-    requireNonNull(producer.attempts.remove(attempt.getEpoch())).isDecided = true;
+    producer.removeAttempt(attempt.getEpoch());
     if (attempt.isPrepared()) {
       stream.producers.removePrepared(attempt);
     }
@@ -99,7 +96,7 @@ final class AttemptTransitions {
       header.attemptDeadlineMs = StreamState.NO_DEADLINE;
     }
     Outcome outcome = Outcome.of(attempt, offset);
-    producer.outcomes = outcome.appendTo(producer.outcomes);
+    producer.outcomeHistory = OutcomeHistory.addOutcome(producer.outcomeHistory, outcome);
     if (stream.isClosed()) {
       header.finalOutcomes = outcome.appendTo(header.finalOutcomes);
     }

@@ -47,7 +47,7 @@ final class AttemptWrites {
   Response executeOpen(Command.Open command, StreamState stream) {
     AttemptId id = command.attempt();
     ProducerState producer = stream.producers.get(id.producer());
-    Attempt existing = producer.attempts.get(id.epoch());
+    Attempt existing = producer.findAttempt(id.epoch());
     if (existing != null) {
       return existing.getWriter().equals(id.writer())
           ? buildOpenReply(stream, existing)
@@ -111,8 +111,8 @@ final class AttemptWrites {
             ? shard.getSettings().defaultAttemptTimeoutMs()
             : command.timeoutMs();
     long deadlineMs = LongMath.saturatedAdd(shard.getTimeMs(), timeoutMs);
-    var identity =
-        new Attempt.Identity(
+    Attempt attempt =
+        new Attempt(
             producer.getName(),
             id.epoch(),
             id.writer(),
@@ -120,8 +120,8 @@ final class AttemptWrites {
             shard.allocateAttemptNumber(),
             command.startedAtMs(),
             deadlineMs);
-    Attempt attempt = new Attempt(identity, shard.getTimeMs());
-    producer.attempts.put(id.epoch(), attempt);
+    attempt.lastWriteMs = shard.getTimeMs();
+    producer.addAttempt(attempt);
     header.writeMode = WriteMode.ATTEMPTS;
     header.undecidedAttemptCount++;
     header.attemptDeadlineMs = Math.min(header.attemptDeadlineMs, deadlineMs);
@@ -152,7 +152,7 @@ final class AttemptWrites {
   Response executeAppend(Command.Append command, StreamState stream) {
     AttemptId id = command.attempt();
     ProducerState producer = stream.producers.get(id.producer());
-    Attempt attempt = producer.attempts.get(id.epoch());
+    Attempt attempt = producer.findAttempt(id.epoch());
     if (attempt == null || !attempt.getWriter().equals(id.writer())) {
       return refuseWrite(id, stream, producer);
     }
@@ -201,7 +201,7 @@ final class AttemptWrites {
   Response executePrepare(Command.Prepare command, StreamState stream) {
     AttemptId id = command.attempt();
     ProducerState producer = stream.producers.get(id.producer());
-    Attempt attempt = producer.attempts.get(id.epoch());
+    Attempt attempt = producer.findAttempt(id.epoch());
     if (attempt == null || !attempt.getWriter().equals(id.writer())) {
       return refuseWrite(id, stream, producer);
     }
@@ -259,7 +259,7 @@ final class AttemptWrites {
     if (!stream.exists()) {
       return Refusals.refuseNotFound(stream);
     }
-    if (producer.attempts.containsKey(id.epoch())) {
+    if (producer.findAttempt(id.epoch()) != null) {
       return Refusals.refuseWriter(id);
     }
     if (stream.isClosed()) {

@@ -28,7 +28,7 @@ record Outcome(String producer, Epoch epoch, long writerHash, long offset, long 
   }
 
   private static long hashWriter(String writer) {
-    return Hashing.farmHashFingerprint64().hashString(writer, UTF_8).asLong();
+    return Hashing.farmHashFingerprint64().hashBytes(writer.getBytes(UTF_8)).asLong();
   }
 
   boolean isCommitted() {

@@ -165,7 +165,8 @@ final class PlainWrites {
     if (command.close()) {
       ProducerState producer =
           stream.producers.get(requireNonNull(StreamState.findProducerName(command)));
-      lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, producer.outcomes, position);
+      lifecycle.closeStream(
+          stream, StreamStateMachine.REASON_CLOSED, producer.listOutcomes(), position);
     }
   }
 

@@ -1,14 +1,12 @@
 package io.epochstream.core;
 
 import com.google.common.collect.ImmutableList;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.PlainProducer;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * modifies it.
  */
 public final class ProducerState {
+  private static final Attempt[] NO_ATTEMPTS = {};
+
   private final String name;
-  TaskFences fences;
+  private final boolean isOwner;
+  TaskFences fences = TaskFences.NONE;
 
   /** The undecided attempts, in the order in which they opened. */
-  final Map<Epoch, Attempt> attempts = new LinkedHashMap<>(2);
+  Attempt[] attempts = NO_ATTEMPTS;
 
-  ImmutableList<Outcome> outcomes = ImmutableList.of();
+  byte[] outcomeHistory = OutcomeHistory.EMPTY;
 
   /** The highest accepted position, if the name is used for idempotent plain appends. */
   @Nullable PlainProducer plainPosition;
@@ -35,18 +36,19 @@ public final class ProducerState {
   boolean isCountedActive;
 
   ProducerState(String name) {
-    this(name, new TaskFences());
-  }
-
-  private ProducerState(String name, TaskFences fences) {
-    this.name = name;
-    this.fences = fences;
+    isOwner = name.equals(AttemptId.DEFAULT_PRODUCER);
+    // All owners share one String, which therefore stays in the CPU's cache.
+    this.name = isOwner ? AttemptId.DEFAULT_PRODUCER : name;
   }
 
   ProducerState copy() {
-    ProducerState copy = new ProducerState(name, fences.copy());
-    attempts.forEach((epoch, attempt) -> copy.attempts.put(epoch, attempt.copy()));
-    copy.outcomes = outcomes;
+    ProducerState copy = new ProducerState(name);
+    copy.fences = fences;
+    if (isActive()) {
+      copy.attempts = new Attempt[attempts.length];
+      Arrays.setAll(copy.attempts, index -> attempts[index].copy());
+    }
+    copy.outcomeHistory = outcomeHistory;
     copy.plainPosition = plainPosition;
     copy.version = version;
     copy.isCountedActive = isCountedActive;
@@ -61,12 +63,52 @@ public final class ProducerState {
    * Returns whether the producer has an undecided attempt. Such a row is loaded with its stream.
    */
   public boolean isActive() {
-    return !attempts.isEmpty();
+    return attempts.length > 0;
   }
 
-  /** Returns a view of the undecided attempts, in the order in which they opened. */
-  public Collection<Attempt> getAttempts() {
-    return Collections.unmodifiableCollection(attempts.values());
+  /**
+   * Returns whether this is the default producer. It is always in memory with its stream. While it
+   * is idle, it is part of the stream's row and needs no row of its own.
+   */
+  public boolean isOwner() {
+    return isOwner;
+  }
+
+  /** Returns the undecided attempts, in the order in which they opened. */
+  public List<Attempt> getAttempts() {
+    return List.of(attempts);
+  }
+
+  @Nullable Attempt findAttempt(Epoch epoch) {
+    int index = indexOfAttempt(epoch);
+    return index < 0 ? null : attempts[index];
+  }
+
+  void addAttempt(Attempt attempt) {
+    attempts = Arrays.copyOf(attempts, attempts.length + 1);
+    attempts[attempts.length - 1] = attempt;
+  }
+
+  void removeAttempt(Epoch epoch) {
+    int index = indexOfAttempt(epoch);
+    attempts[index].isDecided = true;
+    Attempt[] remaining =
+        attempts.length == 1 ? NO_ATTEMPTS : Arrays.copyOf(attempts, attempts.length - 1);
+    System.arraycopy(attempts, index + 1, remaining, index, remaining.length - index);
+    attempts = remaining;
+  }
+
+  private int indexOfAttempt(Epoch epoch) {
+    int index = attempts.length - 1;
+    while (index >= 0 && attempts[index].getEpoch().compareTo(epoch) != 0) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns the recent outcomes, oldest first. */
+  ImmutableList<Outcome> listOutcomes() {
+    return OutcomeHistory.decodeOutcomes(outcomeHistory, name);
   }
 
   boolean hasRow() {
@@ -76,7 +118,7 @@ public final class ProducerState {
   /** Returns the matching attempts in a new list, so that the caller can withdraw them. */
   List<Attempt> selectAttempts(Predicate<Attempt> filter) {
     List<Attempt> selected = new ArrayList<>();
-    for (Attempt attempt : attempts.values()) {
+    for (Attempt attempt : attempts) {
       if (filter.test(attempt)) {
         selected.add(attempt);
       }

@@ -2,31 +2,40 @@ package io.epochstream.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
+import io.epochstream.protocol.AttemptId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The producers of one stream that are in memory: all active ones, and idle ones until eviction.
+ * The producers of one stream that are in memory: the owner, all active ones, and idle ones until
+ * eviction. Most streams have only an owner, and allocate no map.
  *
- * <p>A speculative table overlays the applied one and copies a producer on first access. That is
- * sound because the applied table changes only by commands that already ran on the overlay: a
- * producer that the overlay has not copied has no change in flight.
+ * <p>A speculative table overlays the applied one and copies any other producer on first access.
+ * That is sound because the applied table changes only by commands that already ran on the overlay:
+ * a producer that the overlay has not copied has no change in flight.
  */
 final class ProducerTable {
   private static final Comparator<Attempt> OPEN_ORDER =
       Comparator.comparingLong(Attempt::getNumber);
 
   private final @Nullable ProducerTable applied;
-  private final Map<String, ProducerState> producers = new HashMap<>(2);
+
+  /** Null until the owner has changed. */
+  private @Nullable ProducerState owner;
+
+  /** The producers other than the owner. */
+  private Map<String, ProducerState> producers = Collections.emptyMap();
 
   /** The prepared attempts of {@link #producers} by attempt number, which open replies list. */
-  private final TreeMap<Long, Attempt> preparedAttempts = new TreeMap<>();
+  private SortedMap<Long, Attempt> preparedAttempts = Collections.emptySortedMap();
 
   /** The incarnation that the producers belong to, or 0 if the stream is absent or has ended. */
   private long incarnation;
@@ -42,17 +51,20 @@ final class ProducerTable {
   /** Creates an overlay on {@code applied}. */
   ProducerTable(ProducerTable applied) {
     this.applied = applied;
+    owner = applied.owner == null ? null : applied.owner.copy();
     incarnation = applied.incarnation;
     rowCount = applied.rowCount;
     activeCount = applied.activeCount;
   }
 
   /**
-   * Drops all producers from memory, and declares how many rows {@code incarnation} has on disk.
+   * Drops all producers from memory, and declares how many rows {@code incarnation} has on disk
+   * besides the owner's.
    */
   void reset(long incarnation, long rowCount, int activeCount) {
-    producers.clear();
-    preparedAttempts.clear();
+    owner = null;
+    producers = Collections.emptyMap();
+    preparedAttempts = Collections.emptySortedMap();
     this.incarnation = incarnation;
     this.rowCount = rowCount;
     this.unloadedRowCount = rowCount;
@@ -68,7 +80,11 @@ final class ProducerTable {
   }
 
   int getLoadedCount() {
-    return producers.size();
+    return producers.size() + (owner == null ? 0 : 1);
+  }
+
+  @Nullable ProducerState findOwner() {
+    return owner;
   }
 
   /**
@@ -83,7 +99,7 @@ final class ProducerTable {
 
   /** Returns whether {@code name} may have a row that is not in memory. */
   boolean isMissing(String name) {
-    if (producers.containsKey(name)) {
+    if (isOwnerName(name) || producers.containsKey(name)) {
       return false;
     }
     ProducerTable base = findBase();
@@ -93,10 +109,11 @@ final class ProducerTable {
   void load(ProducerState producer) {
     checkState(
         applied == null, "producer %s must be loaded into the applied state", producer.getName());
-    if (isMissing(producer.getName())) {
-      producers.put(producer.getName(), producer);
+    if (producer.isOwner()) {
+      owner = producer;
+    } else if (isMissing(producer.getName())) {
+      addProducer(producer);
       unloadedRowCount -= producer.hasRow() ? 1 : 0;
-      indexPreparedAttempts(producer);
     }
   }
 
@@ -105,6 +122,9 @@ final class ProducerTable {
    * #markChanged}.
    */
   ProducerState get(String name) {
+    if (isOwnerName(name)) {
+      return owner != null ? owner : new ProducerState(name);
+    }
     ProducerState producer = producers.get(name);
     if (producer != null) {
       return producer;
@@ -116,14 +136,15 @@ final class ProducerTable {
       return new ProducerState(name);
     }
     producer = original.copy();
-    producers.put(name, producer);
-    indexPreparedAttempts(producer);
+    addProducer(producer);
     return producer;
   }
 
   void markChanged(ProducerState producer) {
-    if (!producer.hasRow()) {
-      producers.put(producer.getName(), producer);
+    if (!producer.hasRow() && producer.isOwner()) {
+      owner = producer;
+    } else if (!producer.hasRow()) {
+      addProducer(producer);
       rowCount++;
     }
     producer.version++;
@@ -133,8 +154,17 @@ final class ProducerTable {
     }
   }
 
-  private void indexPreparedAttempts(ProducerState producer) {
-    for (Attempt attempt : producer.attempts.values()) {
+  private static boolean isOwnerName(String name) {
+    return name.equals(AttemptId.DEFAULT_PRODUCER);
+  }
+
+  private void addProducer(ProducerState producer) {
+    if (producers.isEmpty()) {
+      producers = new HashMap<>(2);
+      preparedAttempts = new TreeMap<>();
+    }
+    producers.put(producer.getName(), producer);
+    for (Attempt attempt : producer.attempts) {
       if (attempt.isPrepared()) {
         addPrepared(attempt);
       }
@@ -142,11 +172,15 @@ final class ProducerTable {
   }
 
   void addPrepared(Attempt attempt) {
-    preparedAttempts.put(attempt.getNumber(), attempt);
+    if (!isOwnerName(attempt.getProducer())) {
+      preparedAttempts.put(attempt.getNumber(), attempt);
+    }
   }
 
   void removePrepared(Attempt attempt) {
-    preparedAttempts.remove(attempt.getNumber());
+    if (!isOwnerName(attempt.getProducer())) {
+      preparedAttempts.remove(attempt.getNumber());
+    }
   }
 
   /**
@@ -159,25 +193,33 @@ final class ProducerTable {
     if (base != null) {
       base.listAttempts().stream().filter(this::isInherited).forEach(attempts::add);
     }
-    producers.values().forEach(producer -> attempts.addAll(producer.attempts.values()));
+    if (owner != null) {
+      Collections.addAll(attempts, owner.attempts);
+    }
+    producers.values().forEach(producer -> Collections.addAll(attempts, producer.attempts));
     attempts.sort(OPEN_ORDER);
     return attempts;
   }
 
   /** Returns the first {@code limit} prepared elements of {@link #listAttempts}. */
   List<Attempt> listPreparedAttempts(int limit) {
-    Stream<Attempt> attempts = preparedAttempts.values().stream().limit(limit);
+    List<Attempt> attempts =
+        owner == null ? new ArrayList<>() : owner.selectAttempts(Attempt::isPrepared);
+    Iterables.addAll(attempts, Iterables.limit(preparedAttempts.values(), limit));
     ProducerTable base = findBase();
-    if (base != null) {
-      Stream<Attempt> inherited =
-          base.preparedAttempts.values().stream().filter(this::isInherited).limit(limit);
-      attempts = Stream.concat(inherited, attempts).sorted(OPEN_ORDER).limit(limit);
+    if (base != null && !base.preparedAttempts.isEmpty()) {
+      base.preparedAttempts.values().stream()
+          .filter(this::isInherited)
+          .limit(limit)
+          .forEach(attempts::add);
     }
-    return attempts.toList();
+    attempts.sort(OPEN_ORDER);
+    return attempts.subList(0, Math.min(limit, attempts.size()));
   }
 
   private boolean isInherited(Attempt appliedAttempt) {
-    return !producers.containsKey(appliedAttempt.getProducer());
+    String name = appliedAttempt.getProducer();
+    return !isOwnerName(name) && !producers.containsKey(name);
   }
 
   /**

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * have equal bytes. Decoders throw {@link MalformedDataException}.
  */
 public final class RowCodec {
-  private static final int FORMAT_VERSION = 1;
-  private static final int INITIAL_CAPACITY_BYTES = 320;
+  private static final int FORMAT_VERSION = 2;
 
   private RowCodec() {}
 
@@ -32,7 +31,8 @@ public final class RowCodec {
   }
 
   /**
-   * Returns the state of {@code name} without its producers. {@code row} is null if there is none.
+   * Returns the state of {@code name} with no producer but an idle owner. {@code row} is null if
+   * there is none.
    */
   public static StreamState decodeStream(String name, byte @Nullable [] row) {
     return row == null
@@ -114,14 +114,9 @@ public final class RowCodec {
   }
 
   private static <T> byte[] encodeRow(T value, BiConsumer<ByteBuf, T> writer) {
-    ByteBuf output = Unpooled.buffer(INITIAL_CAPACITY_BYTES);
-    try {
-      output.writeByte(FORMAT_VERSION);
-      writer.accept(output, value);
-      return ByteBufUtil.getBytes(output);
-    } finally {
-      output.release();
-    }
+    ByteBuf output = ScratchBuffer.acquire().writeByte(FORMAT_VERSION);
+    writer.accept(output, value);
+    return ByteBufUtil.getBytes(output);
   }
 
   private static <T> T decodeRow(String kind, byte[] row, Function<ByteBuf, T> reader) {

@@ -84,7 +84,8 @@ final class StreamLifecycle {
       transitions.recordWrite(stream);
       String reason =
           command.reason().isEmpty() ? StreamStateMachine.REASON_CLOSED : command.reason();
-      closeStream(stream, reason, stream.producers.get(AttemptId.DEFAULT_PRODUCER).outcomes, null);
+      closeStream(
+          stream, reason, stream.producers.get(AttemptId.DEFAULT_PRODUCER).listOutcomes(), null);
     }
     return new Response.Described(stream.getInfo(shard.getTimeMs()));
   }
@@ -198,11 +199,11 @@ final class StreamLifecycle {
 
   private void withdrawTimedOutAttempts(StreamState stream, long nowMs) {
     transitions.withdrawAttempts(
-        stream, attempt -> !attempt.isPrepared() && attempt.identity.deadlineMs() <= nowMs);
+        stream, attempt -> !attempt.isPrepared() && attempt.deadlineMs <= nowMs);
     stream.header.attemptDeadlineMs =
         stream.listAttempts().stream()
             .filter(attempt -> !attempt.isPrepared())
-            .mapToLong(attempt -> attempt.identity.deadlineMs())
+            .mapToLong(attempt -> attempt.deadlineMs)
             .min()
             .orElse(StreamState.NO_DEADLINE);
   }

@@ -56,6 +56,12 @@ final class StreamRowFormat {
     }
     writeVarLong(output, stream.getProducerRowCount());
     writeVarLong(output, stream.getActiveProducerCount());
+    ProducerState owner = stream.producers.findOwner();
+    if (owner == null || owner.isActive()) {
+      output.writeBoolean(false);
+    } else {
+      ProducerRowFormat.writeProducer(output.writeBoolean(true), owner);
+    }
   }
 
   static StreamState readStream(ByteBuf input, String name) {
@@ -70,8 +76,9 @@ final class StreamRowFormat {
     if (readBoolean(input)) {
       header.setContentType(readString(input));
     }
-    header.expiry =
+    Expiry expiry =
         new Expiry(readOptionalTime(input, Expiry.UNSET), readOptionalTime(input, Expiry.UNSET));
+    header.expiry = expiry.equals(Expiry.NEVER) ? Expiry.NEVER : expiry;
     header.reference = readString(input);
     header.streamSequence = readBoolean(input) ? readString(input) : null;
     header.firstOffset = readVarLong(input);
@@ -87,6 +94,9 @@ final class StreamRowFormat {
     }
     stream.producers.reset(
         stream.hasEnded() ? 0 : header.incarnation, readVarLong(input), readVarInt(input));
+    if (readBoolean(input)) {
+      stream.loadProducer(ProducerRowFormat.readProducer(input));
+    }
     return stream;
   }
 

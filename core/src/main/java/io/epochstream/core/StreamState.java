@@ -119,8 +119,8 @@ public final class StreamState {
   }
 
   /**
-   * Drops producers without an undecided attempt from memory. Their latest applied rows must be
-   * readable from the store.
+   * Drops producers without an undecided attempt from memory, except the owner. Their latest
+   * applied rows must be readable from the store.
    */
   public void evictIdleProducers() {
     producers.evictIdle(speculative == null ? null : speculative.producers);
@@ -169,7 +169,9 @@ public final class StreamState {
     return producers.getActiveCount();
   }
 
-  /** Returns the number of producer rows of this incarnation, in memory or not. */
+  /**
+   * Returns the number of producer rows of this incarnation, in memory or not, besides the owner's.
+   */
   public long getProducerRowCount() {
     return producers.getRowCount();
   }
@@ -228,7 +230,7 @@ public final class StreamState {
 
   /** Returns an undecided attempt, or null. */
   public @Nullable Attempt findAttempt(String producer, Epoch epoch) {
-    return producers.isMissing(producer) ? null : producers.get(producer).attempts.get(epoch);
+    return producers.isMissing(producer) ? null : producers.get(producer).findAttempt(epoch);
   }
 
   /** Returns the undecided attempts of all producers, in the order in which they opened. */

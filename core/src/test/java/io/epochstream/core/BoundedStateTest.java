@@ -47,8 +47,8 @@ class BoundedStateTest {
     }
 
     assertThat(stream.getNextOffset()).isEqualTo(500_000);
-    assertThat(rowSizes).containsExactly(142);
-    assertThat(RowCodec.encodeStream(stream)).hasSizeLessThan(48);
+    assertThat(rowSizes).containsExactly(167);
+    assertThat(RowCodec.encodeStream(stream)).hasSizeLessThan(167 + 48);
     assertRefused(
         machine.execute(createOpen(createId(0, 0, 0), START_MS), stream, START_MS),
         ErrorCode.FENCED);
@@ -117,13 +117,12 @@ class BoundedStateTest {
 
   @Test
   void commandWithoutItsProducerRowThrowsInsteadOfIgnoringTheFence() {
-    replica.writeCommitted(createId(1, 1, 1));
+    AttemptId child = withProducer(createId(1, 1, 1), "child");
+    replica.writeCommitted(child);
     replica.stream.evictIdleProducers();
     StreamStateMachine machine = new StreamStateMachine(replica.shard, StreamEffects.NONE);
 
-    assertThatThrownBy(
-            () ->
-                machine.execute(createOpen(createId(1, 1, 1), START_MS), replica.stream, START_MS))
-        .hasMessage("the row of producer workflow is not loaded");
+    assertThatThrownBy(() -> machine.execute(createOpen(child, START_MS), replica.stream, START_MS))
+        .hasMessage("the row of producer child is not loaded");
   }
 }

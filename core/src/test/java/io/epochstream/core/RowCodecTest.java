@@ -70,8 +70,8 @@ class RowCodecTest {
       }
     }
     byte[] newerRow = row.clone();
-    newerRow[0] = 2;
+    newerRow[0] = 3;
     assertThatThrownBy(() -> decoder.accept(newerRow))
-        .hasMessageEndingWith("format version is 2, expected 1");
+        .hasMessageEndingWith("format version is 3, expected 2");
   }
 }

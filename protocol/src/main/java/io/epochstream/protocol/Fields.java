@@ -38,6 +38,16 @@ public final class Fields {
     throw new MalformedDataException("unterminated varint at byte " + input.readerIndex());
   }
 
+  /** Writes a signed value in a size that follows its magnitude. */
+  public static void writeZigZag(ByteBuf output, long value) {
+    writeVarLong(output, (value << 1) ^ (value >> 63));
+  }
+
+  public static long readZigZag(ByteBuf input) {
+    long encoded = readVarLong(input);
+    return (encoded >>> 1) ^ -(encoded & 1);
+  }
+
   /** Reads a varint between 0 and {@link Integer#MAX_VALUE}. */
   public static int readVarInt(ByteBuf input) {
     long value = readVarLong(input);

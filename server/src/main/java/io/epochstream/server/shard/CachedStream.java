@@ -3,6 +3,7 @@ package io.epochstream.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.server.shard.store.StreamId;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A stream name in memory: its applied state, and what the store lacks of it. */
@@ -37,7 +39,8 @@ final class CachedStream {
   /** The stream's deadline row and active producer rows, as of its latest capture. */
   long indexedDeadlineMs = StreamState.NO_DEADLINE;
 
-  final Set<String> activeProducerRows = new ObjectOpenHashSet<>(1);
+  private boolean hasActiveOwnerRow;
+  private @Nullable Set<String> otherActiveProducerRows;
 
   /** The number of unapplied operations in committed entries. */
   int applierPinCount;
@@ -83,6 +86,37 @@ final class CachedStream {
 
   StreamId getId() {
     return new StreamId(hash, getState().getIncarnation());
+  }
+
+  void addActiveProducerRow(String producer) {
+    if (producer.equals(AttemptId.DEFAULT_PRODUCER)) {
+      hasActiveOwnerRow = true;
+      return;
+    }
+    if (otherActiveProducerRows == null) {
+      otherActiveProducerRows = new ObjectOpenHashSet<>(1);
+    }
+    otherActiveProducerRows.add(producer);
+  }
+
+  /** Returns whether {@code producer} had an active row. */
+  boolean removeActiveProducerRow(String producer) {
+    if (hasActiveOwnerRow && producer.equals(AttemptId.DEFAULT_PRODUCER)) {
+      hasActiveOwnerRow = false;
+      return true;
+    }
+    return otherActiveProducerRows != null && otherActiveProducerRows.remove(producer);
+  }
+
+  /** Removes all active producer rows, and passes the name of each to {@code action}. */
+  void drainActiveProducerRows(Consumer<String> action) {
+    if (removeActiveProducerRow(AttemptId.DEFAULT_PRODUCER)) {
+      action.accept(AttemptId.DEFAULT_PRODUCER);
+    }
+    if (otherActiveProducerRows != null) {
+      otherActiveProducerRows.forEach(action);
+      otherActiveProducerRows = null;
+    }
   }
 
   /** Returns the changes that the store may lack, oldest first. */

@@ -215,8 +215,7 @@ final class ChangeRecorder implements StreamEffects {
   private void discardProducers(StreamId id, Garbage.Type garbageType) {
     CachedStream stream = getStream();
     stream.listUnwrittenChanges().forEach(StreamChanges::discardProducers);
-    stream.activeProducerRows.forEach(producer -> writer.deleteActiveProducer(id, producer));
-    stream.activeProducerRows.clear();
+    stream.drainActiveProducerRows(producer -> writer.deleteActiveProducer(id, producer));
     stream.producerGeneration++;
     writer.addGarbage(new Garbage(id, garbageType, 0, 0));
   }

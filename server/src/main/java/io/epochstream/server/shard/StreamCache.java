@@ -232,7 +232,7 @@ final class StreamCache {
             stream.state = stored.state();
             stored.state().listAttempts().forEach(attempt -> addAttempt(stream, attempt));
             stream.indexedDeadlineMs = stored.state().getNextDeadlineMs();
-            stream.activeProducerRows.addAll(stored.activeProducers());
+            stored.activeProducers().forEach(stream::addActiveProducerRow);
             updateSizeEstimate(stream);
             loadListener.accept(stream);
           };

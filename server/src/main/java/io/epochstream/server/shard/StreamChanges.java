@@ -54,18 +54,20 @@ final class StreamChanges {
     }
     for (ProducerState producer : producers.values()) {
       String name = producer.getName();
-      byte[] row = RowCodec.encodeProducer(producer);
       if (producer.isActive()) {
-        rows.putActiveProducer(id, stream.name, name, row);
-        stream.activeProducerRows.add(name);
+        rows.putActiveProducer(id, stream.name, name, RowCodec.encodeProducer(producer));
+        stream.addActiveProducerRow(name);
         continue;
       }
-      rows.putIdleProducer(id, name, row);
-      if (stream.activeProducerRows.remove(name)) {
+      if (stream.removeActiveProducerRow(name)) {
         rows.deleteActiveProducer(id, name);
       }
-      if (evictedProducerRows != null) {
-        evictedProducerRows.put(name, row);
+      if (!producer.isOwner()) {
+        byte[] row = RowCodec.encodeProducer(producer);
+        rows.putIdleProducer(id, name, row);
+        if (evictedProducerRows != null) {
+          evictedProducerRows.put(name, row);
+        }
       }
     }
   }

@@ -43,8 +43,8 @@ class ShardStorageTest {
     shard.runFor(60_000);
     assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).hasSize(1);
     assertThat(shard.getLeader().getCount(Counter.ROW_WRITES))
-        .as("shard, stream, producer, commit and chunk")
-        .isEqualTo(5);
+        .as("shard, stream, commit and chunk")
+        .isEqualTo(4);
     assertThat(shard.readStream("chat", 100)).containsExactly(records);
   }
 
@@ -78,9 +78,7 @@ class ShardStorageTest {
     shard.writeCheckpoints();
 
     assertThat(getChunkBytes()).isBetween(100_000, 180_000);
-    assertThat(shard.getLeader().dumpRows(Table.STATE))
-        .as("shard, stream, producer and commit")
-        .hasSize(4);
+    assertThat(shard.getLeader().dumpRows(Table.STATE)).as("shard, stream and commit").hasSize(3);
     assertThat(shard.readStream("chat", 25_000))
         .containsExactly(Arrays.copyOfRange(records, 90, 100));
   }

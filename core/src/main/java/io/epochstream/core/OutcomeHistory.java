@@ -1,0 +1,86 @@
+package io.epochstream.core;
+
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeVarLong;
+
+import com.google.common.collect.ImmutableList;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Fields;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+
+/**
+ * The last {@link Outcome#HISTORY_LENGTH} outcomes of a producer, as an immutable byte array that
+ * is the same in memory and in a row. Only a late outcome or a close decodes it.
+ *
+ * <p>A history that is not empty starts with the run, task and offset of its newest outcome, in a
+ * fixed width. Entries follow from newest to oldest. Each starts with its length, and ends with the
+ * differences that lead to the next entry's run, task and offset. So adding an outcome re-encodes
+ * no entry, and the size does not grow as runs chain. A withdrawal keeps its predecessor's offset.
+ */
+final class OutcomeHistory {
+  static final byte[] EMPTY = {};
+
+  private static final int HEADER_BYTES = 3 * Long.BYTES;
+
+  private OutcomeHistory() {}
+
+  /** Returns {@code history} with {@code outcome} as its newest element. */
+  static byte[] addOutcome(byte[] history, Outcome outcome) {
+    Epoch epoch = outcome.epoch();
+    boolean isFirst = history.length == 0;
+    ByteBuffer header = ByteBuffer.wrap(history);
+    long previousRun = isFirst ? epoch.run() : header.getLong();
+    long previousTask = isFirst ? epoch.task() : header.getLong();
+    long previousOffset = isFirst ? outcome.offset() : header.getLong();
+    long offset = outcome.isCommitted() ? outcome.offset() : previousOffset;
+
+    ByteBuf output = ScratchBuffer.acquire();
+    output.writeLong(epoch.run()).writeLong(epoch.task()).writeLong(offset);
+    output.writeByte(0).writeLong(outcome.writerHash());
+    writeVarLong(output, epoch.attempt() * 2 + (outcome.isCommitted() ? 1 : 0));
+    writeVarLong(output, outcome.recordCount());
+    Fields.writeZigZag(output, previousRun - epoch.run());
+    Fields.writeZigZag(output, previousTask - epoch.task());
+    Fields.writeZigZag(output, previousOffset - offset);
+    output.setByte(HEADER_BYTES, output.writerIndex() - HEADER_BYTES);
+
+    int end = HEADER_BYTES;
+    for (int count = 1; count < Outcome.HISTORY_LENGTH && end < history.length; count++) {
+      end += history[end];
+    }
+    if (!isFirst) {
+      output.writeBytes(history, HEADER_BYTES, end - HEADER_BYTES);
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** Returns the outcomes in {@code history}, oldest first. */
+  static ImmutableList<Outcome> decodeOutcomes(byte[] history, String producer) {
+    if (history.length == 0) {
+      return ImmutableList.of();
+    }
+    ByteBuf input = Unpooled.wrappedBuffer(history);
+    long run = input.readLong();
+    long task = input.readLong();
+    long offset = input.readLong();
+    ImmutableList.Builder<Outcome> outcomes = ImmutableList.builder();
+    while (input.isReadable()) {
+      long writerHash = input.skipBytes(1).readLong();
+      long attemptAndFlag = readVarLong(input);
+      outcomes.add(
+          new Outcome(
+              producer,
+              new Epoch(run, task, attemptAndFlag / 2),
+              writerHash,
+              attemptAndFlag % 2 == 0 ? Outcome.WITHDRAWN : offset,
+              readVarLong(input)));
+      run += Fields.readZigZag(input);
+      task += Fields.readZigZag(input);
+      offset += Fields.readZigZag(input);
+    }
+    return outcomes.build().reverse();
+  }
+}
