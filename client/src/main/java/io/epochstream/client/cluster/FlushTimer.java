@@ -34,6 +34,10 @@ final class FlushTimer {
     frameIntervalNanos = TimeUnit.MILLISECONDS.toNanos(advice.frameIntervalMs());
   }
 
+  long getLingerNanos() {
+    return lingerNanos;
+  }
+
   /** Schedules the flush of a request that was issued at {@code startNanos}. */
   void addRequest(long startNanos, boolean mayLinger) {
     if (taskQueued) {

@@ -92,6 +92,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return silentTicks * RoutingChannel.TICK_NANOS;
   }
 
+  long getLingerNanos() {
+    return flushTimer.getLingerNanos();
+  }
+
   void enqueueRequest(PendingRequest request, boolean mayLinger) {
     request.connection = this;
     request.sent = false;
@@ -156,7 +160,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       }
       PendingRequest request = requests.get(nextUnsentId);
       if (request != null) {
-        if (!encoder.writeRequest(request.id, request.buildRequest(), nowNanos)) {
+        boolean written =
+            request.pipeline.isRelayed()
+                ? encoder.writeRelayedRequest(request.id, request.buildRequest(), nowNanos)
+                : encoder.writeRequest(request.id, request.buildRequest(), nowNanos);
+        if (!written) {
           refuseOversizedRequest(request.id);
           continue;
         }

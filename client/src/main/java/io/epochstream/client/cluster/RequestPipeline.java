@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * every earlier request has its final response. If one of those must be resent, the pipeline stops
  * sending, collects the outstanding responses, and resends in order everything that did not
  * succeed. That is safe because a refused request stores nothing.
+ *
+ * <p>A pipeline of appends only may go through the {@link RelaySelector relay}. Any other command,
+ * and any failure, moves it to the leader, where the unacknowledged appends are resent. The copies
+ * at the relay are then harmless duplicates.
  */
 final class RequestPipeline {
   /** How long a deposed leader may take to answer a request that cannot be resent. */
@@ -36,6 +40,9 @@ final class RequestPipeline {
 
   /** The number of requests that are queued or in flight on a connection. */
   private int attachedCount;
+
+  /** Whether {@link #target} is the relay and not the leader. */
+  private boolean relayed;
 
   private boolean resendNeeded;
   private @Nullable Cancellable backoffTimer;
@@ -59,6 +66,10 @@ final class RequestPipeline {
     this.target = tracker.topology.findLeaderConnection(hash);
   }
 
+  boolean isRelayed() {
+    return relayed;
+  }
+
   /** Queues {@code request}, and returns false if it was merged into the previous one. */
   boolean addRequest(Request request, Consumer<Response> callback) {
     PendingRequest last = requests.peekLast();
@@ -77,6 +88,13 @@ final class RequestPipeline {
             callback,
             tracker.loop.nanoTime(),
             tracker.options.requestTimeout().toNanos());
+    boolean isAppend = request instanceof Command.Append;
+    if (isAppend) {
+      tracker.relays.countAppend(pending.startNanos);
+      if (last == null) {
+        tryUseRelay();
+      }
+    }
     requests.add(pending);
     if (pacer != null && !pending.dependsOn(requests.element())) {
       stopPacing();
@@ -87,16 +105,40 @@ final class RequestPipeline {
         && target.getOpenPacer().isActive()) {
       startPacing(target.getOpenPacer());
       updateRoute();
+    } else if (relayed && !isAppend) {
+      leaveRelay();
     } else if (target != null && !resendNeeded) {
       attachedCount++;
-      target.enqueueRequest(pending, request instanceof Command.Append);
+      target.enqueueRequest(pending, isAppend);
     }
     return true;
   }
 
+  private void tryUseRelay() {
+    NodeConnection relay = tracker.relays.findRelay();
+    if (relay != null && target != null && relay != target) {
+      target = relay;
+      relayed = true;
+      relay.markUsed();
+    }
+  }
+
+  private void leaveRelay() {
+    relayed = false;
+    resendNeeded = true;
+    requests.forEach(this::abandonTransmission);
+    updateRoute();
+  }
+
   void onResponse(PendingRequest request, Response response) {
     NodeConnection source = detachRequest(request);
-    if (response instanceof Response.NotLeader notLeader) {
+    if (relayed && !(response instanceof Response.Appended)) {
+      if (!(response instanceof Response.Refused refusal) || refusal.code().isRetryable()) {
+        tracker.relays.onRelayFailed();
+      }
+      request.maybeApplied = true;
+      leaveRelay();
+    } else if (response instanceof Response.NotLeader notLeader) {
       tracker.topology.onNotLeader(hash, source);
       retryRequest(request, notLeader.maybeApplied());
     } else if (response instanceof Response.Refused refusal) {
@@ -104,6 +146,9 @@ final class RequestPipeline {
     } else {
       if (request == requests.peekFirst()) {
         failureCount = 0;
+      }
+      if (!relayed && response instanceof Response.Appended) {
+        tracker.relays.offerLeader(source, request.startNanos);
       }
       tracker.completeRequest(request, response);
     }
@@ -198,6 +243,12 @@ final class RequestPipeline {
     if (requests.isEmpty()) {
       return;
     }
+    if (relayed) {
+      if (!requireNonNull(target).isReady()) {
+        leaveRelay();
+      }
+      return;
+    }
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
     if (leader != target) {
       target = leader;
@@ -244,6 +295,10 @@ final class RequestPipeline {
       return false;
     }
     tracker.topology.searchLeader(hash, waitNanos);
+    if (relayed && waitNanos >= RelaySelector.TIMEOUT_NANOS) {
+      tracker.relays.onRelayFailed();
+      leaveRelay();
+    }
     for (PendingRequest request : requests) {
       if (request.finalResponse == null && nowNanos - request.deadlineNanos >= 0) {
         failUnanswered(request);

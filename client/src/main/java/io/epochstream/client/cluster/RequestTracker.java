@@ -27,6 +27,7 @@ final class RequestTracker {
   final EventLoop loop;
   final Topology topology;
   final ChannelOptions options;
+  final RelaySelector relays;
 
   /** The non-empty pipelines, by stream name for commands and by a unique key for queries. */
   private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();
@@ -40,6 +41,7 @@ final class RequestTracker {
     this.loop = loop;
     this.topology = topology;
     this.options = options;
+    this.relays = new RelaySelector(loop);
   }
 
   boolean isEmpty() {

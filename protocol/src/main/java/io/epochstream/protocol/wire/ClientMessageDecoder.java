@@ -10,9 +10,7 @@ import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.RoutingTable;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Function;
+import java.util.Arrays;
 
 /** Decodes what a client sends on one connection. Not thread-safe. */
 public final class ClientMessageDecoder {
@@ -27,7 +25,7 @@ public final class ClientMessageDecoder {
     void onBind(int handle, AttemptId attempt);
 
     /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
-    void onRequest(long requestId, Request request, int handle);
+    void onRequest(long requestId, Request request, int handle, boolean relayed);
 
     void onSubscribe(long subscriptionId, String stream, boolean provisional);
 
@@ -41,8 +39,12 @@ public final class ClientMessageDecoder {
 
   private final Handler handler;
   private final int maxNameLength;
-  private final List<AttemptId> boundAttempts = new ArrayList<>();
-  private final Function<ByteBuf, AttemptId> attemptReader = this::readBoundAttempt;
+  private final RequestCodec.AttemptReader attemptReader = this::readBoundAttempt;
+
+  /** Not a list, whose cast would read each attempt's header and miss the cache. */
+  private AttemptId[] boundAttempts = {};
+
+  private int boundCount;
   private int requestHandle;
   private boolean helloReceived;
 
@@ -69,11 +71,12 @@ public final class ClientMessageDecoder {
       }
       switch (type) {
         case WireProtocol.BIND_HANDLE -> decodeBinding(frame);
-        case WireProtocol.REQUEST -> {
+        case WireProtocol.REQUEST, WireProtocol.RELAYED_REQUEST -> {
           long requestId = readVarLong(frame);
           requestHandle = WireProtocol.NO_HANDLE;
           Request request = RequestCodec.readRequest(frame, attemptReader);
-          handler.onRequest(requestId, request, requestHandle);
+          handler.onRequest(
+              requestId, request, requestHandle, type == WireProtocol.RELAYED_REQUEST);
         }
         case WireProtocol.SUBSCRIBE ->
             handler.onSubscribe(readVarLong(frame), readString(frame), readBoolean(frame));
@@ -108,9 +111,9 @@ public final class ClientMessageDecoder {
 
   private void decodeBinding(ByteBuf frame) {
     int handle = readVarInt(frame);
-    if (handle > boundAttempts.size() || handle >= WireProtocol.MAX_ATTEMPT_HANDLES) {
+    if (handle > boundCount || handle >= WireProtocol.MAX_ATTEMPT_HANDLES) {
       throw new MalformedDataException(
-          "cannot bind handle " + handle + " with " + boundAttempts.size() + " handles in use");
+          "cannot bind handle " + handle + " with " + boundCount + " handles in use");
     }
     AttemptId id = ValueCodec.readAttemptId(frame);
     AttemptId attempt =
@@ -119,11 +122,11 @@ public final class ClientMessageDecoder {
             truncateName(id.producer()),
             id.epoch(),
             truncateName(id.writer()));
-    if (handle == boundAttempts.size()) {
-      boundAttempts.add(attempt);
-    } else {
-      boundAttempts.set(handle, attempt);
+    if (handle == boundAttempts.length) {
+      boundAttempts = Arrays.copyOf(boundAttempts, Math.max(16, 2 * handle));
     }
+    boundAttempts[handle] = attempt;
+    boundCount = Math.max(boundCount, handle + 1);
     handler.onBind(handle, attempt);
   }
 
@@ -133,9 +136,9 @@ public final class ClientMessageDecoder {
 
   private AttemptId readBoundAttempt(ByteBuf frame) {
     requestHandle = readVarInt(frame);
-    if (requestHandle >= boundAttempts.size()) {
+    if (requestHandle >= boundCount) {
       throw new MalformedDataException("attempt handle " + requestHandle + " is not bound");
     }
-    return boundAttempts.get(requestHandle);
+    return boundAttempts[requestHandle];
   }
 }

@@ -39,6 +39,15 @@ public final class ClientMessageEncoder {
    * @return false if the request exceeds the message limit and was not written
    */
   public boolean writeRequest(long requestId, Request request, long nowNanos) {
+    return writeRequestMessage(WireProtocol.REQUEST, requestId, request, nowNanos);
+  }
+
+  /** Like {@link #writeRequest}, for a request that the node forwards to its shard's leader. */
+  public boolean writeRelayedRequest(long requestId, Request request, long nowNanos) {
+    return writeRequestMessage(WireProtocol.RELAYED_REQUEST, requestId, request, nowNanos);
+  }
+
+  private boolean writeRequestMessage(int type, long requestId, Request request, long nowNanos) {
     int handle = WireProtocol.NO_HANDLE;
     if (request instanceof Command.AttemptCommand command) {
       handle = resolveHandle(command.attempt(), nowNanos);
@@ -49,7 +58,7 @@ public final class ClientMessageEncoder {
         handles.releaseHandle(command.attempt());
       }
     }
-    ByteBuf output = frames.startMessage(WireProtocol.REQUEST);
+    ByteBuf output = frames.startMessage(type);
     writeVarLong(output, requestId);
     int boundHandle = handle;
     RequestCodec.writeRequest(

@@ -26,7 +26,6 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.netty.buffer.ByteBuf;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /**
  * Encodes a {@link Request} as a tag and its components in declaration order. The encoding is
@@ -51,6 +50,11 @@ public final class RequestCodec {
   private static final int LIST_ATTEMPTS = 67;
   private static final int LIST_STREAMS = 68;
 
+  /** Decodes the attempt of a command. */
+  interface AttemptReader {
+    AttemptId readAttempt(ByteBuf input);
+  }
+
   private RequestCodec() {}
 
   public static void writeRequest(ByteBuf output, Request request) {
@@ -71,7 +75,7 @@ public final class RequestCodec {
     return readRequest(input, ValueCodec::readAttemptId);
   }
 
-  static Request readRequest(ByteBuf input, Function<ByteBuf, AttemptId> attemptReader) {
+  static Request readRequest(ByteBuf input, AttemptReader attemptReader) {
     int tag = readVarInt(input);
     return tag < DESCRIBE
         ? readCommandFields(input, tag, attemptReader)
@@ -150,24 +154,24 @@ public final class RequestCodec {
     }
   }
 
-  private static Command readCommandFields(
-      ByteBuf input, int tag, Function<ByteBuf, AttemptId> attemptReader) {
+  private static Command readCommandFields(ByteBuf input, int tag, AttemptReader attemptReader) {
     return switch (tag) {
       case APPEND ->
           new Command.Append(
-              attemptReader.apply(input), readVarLong(input), RecordBatch.readFrom(input));
+              attemptReader.readAttempt(input), readVarLong(input), RecordBatch.readFrom(input));
       case OPEN ->
           new Command.Open(
-              attemptReader.apply(input),
+              attemptReader.readAttempt(input),
               readVarLong(input),
               readList(input, Fields::readVarLong),
               readVarLong(input),
               readString(input),
               readString(input));
       case PREPARE ->
-          new Command.Prepare(attemptReader.apply(input), readVarLong(input), readBoolean(input));
-      case COMMIT -> new Command.Commit(attemptReader.apply(input));
-      case ABORT -> new Command.Abort(attemptReader.apply(input), readVarLong(input));
+          new Command.Prepare(
+              attemptReader.readAttempt(input), readVarLong(input), readBoolean(input));
+      case COMMIT -> new Command.Commit(attemptReader.readAttempt(input));
+      case ABORT -> new Command.Abort(attemptReader.readAttempt(input), readVarLong(input));
       case CLOSE -> new Command.Close(readString(input), readVarLong(input), readString(input));
       case DELETE -> new Command.Delete(readString(input), readVarLong(input));
       case TRIM -> new Command.Trim(readString(input), readVarLong(input), readVarLong(input));

@@ -28,6 +28,7 @@ public final class WireProtocol {
   static final int HELLO = 1;
   static final int REQUEST = 2;
   static final int BIND_HANDLE = 3;
+  static final int RELAYED_REQUEST = 4;
   static final int SUBSCRIBE = 5;
   static final int UNSUBSCRIBE = 6;
   static final int PING = 7;

@@ -172,8 +172,13 @@ class WireFormatTest {
   }
 
   private void encodeRequest(long requestId, Request request, long nowNanos) {
-    client.writeRequest(requestId, request, nowNanos);
-    expectedCalls.add(List.of("onRequest", requestId, request));
+    boolean relayed = requestId % 3 == 0;
+    if (relayed) {
+      client.writeRelayedRequest(requestId, request, nowNanos);
+    } else {
+      client.writeRequest(requestId, request, nowNanos);
+    }
+    expectedCalls.add(List.of("onRequest", requestId, request, relayed));
   }
 
   private void encodeClientMessages(RandomValues values) {

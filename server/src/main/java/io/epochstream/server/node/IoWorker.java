@@ -59,12 +59,10 @@ final class IoWorker implements AutoCloseable {
     Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
     sessions.setSharedPayloadBudget(payloadBudget);
-    channel =
-        new RoutingChannel(
-            loop,
-            decorator.decorateGatewayNetwork(loop, createNetwork(options.getAdvertisedAddress())),
-            List.of(options.getAdvertisedAddress()),
-            GATEWAY_OPTIONS);
+    HostAndPort ownAddress = options.getAdvertisedAddress();
+    Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
+    sessions.enableRelay(network, ownAddress);
+    channel = new RoutingChannel(loop, network, List.of(ownAddress), GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
     gateway.setReceiveBudget(security.getBodyBudget());
     gateway.setAccessPolicy(security.createHttpPolicy());

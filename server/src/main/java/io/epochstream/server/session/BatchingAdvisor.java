@@ -19,10 +19,11 @@ final class BatchingAdvisor {
   private static final int LINGER_STEP_MS = 3;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A delay grows above this rate, which takes about a sixth of a core. */
-  private static final int HIGH_FRAMES_PER_WINDOW = 500;
+  /** A delay shrinks below this share of the target rate. */
+  private static final double HYSTERESIS = 0.7;
 
-  private static final int LOW_FRAMES_PER_WINDOW = 350;
+  /** A delay grows above this rate. The default takes about a sixth of a core. */
+  private int targetFramesPerSecond = 5000;
 
   private BatchingAdvice advice = BatchingAdvice.NONE;
   private long windowStartNanos;
@@ -33,6 +34,10 @@ final class BatchingAdvisor {
 
   BatchingAdvisor(long nowNanos) {
     windowStartNanos = nowNanos;
+  }
+
+  void setTargetFrameRate(int framesPerSecond) {
+    targetFramesPerSecond = framesPerSecond;
   }
 
   BatchingAdvice getAdvice() {
@@ -76,11 +81,11 @@ final class BatchingAdvisor {
   }
 
   /** Returns one step up at a high rate, and one step down for each window at a low rate. */
-  private static long computeSteps(long count, long elapsedNanos) {
-    long countPerWindow = count * WINDOW_NANOS / elapsedNanos;
-    if (countPerWindow < LOW_FRAMES_PER_WINDOW) {
+  private long computeSteps(long count, long elapsedNanos) {
+    double framesPerSecond = count * 1e9 / elapsedNanos;
+    if (framesPerSecond < HYSTERESIS * targetFramesPerSecond) {
       return -elapsedNanos / WINDOW_NANOS;
     }
-    return countPerWindow > HIGH_FRAMES_PER_WINDOW ? 1 : 0;
+    return framesPerSecond > targetFramesPerSecond ? 1 : 0;
   }
 }

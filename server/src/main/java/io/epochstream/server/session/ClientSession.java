@@ -153,9 +153,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   @Override
-  public void onRequest(long requestId, Request request, int handle) {
+  public void onRequest(long requestId, Request request, int handle, boolean relayed) {
     frameUrgent |= !(request instanceof Command.Append) && request instanceof Command;
-    requests.submitRequest(requestId, request, handle, frameReceivedNanos);
+    requests.submitRequest(requestId, request, handle, relayed, frameReceivedNanos);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.epochstream.server.session;
 
+import com.google.common.net.HostAndPort;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.core.RequestValidator;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RoutingTable;
@@ -7,9 +11,11 @@ import io.epochstream.protocol.ShardLeader;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
 import io.epochstream.server.overload.AttemptRateLimiter;
 import io.epochstream.server.overload.LoopDelayProbe;
 import io.epochstream.server.shard.ShardService;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +36,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionGroup {
 
+  /** A relay gives up early, because its client then resends to the leader. */
+  private static final ChannelOptions RELAY_OPTIONS =
+      ChannelOptions.DEFAULT
+          .withLinger(Duration.ofMillis(3))
+          .withRequestTimeout(Duration.ofMillis(500))
+          .withOverloadTimeout(Duration.ZERO);
+
   final EventLoop ioLoop;
   final ShardDirectory directory;
   final Limits limits;
@@ -41,6 +54,7 @@ public final class SessionGroup {
   final Executor toIoLoop;
 
   // Owned by the I/O loop.
+  @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
   private final LoopDelayProbe loopDelayProbe;
@@ -111,6 +125,21 @@ public final class SessionGroup {
    */
   public void setSharedPayloadBudget(Semaphore budget) {
     this.budget.setSharedPayloadBudget(budget);
+  }
+
+  /**
+   * Sets the frame rate above which clients are advised to batch. Must be called on the I/O loop.
+   */
+  public void setTargetFrameRate(int framesPerSecond) {
+    advisor.setTargetFrameRate(framesPerSecond);
+  }
+
+  /**
+   * Lets clients relay requests through this node. Must be called before the first connection is
+   * accepted.
+   */
+  public void enableRelay(Network network, HostAndPort ownAddress) {
+    relayChannel = new RoutingChannel(ioLoop, network, List.of(ownAddress), RELAY_OPTIONS);
   }
 
   private void followDirectory() {

@@ -7,14 +7,11 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.server.overload.AttemptRateLimiter;
 import io.epochstream.server.shard.AttemptHandle;
 import io.epochstream.server.shard.ShardService;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +29,10 @@ final class SessionRequests {
   /** Responses for this many bytes are not delayed, because they free the client's buffer. */
   private static final int MAX_DELAYED_BYTES = 256 << 10;
 
-  /**
-   * What all commands of one attempt have in common, computed once.
-   *
-   * @param refusal why the attempt's names are invalid, or null
-   */
-  private record BoundAttempt(
-      long routingHash, AttemptHandle shardHandle, Response.@Nullable Refused refusal) {}
-
   private final SessionGroup group;
   private final SessionOutput output;
   private final Permissions permissions;
-  private final List<BoundAttempt> boundAttempts = new ArrayList<>();
+  private final BoundAttempts attempts = new BoundAttempts();
   private int inFlightCount;
   private long inFlightBytes;
   private long delayedBytes;
@@ -65,22 +54,13 @@ final class SessionRequests {
   }
 
   void bindAttempt(int handle, AttemptId id) {
-    BoundAttempt attempt =
-        new BoundAttempt(
-            StreamHash.hashName(id.stream()),
-            new AttemptHandle(),
-            group.validator.validateAttemptId(id));
-    if (handle == boundAttempts.size()) {
-      boundAttempts.add(attempt);
-    } else {
-      boundAttempts.set(handle, attempt);
-    }
+    attempts.bindAttempt(handle, id, group.validator.validateAttemptId(id));
   }
 
-  void submitRequest(long requestId, Request request, int handle, long receivedNanos) {
-    BoundAttempt attempt = handle == WireProtocol.NO_HANDLE ? null : boundAttempts.get(handle);
-    Call call = new Call(requestId, request, attempt, receivedNanos);
-    Response.Refused refusal = findRefusal(request, attempt);
+  void submitRequest(
+      long requestId, Request request, int handle, boolean relayed, long receivedNanos) {
+    Call call = new Call(requestId, request, handle, receivedNanos);
+    Response.Refused refusal = findRefusal(request, handle);
     if (refusal == null && !group.budget.tryAcquireBytes(call.costBytes, call.payloadBytes)) {
       refusal =
           new Response.Refused(
@@ -93,15 +73,20 @@ final class SessionRequests {
     }
     inFlightCount++;
     inFlightBytes += call.costBytes;
-    group.toShardLoop.execute(call);
+    if (relayed && group.relayChannel != null) {
+      group.relayChannel.send(request, call::finishRequest);
+    } else {
+      group.toShardLoop.execute(call);
+    }
   }
 
-  private Response.@Nullable Refused findRefusal(Request request, @Nullable BoundAttempt attempt) {
+  private Response.@Nullable Refused findRefusal(Request request, int handle) {
+    boolean bound = handle != WireProtocol.NO_HANDLE;
     Response.Refused refusal = checkCapacity(request);
     if (refusal == null) {
-      refusal = attempt == null ? group.validator.validate(request) : attempt.refusal();
+      refusal = bound ? attempts.findRefusal(handle) : group.validator.validate(request);
     }
-    if (refusal == null && attempt != null) {
+    if (refusal == null && bound) {
       refusal = group.validator.validateWithoutAttemptId((Command.AttemptCommand) request);
     }
     return refusal != null ? refusal : permissions.findRefusal(request);
@@ -171,7 +156,7 @@ final class SessionRequests {
     // A copy, so that the shard loop reads no cache line that the I/O loop keeps writing.
     private final SessionGroup sessionGroup = group;
 
-    Call(long requestId, Request request, @Nullable BoundAttempt attempt, long receivedNanos) {
+    Call(long requestId, Request request, int handle, long receivedNanos) {
       this.requestId = requestId;
       this.request = request;
       this.receivedNanos = receivedNanos;
@@ -181,8 +166,9 @@ final class SessionRequests {
           request instanceof Command.Append append
               ? append.sequence() + append.records().getRecordCount()
               : -1;
-      routingHash = attempt == null ? request.getRoutingHash() : attempt.routingHash();
-      shardHandle = attempt == null ? null : attempt.shardHandle();
+      boolean bound = handle != WireProtocol.NO_HANDLE;
+      routingHash = bound ? attempts.getRoutingHash(handle) : request.getRoutingHash();
+      shardHandle = bound ? attempts.getShardHandle(handle) : null;
     }
 
     @Override

@@ -192,6 +192,7 @@ final class ScriptedCluster {
   final class FakeNode implements ShardDirectory, ShardService {
     final String host;
     final SimulatedProcess process;
+    final SessionGroup sessions;
     final List<Subscriber> subscribers = new ArrayList<>();
     private final int id;
     private final List<Listener> listeners = new ArrayList<>();
@@ -204,8 +205,9 @@ final class ScriptedCluster {
       host = "node" + id;
       process = new SimulatedProcess(scheduler, host, 0);
       EventLoop ioLoop = process.createLoop();
-      SessionGroup group = new SessionGroup(ioLoop, process.createLoop(), this, Limits.DEFAULT);
-      network.listen(process, Service.CLIENT, ioLoop, group::acceptConnection);
+      sessions = new SessionGroup(ioLoop, process.createLoop(), this, Limits.DEFAULT);
+      sessions.enableRelay(network.createEndpoint(process, ioLoop), HostAndPort.fromParts(host, 1));
+      network.listen(process, Service.CLIENT, ioLoop, sessions::acceptConnection);
     }
 
     void setLeader(ShardLeader update) {

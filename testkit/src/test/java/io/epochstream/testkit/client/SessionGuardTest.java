@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.Hello;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.server.session.Permissions;
 import io.epochstream.server.session.SessionGroup;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -98,6 +102,29 @@ class SessionGuardTest implements Connection {
 
     assertThat(cluster.requests).as("8 MiB of reserve and 1 MiB of budget").hasSize(9 * 64);
     assertThat(budget.availablePermits()).isEqualTo(1 << 20);
+  }
+
+  @Test
+  void relayedRequestNeedsTheClientsPermission() {
+    var channelLoop = node.process.createLoop();
+    group.enableRelay(
+        cluster.network.createEndpoint(node.process, channelLoop),
+        cluster.getTable().nodes().get(0).address());
+    Permissions onlyCommits =
+        request ->
+            request instanceof Command.Commit
+                ? null
+                : new Response.Refused(ErrorCode.FORBIDDEN, "no grant");
+    ConnectionHandler restricted = group.acceptConnection(this, credential -> onlyCommits);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, restricted::onFrame));
+    encoder.writeHello(new Hello("", 0));
+    encoder.writeRelayedRequest(0, ChannelFixture.createAppend(0), 0);
+    encoder.writeRelayedRequest(1, new Command.Commit(ChannelFixture.ATTEMPT), 0);
+    encoder.flush();
+    cluster.runForMillis(100);
+
+    assertThat(String.join("", sentFrames)).containsOnlyOnce("no grant");
+    assertThat(cluster.requests).containsExactly(new Command.Commit(ChannelFixture.ATTEMPT));
   }
 
   @Test

@@ -1,0 +1,74 @@
+package io.epochstream.client.cluster;
+
+import io.epochstream.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the <em>relay</em>: one node that forwards a channel's appends to all leaders. A worker
+ * with few appends for each leader then fills one packet instead of sending several.
+ *
+ * <p>The relay is only an optimization. Whatever it does not acknowledge is resent to the leader.
+ */
+final class RelaySelector {
+  /** How long a relay may take. A prepare does not wait for this, because it bypasses the relay. */
+  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** Above this rate, forwarding costs the nodes more than the packets that it saves. */
+  private static final int MAX_APPENDS_PER_WINDOW = 500;
+
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** With less linger, few appends share a packet. This also keeps a relay from using a relay. */
+  private static final long MIN_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Choosing again spreads the workers over nodes that have joined or restarted. */
+  private static final int MEAN_WINDOWS_PER_RELAY = 30;
+
+  private final EventLoop loop;
+  private @Nullable NodeConnection relay;
+  private long windowStartNanos;
+  private int appendCount;
+  private boolean suspended;
+
+  RelaySelector(EventLoop loop) {
+    this.loop = loop;
+    this.windowStartNanos = loop.nanoTime();
+  }
+
+  void countAppend(long nowNanos) {
+    appendCount++;
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      suspended = appendCount > MAX_APPENDS_PER_WINDOW;
+      if (suspended || loop.getRandom().nextInt(MEAN_WINDOWS_PER_RELAY) == 0) {
+        relay = null;
+      }
+      windowStartNanos = nowNanos;
+      appendCount = 0;
+    }
+  }
+
+  /** Returns the relay, or null if appends go to their leaders. */
+  @Nullable NodeConnection findRelay() {
+    if (relay != null && !(relay.isReady() && relay.getLingerNanos() >= MIN_LINGER_NANOS)) {
+      relay = null;
+    }
+    return relay;
+  }
+
+  /**
+   * Offers a leader that has acknowledged an append. A prompt one is neither paused nor isolated.
+   */
+  void offerLeader(NodeConnection leader, long appendStartNanos) {
+    if (relay == null && !suspended && loop.nanoTime() - appendStartNanos < TIMEOUT_NANOS / 4) {
+      relay = leader;
+    }
+  }
+
+  /** Suspends relaying for one window. */
+  void onRelayFailed() {
+    relay = null;
+    suspended = true;
+    windowStartNanos = loop.nanoTime();
+  }
+}

@@ -1,0 +1,105 @@
+package io.epochstream.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Node 1 is the relay, and node 2 the leader. */
+class ChannelRelayTest extends ChannelFixture {
+  enum RelayFault {
+    KILLED,
+    PAUSED,
+    POWERED_OFF,
+    ISOLATED
+  }
+
+  private int sequence;
+
+  @BeforeEach
+  void chooseRelay() {
+    cluster.nodes.forEach(node -> node.sessions.setTargetFrameRate(0));
+    openAttempt();
+    appendRecords(30);
+    cluster.electLeader(1, 0, 1, 2);
+    appendRecords(3);
+    responses.clear();
+  }
+
+  @Test
+  void appendsReachTheLeaderThroughTheRelay() {
+    cluster.network.getLink("client", "node2").setConditions(1, 0);
+    appendRecords(3);
+    assertThat(responses).hasSize(3).endsWith(new Response.Appended(sequence));
+  }
+
+  @Test
+  void relayFollowsAChangeOfLeader() {
+    cluster.network.getLink("client", "node3").setConditions(1, 0);
+    cluster.network.setPoweredOn("node2", false);
+    appendRecords(3);
+    assertThat(responses).isEmpty();
+
+    cluster.electLeader(2, 0, 2);
+    cluster.runForMillis(20);
+    assertThat(responses).hasSize(3).endsWith(new Response.Appended(sequence));
+  }
+
+  @Test
+  void refusalThroughTheRelayReachesTheCaller() {
+    cluster.script = request -> new Response.Refused(ErrorCode.FENCED, "scripted");
+    appendRecords(1);
+    assertThat(getRefusalCodes()).containsExactly(ErrorCode.FENCED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void prepareDoesNotWaitForAFailedRelay(RelayFault fault) {
+    injectFault(fault);
+    appendRecords(2);
+    sendRequests(new Command.Prepare(ATTEMPT, sequence, false));
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(3).endsWith(new Response.Done());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void appendsBypassAFailedRelayInOrder(RelayFault fault) {
+    injectFault(fault);
+    appendRecords(12);
+    assertThat(responses).hasSize(12).allMatch(Response.Appended.class::isInstance);
+
+    cluster.nodes.get(0).process.setPaused(false);
+    appendRecords(1);
+    assertThat(responses).hasSize(13);
+    assertThat(cluster.stagedRecords.get(ATTEMPT))
+        .map(Integer::parseInt)
+        .hasSize(sequence)
+        .isSorted();
+  }
+
+  private void injectFault(RelayFault fault) {
+    ScriptedCluster.FakeNode relay = cluster.nodes.get(0);
+    switch (fault) {
+      case KILLED -> {
+        relay.process.kill();
+        cluster.network.resetConnections(relay.host, 1);
+      }
+      case PAUSED -> relay.process.setPaused(true);
+      case POWERED_OFF -> cluster.network.setPoweredOn(relay.host, false);
+      case ISOLATED -> cluster.network.getLink(relay.host, "node2").setConditions(1, 0);
+    }
+  }
+
+  private void appendRecords(int count) {
+    for (int i = 0; i < count; i++) {
+      sendRequests(createAppend(sequence++));
+      cluster.runForMillis(40);
+    }
+  }
+}
