@@ -4,6 +4,7 @@ import io.epochstream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Hands tasks from one event loop to another in order, with one cross-thread hand-off for all the
@@ -15,10 +16,17 @@ final class BatchingExecutor implements Executor {
 
   private final EventLoop source;
   private final EventLoop target;
+  private final Consumer<List<Runnable>> batchRunner;
   private List<Runnable> batch = new ArrayList<>();
   private boolean handOffScheduled;
 
   BatchingExecutor(EventLoop source, EventLoop target) {
+    this(source, target, tasks -> tasks.forEach(Runnable::run));
+  }
+
+  /** {@code batchRunner} runs each batch on the target loop. */
+  BatchingExecutor(EventLoop source, EventLoop target, Consumer<List<Runnable>> batchRunner) {
+    this.batchRunner = batchRunner;
     this.source = source;
     this.target = target;
   }
@@ -42,7 +50,7 @@ final class BatchingExecutor implements Executor {
     List<Runnable> tasks = batch;
     if (!tasks.isEmpty()) {
       batch = new ArrayList<>(tasks.size());
-      target.execute(() -> tasks.forEach(Runnable::run));
+      target.execute(() -> batchRunner.accept(tasks));
     }
   }
 }

@@ -72,7 +72,7 @@ public final class SessionGroup {
     this.validator = new RequestValidator(limits);
     this.flushScheduler = new FlushScheduler(ioLoop);
     this.advisor = new BatchingAdvisor(ioLoop.nanoTime());
-    this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop);
+    this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, new PrefetchingRunner());
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop);
     shardLoop.execute(this::followDirectory);
   }

@@ -11,6 +11,7 @@ import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.server.overload.AttemptRateLimiter;
 import io.epochstream.server.shard.AttemptHandle;
+import io.epochstream.server.shard.CachePrefetcher;
 import io.epochstream.server.shard.ShardService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +143,7 @@ final class SessionRequests {
    * One request in flight. It runs twice: on the shard loop to submit the request, and on the I/O
    * loop once it has accepted the response.
    */
-  private final class Call implements Consumer<Response>, Runnable {
+  final class Call implements Consumer<Response>, Runnable {
     final long requestId;
     final long receivedNanos;
     final int costBytes;
@@ -177,6 +178,13 @@ final class SessionRequests {
         submitToShard();
       } else {
         finishRequest(response);
+      }
+    }
+
+    void addToPrefetcher(CachePrefetcher prefetcher) {
+      ShardService replica = sessionGroup.directory.findReplica(routingHash);
+      if (replica != null) {
+        replica.addToPrefetcher(request, routingHash, shardHandle, prefetcher);
       }
     }
 

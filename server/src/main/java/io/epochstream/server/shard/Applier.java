@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.ShardState;
-import io.epochstream.core.StreamState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies committed entries in order. An operation whose rows are cold suspends the applier, never
- * the loop. Entries are decoded ahead of it, so that their rows load concurrently.
+ * the loop. The rows of the following operations then load concurrently.
  */
 final class Applier {
   private static final int MAX_DECODED_OPERATIONS = 8192;
@@ -48,6 +47,7 @@ final class Applier {
     final byte[] encoded;
     final List<Runnable> callbacks = new ArrayList<>(1);
     @Nullable ShardEntry decoded;
+    boolean loadsStarted;
 
     QueuedEntry(long index, byte[] encoded, @Nullable ShardEntry decoded) {
       this.index = index;
@@ -137,11 +137,9 @@ final class Applier {
     while (!undecodedEntries.isEmpty() && decodedOperationCount < MAX_DECODED_OPERATIONS) {
       QueuedEntry entry = undecodedEntries.remove();
       if (entry.decoded == null) {
-        entry.decoded = ShardEntry.decode(entry.encoded, cache::getStream);
+        entry.decoded = ShardEntry.decode(entry.encoded);
       }
-      for (Operation operation : entry.decoded.operations()) {
-        startLoads(operation);
-      }
+
       decodedOperationCount += entry.decoded.operations().size();
       decodedEntries.add(entry);
     }
@@ -158,16 +156,37 @@ final class Applier {
       }
     }
     for (; operationIndex < entry.operations().size(); operationIndex++) {
+      if (operationIndex % CachePrefetcher.BATCH_SIZE == 0) {
+        prefetchOperations(entry.operations());
+      }
       if (!applyOperation(entry.operations().get(operationIndex))) {
+        startLoads();
         return false;
       }
     }
     return true;
   }
 
+  private void prefetchOperations(List<Operation> operations) {
+    int endIndex = Math.min(operations.size(), operationIndex + CachePrefetcher.BATCH_SIZE);
+    context.prefetcher.loadOperationState(cache, operations.subList(operationIndex, endIndex));
+  }
+
+  /** Starts to load the cold rows of all decoded operations that are not applied yet. */
+  private void startLoads() {
+    int firstIndex = operationIndex;
+    for (QueuedEntry entry : decodedEntries) {
+      if (!entry.loadsStarted) {
+        entry.loadsStarted = true;
+        List<Operation> operations = requireNonNull(entry.decoded).operations();
+        operations.subList(firstIndex, operations.size()).forEach(this::startLoads);
+      }
+      firstIndex = 0;
+    }
+  }
+
   private void startLoads(Operation operation) {
     if (operation instanceof StreamOperation streamOperation) {
-      streamOperation.stream.applierPinCount++;
       requireRows(streamOperation);
     } else if (operation instanceof AttemptOperation attemptOperation
         // A higher number belongs to an unapplied open, which has pinned the stream.
@@ -184,8 +203,9 @@ final class Applier {
     if (!requireRows(streamOperation)) {
       return false;
     }
-    recorder.applyOperation(streamOperation);
-    streamOperation.stream.applierPinCount--;
+    CachedStream stream = requireNonNull(streamOperation.stream);
+    recorder.applyCommand(operation, stream, streamOperation.command);
+    stream.applierPinCount--;
     return true;
   }
 
@@ -235,8 +255,13 @@ final class Applier {
   }
 
   private boolean requireRows(StreamOperation operation) {
-    StreamState state = operation.stream.state;
-    return state != null && cache.requireProducer(operation.stream, state, operation.command);
+    CachedStream stream = operation.stream;
+    if (stream == null) {
+      stream = cache.getStream(operation.streamName, operation.command);
+      stream.applierPinCount++;
+      operation.stream = stream;
+    }
+    return stream.state != null && cache.requireProducer(stream, stream.state, operation.command);
   }
 
   private void finishEntry(QueuedEntry entry) {

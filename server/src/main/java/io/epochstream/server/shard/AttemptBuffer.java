@@ -14,11 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The latest records of one attempt, in memory. All earlier ones are in the store. The records form
  * a list of immutable runs, followed by an open run that grows in a {@link FragmentTable}.
  */
-sealed class AttemptBuffer permits ActiveAttempt {
+sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits ActiveAttempt {
   /** A run ends at this size, so that a read of a large attempt gathers only what it needs. */
   private static final int RUN_BYTES = 64 << 10;
-
-  final long attemptNumber;
 
   /** The table of the write batch that got the latest fragment, until that batch captures it. */
   private @Nullable FragmentTable fragments;
@@ -37,9 +35,13 @@ sealed class AttemptBuffer permits ActiveAttempt {
   private long capturedEndSequence;
 
   AttemptBuffer(long attemptNumber, long firstSequence) {
-    this.attemptNumber = attemptNumber;
+    super(attemptNumber);
     this.firstSequence = firstSequence;
     this.capturedEndSequence = firstSequence;
+  }
+
+  long getAttemptNumber() {
+    return key;
   }
 
   /** Returns whether the write batch that owns {@code table} has records of this buffer. */
@@ -47,11 +49,17 @@ sealed class AttemptBuffer permits ActiveAttempt {
     return fragments == table;
   }
 
+  boolean hasFragments() {
+    return fragments != null;
+  }
+
   /** Adds records by reference. The fragments in any other table must have been captured. */
   void addFragment(FragmentTable table, RecordBatch records) {
     if (fragments != table) {
       checkState(
-          fragments == null, "attempt %s has uncaptured records of a sealed batch", attemptNumber);
+          fragments == null,
+          "attempt %s has uncaptured records of a sealed batch",
+          getAttemptNumber());
       fragments = table;
     }
     lastFragment = table.addFragment(records, lastFragment);
@@ -66,6 +74,10 @@ sealed class AttemptBuffer permits ActiveAttempt {
   void addRun(RecordRun run) {
     runs.add(run);
     runBytes += run.getSizeBytes();
+  }
+
+  int getRunCount() {
+    return runs.size();
   }
 
   long getSizeBytes() {

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttemptHandle {
   private @Nullable AttemptId id;
-  private @Nullable CachedStream stream;
   private @Nullable StreamState view;
   private @Nullable Attempt attempt;
   private boolean requiresJson;
+
+  /** Null unless the handle is bound. */
+  @Nullable CachedStream stream;
 
   /** No maintenance before this time can affect the attempt, because its deadlines only rise. */
   private long deadlineMs;
@@ -57,11 +59,14 @@ public final class AttemptHandle {
   boolean tryAppend(StreamStateMachine machine, Command.Append append, long nowMs) {
     return nowMs < deadlineMs
         && (!requiresJson || RecordValidator.validateJson(append.records()) == null)
-        && machine.tryAppend(
-            requireNonNull(view), getAttempt(), append.sequence(), append.records(), nowMs);
+        && machine.tryAppend(getView(), getAttempt(), append.sequence(), append.records(), nowMs);
   }
 
   Attempt getAttempt() {
     return requireNonNull(attempt);
+  }
+
+  StreamState getView() {
+    return requireNonNull(view);
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptId;
-import io.epochstream.protocol.StreamHash;
 import io.epochstream.server.shard.store.StreamId;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
@@ -15,9 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A stream name in memory: its applied state, and what the store lacks of it. */
-final class CachedStream {
+final class CachedStream extends ChainedTable.Entry<CachedStream> {
   final String name;
-  final long hash;
 
   /** Null until the stream's rows are loaded. */
   @Nullable StreamState state;
@@ -60,9 +58,13 @@ final class CachedStream {
   /** Rises when a producer row that is being read may have become stale. */
   int producerGeneration;
 
-  CachedStream(String name) {
+  CachedStream(String name, long hash) {
+    super(hash);
     this.name = name;
-    this.hash = StreamHash.hashName(name);
+  }
+
+  long getHash() {
+    return key;
   }
 
   StreamState getState() {
@@ -85,7 +87,7 @@ final class CachedStream {
   }
 
   StreamId getId() {
-    return new StreamId(hash, getState().getIncarnation());
+    return new StreamId(getHash(), getState().getIncarnation());
   }
 
   void addActiveProducerRow(String producer) {

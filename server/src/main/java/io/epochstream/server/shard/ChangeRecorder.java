@@ -54,11 +54,6 @@ final class ChangeRecorder implements StreamEffects {
     this.machine = new StreamStateMachine(shard, this);
   }
 
-  /** Runs {@code operation}, whose rows must be loaded. */
-  void applyOperation(StreamOperation operation) {
-    applyCommand(operation, operation.stream, operation.command);
-  }
-
   void applyOperation(AttemptOperation operation, ActiveAttempt active) {
     if (operation.isAppend()) {
       applyAppend(operation, active);
@@ -104,8 +99,8 @@ final class ChangeRecorder implements StreamEffects {
     markProducerChanged(active.stream, active.streamState.getProducer(active.attempt));
   }
 
-  /** Runs {@code command}, or maintenance if that is null. */
-  private void applyCommand(Operation operation, CachedStream stream, @Nullable Command command) {
+  /** Runs {@code command}, or maintenance if that is null. Its rows must be loaded. */
+  void applyCommand(Operation operation, CachedStream stream, @Nullable Command command) {
     currentStream = stream;
     writer.captureStream(stream);
     StreamState state = stream.getState();
@@ -204,7 +199,7 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onDeleted(StreamState state, long incarnation) {
     CachedStream stream = getStream();
-    discardProducers(new StreamId(stream.hash, incarnation), Garbage.Type.INCARNATION);
+    discardProducers(new StreamId(stream.getHash(), incarnation), Garbage.Type.INCARNATION);
     stream.listUnwrittenChanges().forEach(StreamChanges::discardRecords);
     for (Subscription subscription : getSubscriptions()) {
       subscription.queueChange(new StreamChange.Snapshot(null, List.of()));
@@ -221,7 +216,7 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   private void markProducerChanged(CachedStream stream, ProducerState producer) {
-    if (writer.openChanges(stream).producers.put(producer.getName(), producer) == null) {
+    if (writer.openChanges(stream).addProducer(producer)) {
       writer.addUnwrittenBytes(PRODUCER_BYTES);
     }
   }

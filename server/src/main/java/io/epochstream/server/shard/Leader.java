@@ -220,7 +220,7 @@ final class Leader {
     }
     Operation operation =
         AttemptOperation.of(
-            append, stream.hash, handle.getAttempt().getNumber(), append.sequence());
+            append, stream.getHash(), handle.getAttempt().getNumber(), append.sequence());
     proposeOperation(requireNonNull(operation), stream, append, callback);
     return true;
   }
@@ -274,7 +274,7 @@ final class Leader {
     long nowMs = proposer.getOperationTimeMs();
     if (speculative.getNextDeadlineMs() <= nowMs) {
       machine.runMaintenance(speculative, nowMs);
-      proposeOperation(new StreamOperation(stream, null), stream, null, null);
+      proposeOperation(new StreamOperation(stream.name, null), stream, null, null);
     }
     return state.cache.requireProducer(stream, speculative, command);
   }
@@ -300,9 +300,9 @@ final class Leader {
       Operation operation =
           attempt == null
               ? null
-              : AttemptOperation.of(command, stream.hash, attempt.getNumber(), sequence);
+              : AttemptOperation.of(command, stream.getHash(), attempt.getNumber(), sequence);
       proposeOperation(
-          operation != null ? operation : new StreamOperation(stream, command),
+          operation != null ? operation : new StreamOperation(stream.name, command),
           stream,
           command,
           callback);

@@ -67,7 +67,7 @@ final class QueryHandler {
         () -> {
           ListingScan<?> scan = Listings.createScan(state.route, query, state.clock.getTimeMs());
           for (CachedStream stream : state.writer.getUnwrittenStreams()) {
-            scan.addUnwrittenStream(stream.hash, stream.getState());
+            scan.addUnwrittenStream(stream.getHash(), stream.getState());
           }
           submitRead(() -> scan.readPage(store), callback);
         });

@@ -25,6 +25,7 @@ public final class ShardContext {
   final BlockingExecutor readExecutor;
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
+  final CachePrefetcher prefetcher = new CachePrefetcher();
   final ShardCounters counters = new ShardCounters();
 
   /** Memory that eviction can free. */

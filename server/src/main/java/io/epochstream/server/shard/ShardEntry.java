@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
-import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -21,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation> operations) {
   private static final int VERSION = 3;
-
-  /** Finds the stream of a decoded {@link StreamOperation}. */
-  interface StreamLookup {
-    CachedStream getStream(String name, @Nullable Command command);
-  }
 
   void writeHeader(ByteBuf output) {
     output.writeByte(VERSION);
@@ -45,7 +39,7 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
     }
   }
 
-  static ShardEntry decode(byte[] encoded, StreamLookup lookup) {
+  static ShardEntry decode(byte[] encoded) {
     if (encoded.length == 0) {
       return new ShardEntry(0, null, List.of());
     }
@@ -61,7 +55,7 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
           tag == StreamOperation.COMMAND_TAG || tag == StreamOperation.MAINTENANCE_TAG;
       operations.add(
           namesStream
-              ? StreamOperation.readFrom(tag, input, lookup)
+              ? StreamOperation.readFrom(tag, input)
               : AttemptOperation.readFrom(tag, input));
     }
     return new ShardEntry(timeMs, settings, operations);

@@ -199,6 +199,15 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   @Override
+  public void addToPrefetcher(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      CachePrefetcher prefetcher) {
+    prefetcher.addRequest(state.cache, request, routingHash, handle);
+  }
+
+  @Override
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
     if (leader == null || !containsHash(StreamHash.hashName(stream))) {
       subscriber.onNotLeader();

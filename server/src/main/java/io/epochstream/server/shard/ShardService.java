@@ -32,6 +32,13 @@ public interface ShardService {
     submit(request, callback);
   }
 
+  /** Lets a caller with a batch of requests prefetch the state that submitting them will need. */
+  default void addToPrefetcher(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      CachePrefetcher prefetcher) {}
+
   Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
 
   /** Receives the changes of one stream. */

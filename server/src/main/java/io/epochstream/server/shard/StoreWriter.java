@@ -12,6 +12,7 @@ import io.epochstream.server.shard.store.StreamId;
 import io.epochstream.server.shard.store.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * stores the batch. At most one batch is sealed at a time.
  */
 final class StoreWriter {
-  private static final int CAPTURES_PER_TASK = 128;
+  private static final int STREAMS_PER_TASK = 128;
 
   /** The heap that a changed stream takes, beyond its cached state, until it is written. */
   private static final int CHANGED_STREAM_BYTES = 256;
@@ -45,6 +46,7 @@ final class StoreWriter {
   private long appliedIndex;
   private long sealedIndex;
   private boolean insideEntry;
+  private boolean closed;
 
   /** The earliest deadline of the streams written since {@link #pollEarliestWrittenDeadlineMs}. */
   private long earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
@@ -54,7 +56,7 @@ final class StoreWriter {
     final FragmentTable fragments;
     final List<CachedStream> streams = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
-    int capturedCount;
+
     long ageMs;
     long earliestDeadlineMs = StreamState.NO_DEADLINE;
     boolean hasGarbage;
@@ -89,6 +91,7 @@ final class StoreWriter {
   }
 
   void close() {
+    closed = true;
     writeExecutor.close();
     openMemory.releaseAll();
     sealedMemory.releaseAll();
@@ -209,30 +212,43 @@ final class StoreWriter {
       stream.openChanges = null;
       stream.awaitsCapture = true;
     }
-    captureNextStreams(batch);
+    forEachStream(batch.streams, this::captureStream, () -> writeBatch(batch));
   }
 
-  private void captureNextStreams(Batch batch) {
-    int endIndex = Math.min(batch.streams.size(), batch.capturedCount + CAPTURES_PER_TASK);
-    while (batch.capturedCount < endIndex) {
-      captureStream(batch.streams.get(batch.capturedCount++));
+  /** Runs {@code action} on a few streams per loop task, and then {@code continuation}. */
+  private void forEachStream(
+      List<CachedStream> streams, Consumer<CachedStream> action, Runnable continuation) {
+    if (closed) {
+      return;
     }
-    if (endIndex < batch.streams.size()) {
-      context.loop.execute(() -> captureNextStreams(batch));
+    List<CachedStream> slice = streams.subList(0, Math.min(streams.size(), STREAMS_PER_TASK));
+    context.prefetcher.loadSealedChanges(slice);
+    slice.forEach(action);
+    if (slice.size() == streams.size()) {
+      continuation.run();
     } else {
-      writeExecutor.submit(
-          () -> batch.rows.writeTo(context.store), rowCount -> finishBatch(batch, rowCount));
+      List<CachedStream> remaining = streams.subList(slice.size(), streams.size());
+      context.loop.execute(() -> forEachStream(remaining, action, continuation));
     }
   }
 
-  private void finishBatch(Batch batch, int rowCount) {
-    context.counters.addCount(ShardCounters.Counter.ROW_WRITES, rowCount);
-    for (CachedStream stream : batch.streams) {
-      releaseWrittenRecords(stream);
-      stream.sealedChanges = null;
-      cache.updateSizeEstimate(stream);
-    }
-    cache.evictWhileFull(2 * batch.streams.size());
+  private void writeBatch(Batch batch) {
+    writeExecutor.submit(
+        () -> batch.rows.writeTo(context.store),
+        rowCount -> {
+          context.counters.addCount(ShardCounters.Counter.ROW_WRITES, rowCount);
+          forEachStream(batch.streams, this::finishStream, () -> finishBatch(batch));
+        });
+  }
+
+  private void finishStream(CachedStream stream) {
+    releaseWrittenRecords(stream);
+    stream.sealedChanges = null;
+    cache.updateSizeEstimate(stream);
+    cache.evictWhileFull(2);
+  }
+
+  private void finishBatch(Batch batch) {
     sealedBatch = null;
     sealedMemory.releaseAll();
     earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);
@@ -246,7 +262,7 @@ final class StoreWriter {
   /** A subscribed stream keeps small undecided attempts, so that their commits need no read. */
   private void releaseWrittenRecords(CachedStream stream) {
     for (AttemptBuffer buffer : requireNonNull(stream.sealedChanges).buffers) {
-      ActiveAttempt attempt = cache.findAttempt(buffer.attemptNumber);
+      ActiveAttempt attempt = cache.findAttempt(buffer.getAttemptNumber());
       boolean retainsRecords =
           attempt != null
               && subscriptions.hasSubscriber(stream, /* provisional= */ false)

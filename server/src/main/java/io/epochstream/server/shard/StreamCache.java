@@ -6,17 +6,14 @@ import com.google.common.collect.Lists;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.shard.store.StoredStream;
 import io.epochstream.server.shard.store.StreamId;
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,11 +42,10 @@ final class StreamCache {
   private final BlockingExecutor readExecutor;
   private final Consumer<CachedStream> loadListener;
   private final MemoryAccount memory;
-  private final Map<String, CachedStream> streams = new HashMap<>();
+  private final ChainedTable<CachedStream> streams = new ChainedTable<>(CachedStream[]::new);
 
   /** The undecided attempts of all loaded streams, by number. */
-  private final Long2ObjectOpenHashMap<ActiveAttempt> attempts =
-      new Long2ObjectOpenHashMap<>(16, Hash.FAST_LOAD_FACTOR);
+  private final ChainedTable<ActiveAttempt> attempts = new ChainedTable<>(ActiveAttempt[]::new);
 
   /** All cached streams, in the order in which eviction considers them. */
   private final ArrayDeque<CachedStream> evictionQueue = new ArrayDeque<>();
@@ -73,10 +69,10 @@ final class StreamCache {
    * Returns the stream. A cold one starts to load, with the producer that {@code command} needs.
    */
   CachedStream getStream(String name, @Nullable Command command) {
-    CachedStream stream = streams.get(name);
+    CachedStream stream = findStream(name);
     if (stream == null) {
-      stream = new CachedStream(name);
-      streams.put(name, stream);
+      stream = new CachedStream(name, StreamHash.hashName(name));
+      streams.addEntry(stream);
       evictionQueue.add(stream);
       loadStream(stream, command);
     }
@@ -86,7 +82,21 @@ final class StreamCache {
 
   /** Returns the stream if it is cached, and otherwise null. */
   @Nullable CachedStream findStream(String name) {
-    return streams.get(name);
+    CachedStream stream = streams.findEntry(StreamHash.hashName(name));
+    while (stream != null && !stream.name.equals(name)) {
+      stream = streams.findNextEntry(stream);
+    }
+    return stream;
+  }
+
+  /** Returns the stream that most likely has {@code hash}, without reading it. */
+  @Nullable CachedStream guessStream(long hash) {
+    return streams.getBuckets()[streams.getIndex(hash)];
+  }
+
+  /** Returns the attempt that most likely has {@code attemptNumber}, without reading it. */
+  @Nullable ActiveAttempt guessAttempt(long attemptNumber) {
+    return attempts.getBuckets()[attempts.getIndex(attemptNumber)];
   }
 
   /** Passes the names of the stored streams with {@code hash} to {@code callback}. */
@@ -100,15 +110,16 @@ final class StreamCache {
 
   /** Returns null if the attempt is not undecided, or if its stream is not loaded. */
   @Nullable ActiveAttempt findAttempt(long attemptNumber) {
-    return attempts.get(attemptNumber);
+    return attempts.findEntry(attemptNumber);
   }
 
   void addAttempt(CachedStream stream, Attempt attempt) {
-    attempts.put(attempt.getNumber(), new ActiveAttempt(stream, attempt));
+    attempts.addEntry(new ActiveAttempt(stream, attempt));
   }
 
   ActiveAttempt removeAttempt(Attempt attempt) {
-    ActiveAttempt active = requireNonNull(attempts.remove(attempt.getNumber()));
+    ActiveAttempt active = requireNonNull(findAttempt(attempt.getNumber()));
+    attempts.removeEntry(active);
     setRetainedBytes(active, 0);
     return active;
   }
@@ -170,7 +181,7 @@ final class StreamCache {
   }
 
   int getStreamCount() {
-    return streams.size();
+    return streams.getSize();
   }
 
   void runTick() {
@@ -206,7 +217,7 @@ final class StreamCache {
   private void considerNextStream(long minIdleMs) {
     CachedStream stream = evictionQueue.remove();
     if (stream.isEvictable() && context.getTickTimeMs() - stream.lastUseMs >= minIdleMs) {
-      streams.remove(stream.name);
+      streams.removeEntry(stream);
       stream.getState().listAttempts().forEach(this::removeAttempt);
       stream.discardSpeculativeState();
       memory.addBytes(-stream.accountedBytes);
@@ -227,7 +238,8 @@ final class StreamCache {
   private void loadStream(CachedStream stream, @Nullable Command command) {
     queueLoad(
         () -> {
-          StoredStream stored = StoredStream.read(context.store, stream.name, stream.hash, command);
+          StoredStream stored =
+              StoredStream.read(context.store, stream.name, stream.getHash(), command);
           return () -> {
             stream.state = stored.state();
             stored.state().listAttempts().forEach(attempt -> addAttempt(stream, attempt));

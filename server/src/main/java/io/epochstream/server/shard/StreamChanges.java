@@ -15,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What one write batch stores for one stream, besides the stream's row. */
 final class StreamChanges {
-  final Map<String, ProducerState> producers = new LinkedHashMap<>(2);
+  private @Nullable ProducerState owner;
+  private @Nullable Map<String, ProducerState> otherProducers;
   final List<AttemptBuffer> buffers = new ArrayList<>(1);
 
   /** Consecutive commits in offset order. */
-  final List<Commit> commits = new ArrayList<>(1);
+  final List<Commit> commits = new ArrayList<>(0);
 
   /** The captured rows of evicted producers. They serve loads until the batch is in the store. */
   @Nullable Map<String, byte[]> evictedProducerRows;
@@ -27,22 +28,35 @@ final class StreamChanges {
   /** A commit, with those of its records that were in memory. */
   record Commit(CommitRow row, AttemptBuffer buffer) {}
 
+  /** Returns whether {@code producer} is new in this batch, and needs memory of its own. */
+  boolean addProducer(ProducerState producer) {
+    if (producer.isOwner()) {
+      owner = producer;
+      return false;
+    }
+    if (otherProducers == null) {
+      otherProducers = new LinkedHashMap<>(2);
+    }
+    return otherProducers.put(producer.getName(), producer) == null;
+  }
+
   /** Encodes these changes, and the current rows of {@code stream}, into {@code rows}. */
   void capture(CachedStream stream, WriteBatch rows) {
     StreamState state = stream.getState();
     StreamId id = stream.getId();
-    rows.putStream(stream.hash, state, stream.indexedDeadlineMs);
+    rows.putStream(stream.getHash(), state, stream.indexedDeadlineMs);
     stream.indexedDeadlineMs = state.getNextDeadlineMs();
     if (state.exists() && !state.hasEnded()) {
       captureProducers(stream, id, rows);
     }
-    producers.clear();
+    owner = null;
+    otherProducers = null;
     for (Commit commit : commits) {
       rows.putCommit(id, commit.row());
     }
     for (AttemptBuffer buffer : buffers) {
       if (buffer.hasUncapturedRecords()) {
-        rows.putRecords(id, buffer.attemptNumber, buffer.captureRecords());
+        rows.putRecords(id, buffer.getAttemptNumber(), buffer.captureRecords());
       }
     }
   }
@@ -52,28 +66,37 @@ final class StreamChanges {
       evictedProducerRows = new HashMap<>();
       StreamCache.evictIdleProducers(stream);
     }
-    for (ProducerState producer : producers.values()) {
-      String name = producer.getName();
-      if (producer.isActive()) {
-        rows.putActiveProducer(id, stream.name, name, RowCodec.encodeProducer(producer));
-        stream.addActiveProducerRow(name);
-        continue;
-      }
-      if (stream.removeActiveProducerRow(name)) {
-        rows.deleteActiveProducer(id, name);
-      }
-      if (!producer.isOwner()) {
-        byte[] row = RowCodec.encodeProducer(producer);
-        rows.putIdleProducer(id, name, row);
-        if (evictedProducerRows != null) {
-          evictedProducerRows.put(name, row);
-        }
+    if (owner != null) {
+      captureProducer(stream, id, owner, rows);
+    }
+    if (otherProducers != null) {
+      otherProducers.values().forEach(producer -> captureProducer(stream, id, producer, rows));
+    }
+  }
+
+  private void captureProducer(
+      CachedStream stream, StreamId id, ProducerState producer, WriteBatch rows) {
+    String name = producer.getName();
+    if (producer.isActive()) {
+      rows.putActiveProducer(id, stream.name, name, RowCodec.encodeProducer(producer));
+      stream.addActiveProducerRow(name);
+      return;
+    }
+    if (stream.removeActiveProducerRow(name)) {
+      rows.deleteActiveProducer(id, name);
+    }
+    if (!producer.isOwner()) {
+      byte[] row = RowCodec.encodeProducer(producer);
+      rows.putIdleProducer(id, name, row);
+      if (evictedProducerRows != null) {
+        evictedProducerRows.put(name, row);
       }
     }
   }
 
   void discardProducers() {
-    producers.clear();
+    owner = null;
+    otherProducers = null;
     evictedProducerRows = null;
   }
 

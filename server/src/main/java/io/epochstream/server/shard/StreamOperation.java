@@ -14,20 +14,23 @@ final class StreamOperation extends Operation {
   static final int COMMAND_TAG = 1;
   static final int MAINTENANCE_TAG = 2;
 
-  final CachedStream stream;
+  final String streamName;
 
   /** Null for maintenance. */
   final @Nullable Command command;
 
-  StreamOperation(CachedStream stream, @Nullable Command command) {
-    this.stream = stream;
+  /** Set once the applier has pinned the stream. */
+  @Nullable CachedStream stream;
+
+  StreamOperation(String streamName, @Nullable Command command) {
+    this.streamName = streamName;
     this.command = command;
   }
 
-  static StreamOperation readFrom(int tag, ByteBuf input, ShardEntry.StreamLookup lookup) {
+  static StreamOperation readFrom(int tag, ByteBuf input) {
     Command command = tag == COMMAND_TAG ? RequestCodec.readCommand(input) : null;
-    String name = command != null ? command.stream() : Fields.readString(input);
-    return new StreamOperation(lookup.getStream(name, command), command);
+    return new StreamOperation(
+        command != null ? command.stream() : Fields.readString(input), command);
   }
 
   @Override
@@ -35,7 +38,7 @@ final class StreamOperation extends Operation {
     if (command != null) {
       RequestCodec.writeCommand(output.writeByte(COMMAND_TAG), command);
     } else {
-      Fields.writeString(output.writeByte(MAINTENANCE_TAG), stream.name);
+      Fields.writeString(output.writeByte(MAINTENANCE_TAG), streamName);
     }
   }
 }

@@ -29,16 +29,14 @@ final class LogModel implements StreamEffects {
   /** Runs the new entries of {@code log}, and requires each operation to change the state. */
   void catchUp(List<byte[]> log) {
     for (; entryCount < log.size(); entryCount++) {
-      ShardEntry entry =
-          ShardEntry.decode(log.get(entryCount), (name, command) -> new CachedStream(name));
+      ShardEntry entry = ShardEntry.decode(log.get(entryCount));
       if (entry.settings() != null) {
         shard.setSettings(entry.settings());
       }
       for (Operation operation : entry.operations()) {
         assertThat(entry.timeMs()).isGreaterThanOrEqualTo(shard.getTimeMs());
         Command command = getCommand(operation);
-        String name =
-            command != null ? command.stream() : ((StreamOperation) operation).stream.name;
+        String name = command != null ? command.stream() : ((StreamOperation) operation).streamName;
         StreamState stream = streams.computeIfAbsent(name, StreamState::new);
         long changeCount = stream.getChangeCount();
         if (command == null) {

@@ -88,6 +88,12 @@ class RandomizedShardTest {
         request instanceof Command.AttemptCommand command
             ? handles.computeIfAbsent(command.attempt(), id -> new AttemptHandle())
             : null;
+    CachePrefetcher prefetcher = new CachePrefetcher();
+    shard
+        .getLeader()
+        .replica
+        .addToPrefetcher(request, request.getRoutingHash(), handle, prefetcher);
+    prefetcher.loadRequestState();
     shard
         .getLeader()
         .replica

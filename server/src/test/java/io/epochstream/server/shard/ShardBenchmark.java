@@ -2,6 +2,7 @@ package io.epochstream.server.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
@@ -37,6 +38,7 @@ public final class ShardBenchmark {
   private final SplittableRandom random = new SplittableRandom(1);
   private final RecordBatch records = RecordBatch.ofStrings(RECORD);
   private final ArrayDeque<Integer> idleStreams = new ArrayDeque<>();
+  private final CachePrefetcher prefetcher = new CachePrefetcher();
   private final RunningAttempt[] attempts;
   private final int recordsPerAttempt;
   private long taskCount;
@@ -151,11 +153,19 @@ public final class ShardBenchmark {
     }
     Consumer<Response> callback = this::checkResponse;
     leader.runTimed(
-        () -> {
-          for (Call call : calls) {
-            leader.replica.submit(call.command(), call.routingHash(), call.handle(), callback);
-          }
-        });
+        () ->
+            Lists.partition(calls, CachePrefetcher.BATCH_SIZE)
+                .forEach(batch -> submitCalls(batch, callback)));
+  }
+
+  private void submitCalls(List<Call> calls, Consumer<Response> callback) {
+    for (Call call : calls) {
+      leader.replica.addToPrefetcher(call.command(), call.routingHash(), call.handle(), prefetcher);
+    }
+    prefetcher.loadRequestState();
+    for (Call call : calls) {
+      leader.replica.submit(call.command(), call.routingHash(), call.handle(), callback);
+    }
   }
 
   private void commitProposals() {
