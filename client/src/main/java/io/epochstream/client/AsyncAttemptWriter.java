@@ -10,7 +10,9 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ public final class AsyncAttemptWriter {
   private final AsyncClient client;
   private final AttemptId id;
   private final long startedAtMs;
+  private final List<Long> concurrentTasks;
   private final AttemptListener listener;
 
   /** One callback for all appends, which lets the channel merge them. */
@@ -58,6 +61,7 @@ public final class AsyncAttemptWriter {
     this.client = client;
     this.id = open.attempt();
     this.startedAtMs = open.startedAtMs();
+    this.concurrentTasks = open.concurrentTasks();
     this.predecessorsSettled = singleProducer;
     this.listener = listener;
   }
@@ -113,8 +117,8 @@ public final class AsyncAttemptWriter {
   }
 
   /**
-   * Seals the attempt, after delivering the known outcomes of the stream's other prepared attempts.
-   * Report completion to the engine only after the future succeeds.
+   * Seals the attempt, after delivering the known outcomes of the prepared attempts that may
+   * precede it. Report completion to the engine only after the future succeeds.
    *
    * @param close whether the attempt's commit also closes the stream
    */
@@ -172,7 +176,7 @@ public final class AsyncAttemptWriter {
       return;
     }
     settleAttempts(
-        ((Response.Opened) response).prepared(),
+        selectPredecessors(((Response.Opened) response).prepared()),
         client.getLoop().nanoTime(),
         allDecided -> {
           if (!predecessorsSettled) {
@@ -181,6 +185,26 @@ public final class AsyncAttemptWriter {
           }
         });
     listener.onOpened();
+  }
+
+  /**
+   * Leaves out the attempts of parallel tasks. They have no order with this one, and their own
+   * writers are about to commit them. If every writer asked the engine about each of them, a
+   * backlog of prepared attempts would cost quadratic work and keep growing.
+   */
+  private List<AttemptInfo> selectPredecessors(List<AttemptInfo> prepared) {
+    if (prepared.isEmpty()) {
+      return prepared;
+    }
+    Set<Long> lowerTasks = new HashSet<>(concurrentTasks);
+    return prepared.stream().filter(other -> !isParallel(other.id(), lowerTasks)).toList();
+  }
+
+  private boolean isParallel(AttemptId other, Set<Long> lowerTasks) {
+    long task = other.epoch().task();
+    return other.producer().equals(id.producer())
+        && other.epoch().run() == id.epoch().run()
+        && (task > id.epoch().task() || lowerTasks.contains(task));
   }
 
   private void onAppendResponse(Response response) {

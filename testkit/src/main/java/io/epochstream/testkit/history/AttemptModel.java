@@ -1,6 +1,7 @@
 package io.epochstream.testkit.history;
 
 import io.epochstream.protocol.Epoch;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,13 +77,13 @@ final class AttemptModel {
   }
 
   /** Returns whether this attempt's acknowledged {@code open} fences {@code other}. */
-  boolean supersedes(AttemptModel other) {
+  boolean supersedes(AttemptModel other, Set<Long> concurrentTasks) {
     Epoch otherEpoch = other.start.epoch();
     return start.writer() != other.start.writer()
         && start.producer().equals(other.start.producer())
         && otherEpoch.compareTo(start.epoch()) <= 0
         && !(otherEpoch.run() == start.epoch().run()
-            && start.concurrentTasks().contains(otherEpoch.task()));
+            && concurrentTasks.contains(otherEpoch.task()));
   }
 
   boolean isSameTask(AttemptModel other) {

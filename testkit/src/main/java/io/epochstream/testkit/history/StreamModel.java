@@ -1,6 +1,8 @@
 package io.epochstream.testkit.history;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,14 +62,16 @@ final class StreamModel {
     }
     created = true;
     attempt.openAcknowledged = true;
+    Set<Long> concurrentTasks = ImmutableSet.copyOf(attempt.start.concurrentTasks());
     for (AttemptModel other : unfencedAttempts) {
       // A second writer of the epoch must be refused even for writes that it has already sent.
-      if (attempt.supersedes(other) && other.start.epoch().equals(attempt.start.epoch())) {
+      if (other.start.epoch().equals(attempt.start.epoch())
+          && attempt.supersedes(other, concurrentTasks)) {
         other.fence(Promise.FENCING);
         other.lastAllowedWrite = 0;
       }
     }
-    fenceAttempts(Promise.FENCING, attempt::supersedes);
+    fenceAttempts(Promise.FENCING, other -> attempt.supersedes(other, concurrentTasks));
   }
 
   void acknowledgeClose() {

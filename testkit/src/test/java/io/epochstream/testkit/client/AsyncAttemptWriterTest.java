@@ -22,6 +22,7 @@ import io.epochstream.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AsyncAttemptWriterTest implements AttemptListener {
@@ -74,6 +75,31 @@ class AsyncAttemptWriterTest implements AttemptListener {
         .hasSize(3)
         .endsWith(
             new Command.Commit(PREDECESSOR.id()), new Command.Prepare(writer.getId(), 0, true));
+  }
+
+  @Test
+  void attemptsOfParallelTasksAreLeftToTheirWriters() {
+    List<AttemptInfo> listed =
+        LongStream.of(3, 4, 5, 6)
+            .mapToObj(
+                task -> new AttemptId("t", AttemptId.DEFAULT_PRODUCER, new Epoch(1, task, 1), "w"))
+            .map(id -> new AttemptInfo(id, true, "", 1, 1, 0))
+            .toList();
+    cluster.script =
+        request ->
+            request instanceof Command.Open open && open.stream().equals("t")
+                ? new Response.Opened(listed)
+                : null;
+    List<Long> queriedTasks = new ArrayList<>();
+    source =
+        attempt -> {
+          queriedTasks.add(attempt.id().epoch().task());
+          return Outcome.RUNNING;
+        };
+    client.openAttempt(
+        AttemptSpec.builder("t", new Epoch(1, 5, 2), 5).concurrentTasks(List.of(4L)).build(), this);
+    cluster.runForMillis(100);
+    assertThat(queriedTasks).containsExactly(3L, 5L);
   }
 
   @Test
