@@ -22,8 +22,8 @@ class WorkloadParserTest {
 
   @Test
   void everyBundledWorkloadParsesAndSurvivesJson() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("workloads"))) {
-      for (Path file : files.toList()) {
+    try (Stream<Path> files = Files.walk(Path.of("workloads"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
         Workload workload = WorkloadParser.parseFile(file, WorkloadOverrides.NONE);
         assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(workload), Workload.class))
             .isEqualTo(workload);
