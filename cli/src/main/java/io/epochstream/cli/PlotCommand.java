@@ -1,0 +1,52 @@
+package io.epochstream.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochstream.bench.measure.Json;
+import io.epochstream.bench.plot.ReportPlots;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code plot} command. */
+@Command(name = "plot", description = "Draws reports of bench, and prints the SVG.")
+final class PlotCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+
+  @Parameters(paramLabel = "REPORT", arity = "1..*", description = "Files of bench --report.")
+  private List<Path> files = new ArrayList<>();
+
+  @Option(
+      names = "--timeline",
+      description = "Draws one run over time, instead of latency against load.")
+  private boolean drawsTimeline;
+
+  @Override
+  public Integer call() throws IOException {
+    List<JsonNode> reports = new ArrayList<>();
+    for (Path file : files) {
+      JsonNode content = Json.MAPPER.readTree(file.toFile());
+      (content.isArray() ? content : List.of(content)).forEach(reports::add);
+    }
+    checkArgument(
+        !drawsTimeline || reports.size() == 1,
+        "--timeline needs one report, but got %s",
+        reports.size());
+    PrintWriter output = requireNonNull(spec).commandLine().getOut();
+    output.print(
+        drawsTimeline ? ReportPlots.plotTimeline(reports.get(0)) : ReportPlots.plotLoad(reports));
+    output.flush();
+    return 0;
+  }
+}
