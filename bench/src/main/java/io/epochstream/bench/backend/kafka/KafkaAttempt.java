@@ -5,7 +5,6 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +33,15 @@ abstract class KafkaAttempt {
   /** Releases an attempt that was still running at the end of the load. */
   abstract void cancelAttempt();
 
-  /** Runs {@code action} with the attempt's producer, after all earlier actions. */
-  abstract void useProducer(Consumer<Producer<byte[], byte[]>> action);
+  /** Sends {@code message} after all earlier ones. */
+  abstract void sendMessage(
+      ProducerRecord<byte[], byte[]> message, @Nullable Runnable onAcknowledged);
 
   final void appendRecords(RecordBatch batch, Consumer<Response> callback) {
     long endSequence = recordCount + batch.getRecordCount();
     for (byte[] record : batch.toList()) {
       sendMessage(
-          record,
+          createMessage(record),
           ++recordCount < endSequence ? null : () -> acknowledgeRecords(endSequence, callback));
     }
   }
@@ -65,7 +65,8 @@ abstract class KafkaAttempt {
   /** Assigns the attempt's offsets, and passes them to {@code callback} once they are durable. */
   final void sendMarker(Consumer<Response> callback) {
     Response committed = new Response.Committed(offset, recordCount);
-    sendMessage(KafkaStream.encodeMarker(offset, epoch), () -> callback.accept(committed));
+    sendMessage(
+        createMessage(KafkaStream.encodeMarker(offset, epoch)), () -> callback.accept(committed));
     stream.nextOffset += recordCount;
   }
 
@@ -74,20 +75,7 @@ abstract class KafkaAttempt {
     stream.nextOffset = offset;
   }
 
-  private void sendMessage(byte[] value, @Nullable Runnable onAcknowledged) {
-    useProducer(
-        producer ->
-            producer.send(
-                new ProducerRecord<>(KafkaClients.TOPIC, stream.partition, stream.key, value),
-                (metadata, error) -> {
-                  if (error != null) {
-                    loop.execute(
-                        () -> {
-                          throw new IllegalStateException("Kafka refused a message", error);
-                        });
-                  } else if (onAcknowledged != null) {
-                    loop.execute(onAcknowledged);
-                  }
-                }));
+  private ProducerRecord<byte[], byte[]> createMessage(byte[] value) {
+    return new ProducerRecord<>(KafkaClients.TOPIC, stream.partition, stream.key, value);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.bench.backend.PeerChannel;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
@@ -11,6 +12,7 @@ import io.epochstream.testkit.history.History;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Maps the attempt protocol to Kafka, for the streams of one event loop. */
@@ -19,6 +21,7 @@ final class KafkaChannel extends PeerChannel {
 
   private final EventLoop loop;
   private final KafkaClients clients;
+  private final BiFunction<KafkaStream, Epoch, KafkaAttempt> attemptFactory;
   private final Map<String, KafkaStream> streams = new HashMap<>();
   private final Map<String, KafkaAttempt> attemptsByWriter = new HashMap<>();
 
@@ -26,6 +29,7 @@ final class KafkaChannel extends PeerChannel {
     super(loop);
     this.loop = loop;
     this.clients = clients;
+    attemptFactory = clients.createAttemptFactory(loop);
   }
 
   KafkaStream getStream(String name) {
@@ -39,7 +43,7 @@ final class KafkaChannel extends PeerChannel {
     } else if (request instanceof Command.Open open) {
       attemptsByWriter.put(
           open.attempt().writer(),
-          clients.startAttempt(loop, getStream(open.stream()), open.attempt().epoch()));
+          attemptFactory.apply(getStream(open.stream()), open.attempt().epoch()));
       loop.execute(() -> callback.accept(OPENED));
     } else if (request instanceof Command.Prepare prepare) {
       getAttempt(prepare).prepareAttempt(() -> callback.accept(DONE));

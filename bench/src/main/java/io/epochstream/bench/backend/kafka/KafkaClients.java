@@ -1,5 +1,6 @@
 package io.epochstream.bench.backend.kafka;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.UncaughtExceptionHandlers;
 import io.epochstream.protocol.Epoch;
@@ -16,9 +17,11 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
@@ -38,10 +41,20 @@ final class KafkaClients {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int TIMEOUT_MS = 300_000;
 
+  /** A broker syncs once per batch. With one request in flight, batches grow with the load. */
+  private static final Map<String, Object> SHARED_PRODUCER_SETTINGS =
+      Map.of(
+          "batch.size",
+          1 << 20,
+          "buffer.memory",
+          256 << 20,
+          "max.in.flight.requests.per.connection",
+          1);
+
   private final Map<String, Object> commonSettings;
   private final int partitionCount;
   private final Map<ByteBuffer, KafkaStream> streamsByKey = new ConcurrentHashMap<>();
-  private final List<Producer<byte[], byte[]>> partitionProducers = new ArrayList<>();
+  private final List<PartitionWriter.SharedProducer> partitionProducers = new ArrayList<>();
   private final @Nullable TransactionalProducers transactionalProducers;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
@@ -73,14 +86,9 @@ final class KafkaClients {
       transactionalProducers = null;
       for (int partition = 0; partition < partitionCount; partition++) {
         partitionProducers.add(
-            createProducer(
-                Map.of(
-                    "batch.size",
-                    1 << 20,
-                    "buffer.memory",
-                    256 << 20,
-                    "max.in.flight.requests.per.connection",
-                    1)));
+            new PartitionWriter.SharedProducer(
+                createProducer(SHARED_PRODUCER_SETTINGS),
+                MoreExecutors.newSequentialExecutor(executor)));
       }
     }
     int consumerCount = Math.min(MAX_CONSUMER_COUNT, partitionCount);
@@ -104,10 +112,29 @@ final class KafkaClients {
     return stream;
   }
 
-  KafkaAttempt startAttempt(EventLoop loop, KafkaStream stream, Epoch epoch) {
-    return transactionalProducers == null
-        ? new PlainAttempt(loop, stream, epoch, partitionProducers.get(stream.partition))
-        : new TransactionalAttempt(loop, stream, epoch, transactionalProducers);
+  /** Returns the function that starts the attempts of {@code loop}. */
+  BiFunction<KafkaStream, Epoch, KafkaAttempt> createAttemptFactory(EventLoop loop) {
+    TransactionalProducers pool = transactionalProducers;
+    if (pool != null) {
+      return (stream, epoch) -> new TransactionalAttempt(loop, stream, epoch, pool);
+    }
+    List<PartitionWriter> writers =
+        partitionProducers.stream().map(producer -> new PartitionWriter(loop, producer)).toList();
+    return (stream, epoch) -> new PlainAttempt(loop, stream, epoch, writers.get(stream.partition));
+  }
+
+  /** Returns a producer callback that continues on {@code loop}. */
+  static Callback createCallback(EventLoop loop, @Nullable Runnable onAcknowledged) {
+    return (metadata, error) -> {
+      if (error != null) {
+        loop.execute(
+            () -> {
+              throw new IllegalStateException("Kafka refused a message", error);
+            });
+      } else if (onAcknowledged != null) {
+        loop.execute(onAcknowledged);
+      }
+    };
   }
 
   private Producer<byte[], byte[]> createTransactionalProducer() {

@@ -4,15 +4,16 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt on its partition's shared producer. Open and prepare send nothing. */
 final class PlainAttempt extends KafkaAttempt {
-  private final Producer<byte[], byte[]> producer;
+  private final PartitionWriter writer;
 
-  PlainAttempt(EventLoop loop, KafkaStream stream, Epoch epoch, Producer<byte[], byte[]> producer) {
+  PlainAttempt(EventLoop loop, KafkaStream stream, Epoch epoch, PartitionWriter writer) {
     super(loop, stream, epoch);
-    this.producer = producer;
+    this.writer = writer;
   }
 
   @Override
@@ -30,7 +31,7 @@ final class PlainAttempt extends KafkaAttempt {
   void cancelAttempt() {}
 
   @Override
-  void useProducer(Consumer<Producer<byte[], byte[]>> action) {
-    action.accept(producer);
+  void sendMessage(ProducerRecord<byte[], byte[]> message, @Nullable Runnable onAcknowledged) {
+    writer.sendMessage(message, onAcknowledged);
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt as one transaction, which holds its records and, from prepare on, its marker. */
@@ -59,7 +60,12 @@ final class TransactionalAttempt extends KafkaAttempt {
   }
 
   @Override
-  void useProducer(Consumer<Producer<byte[], byte[]>> action) {
+  void sendMessage(ProducerRecord<byte[], byte[]> message, @Nullable Runnable onAcknowledged) {
+    useProducer(
+        acquired -> acquired.send(message, KafkaClients.createCallback(loop, onAcknowledged)));
+  }
+
+  private void useProducer(Consumer<Producer<byte[], byte[]>> action) {
     if (producer == null) {
       waitingActions.add(action);
     } else {

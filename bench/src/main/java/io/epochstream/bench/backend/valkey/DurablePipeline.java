@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.netty.NettyEventLoop;
+import io.netty.handler.codec.redis.IntegerRedisMessage;
 import io.netty.handler.codec.redis.RedisMessage;
 import java.net.URI;
 import java.util.ArrayList;
@@ -63,6 +64,9 @@ final class DurablePipeline {
     nextBatchNanos = loop.nanoTime() + BATCH_INTERVAL_NANOS;
     sentCalls = queuedCalls;
     queuedCalls = new ArrayList<>();
+    // Each wait asks the replicas for their offsets once, and they answer before they sync. Alone,
+    // WAITAOF would then stall until their next periodic report, for up to a second.
+    connection.addCommand("WAIT", "1", "0");
     connection.addCommand("WAITAOF", "1", "1", "0");
     connection.flushCommands();
   }
@@ -71,6 +75,9 @@ final class DurablePipeline {
     if (responses.size() < sentCalls.size()) {
       responses.add(sentCalls.get(responses.size()).decoder().apply(reply));
       return;
+    }
+    if (reply instanceof IntegerRedisMessage) {
+      return; // The reply to WAIT.
     }
     checkState(
         Replies.getInteger(reply, 0) == 1 && Replies.getInteger(reply, 1) >= 1,

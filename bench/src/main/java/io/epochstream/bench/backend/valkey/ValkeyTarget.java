@@ -165,8 +165,9 @@ public final class ValkeyTarget implements Target {
           ValkeyConnection connection =
               new ValkeyConnection(loop, primary, replyHandler, failureHandler);
           connection.addCommand("FUNCTION", "LOAD", "REPLACE", script);
-          connection.addCommand(
-              "WAITAOF", "1", Integer.toString(REPLICATION_FACTOR - 1), SYNC_TIMEOUT_MS);
+          String replicas = Integer.toString(REPLICATION_FACTOR - 1);
+          connection.addCommand("WAIT", replicas, SYNC_TIMEOUT_MS);
+          connection.addCommand("WAITAOF", "1", replicas, SYNC_TIMEOUT_MS);
           connection.flushCommands();
           replicaCount.thenRun(connection::close);
         });
