@@ -88,6 +88,7 @@ final class Partition implements EngineListener {
     ReaderContext context =
         new ReaderContext(
             loop,
+            engine::schedule,
             target.createReaderTransport(loop, plan.urls(), workload),
             history,
             recorder,

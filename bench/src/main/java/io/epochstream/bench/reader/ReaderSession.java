@@ -11,6 +11,7 @@ import io.epochstream.bench.measure.Latency;
 import io.epochstream.bench.measure.Recorder;
 import io.epochstream.bench.measure.Timeline;
 import io.epochstream.bench.workload.ReaderGroup;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.testkit.engine.AttemptSchedule;
@@ -51,6 +52,8 @@ final class ReaderSession implements DeliveryListener {
 
   private @Nullable AttemptSchedule lastCommittedAttempt;
   private long lastAttemptOffset;
+  private @Nullable Epoch cachedEpoch;
+  private @Nullable AttemptSchedule cachedAttempt;
   private long catchUpStartNanos = NEVER;
   private long catchUpBytes;
   private long failoverStartNanos = NEVER;
@@ -146,23 +149,20 @@ final class ReaderSession implements DeliveryListener {
   public void onRecords(long offset, String producer, Epoch epoch, DeliveredRecords records) {
     history.onRecords(offset, producer, epoch, records.getRanges());
     handleCommitted(
-        workflow.findAttempt(producer, epoch),
-        offset,
-        records.getRecordCount(),
-        records.getPayloadBytes());
+        findAttempt(producer, epoch), offset, records.getRecordCount(), records.getPayloadBytes());
   }
 
   @Override
   public void onCommit(String producer, Epoch epoch, long offset, long recordCount) {
     history.onCommit(producer, epoch, offset, recordCount);
-    handleCommitted(workflow.findAttempt(producer, epoch), offset, recordCount, 0);
+    handleCommitted(findAttempt(producer, epoch), offset, recordCount, 0);
   }
 
   @Override
   public void onProvisional(String producer, Epoch epoch, long sequence, DeliveredRecords records) {
     history.onProvisional(producer, epoch, sequence, records.getRanges());
     long nowNanos = countDelivery(records.getRecordCount(), records.getPayloadBytes());
-    AttemptSchedule attempt = workflow.findAttempt(producer, epoch);
+    AttemptSchedule attempt = findAttempt(producer, epoch);
     if (attempt != null && !isThrottled()) {
       if (sequence < attempt.getRecordCount()) {
         trackLateDelivery(attempt.getRecordNanos((int) sequence), nowNanos);
@@ -175,7 +175,7 @@ final class ReaderSession implements DeliveryListener {
   @Override
   public void onWithdraw(String producer, Epoch epoch) {
     history.onWithdraw(producer, epoch);
-    AttemptSchedule attempt = workflow.findAttempt(producer, epoch);
+    AttemptSchedule attempt = findAttempt(producer, epoch);
     if (attempt != null && !isThrottled()) {
       latencies.onWithdraw(attempt, context.loop().nanoTime());
     }
@@ -240,6 +240,18 @@ final class ReaderSession implements DeliveryListener {
         .violationHandler()
         .accept("reader of %s on %s: %s".formatted(workflow.getStream(), server, detail));
     endSession();
+  }
+
+  /** Most deliveries belong to the same attempt as the previous one. */
+  private @Nullable AttemptSchedule findAttempt(String producer, Epoch epoch) {
+    if (!producer.equals(AttemptId.DEFAULT_PRODUCER)) {
+      return workflow.findAttempt(producer, epoch);
+    }
+    if (!epoch.equals(cachedEpoch)) {
+      cachedEpoch = epoch;
+      cachedAttempt = workflow.findAttempt(producer, epoch);
+    }
+    return cachedAttempt;
   }
 
   private void endSession() {

@@ -5,6 +5,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Doubles;
 import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
 import io.epochstream.bench.measure.Timeline;
+import io.epochstream.bench.schedule.LoadPlacement;
 import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.schedule.Producers;
 import io.epochstream.bench.schedule.StreamPool;
@@ -62,14 +63,14 @@ public final class Readers {
     maxHalfOpenCount = partition.getItemCount(estimateHalfOpenCount(workload));
     closedStreams = new ClosedStreams(retentionNanos, context.loop()::nanoTime);
     for (ReaderGroup group : workload.readers()) {
-      int count;
+      int count = countLocalReaders(workload, group, partition);
       StreamPicker picker;
       if (group.target().equals(ReaderGroup.CLOSED_TARGET)) {
-        count = partition.getItemCount(group.count());
+
         picker = closedStreams.createPicker(group.zipfExponent());
       } else {
         StreamPool pool = producers.getPool(group.target());
-        count = countLocalReaders(group, pool);
+
         picker =
             group.zipfExponent() == 0
                 ? new FewestReadersPicker(pool, count)
@@ -104,16 +105,39 @@ public final class Readers {
     return (int) Math.min(workload.getReaderCount(), Math.ceil(count));
   }
 
-  private static int countLocalReaders(ReaderGroup group, StreamPool pool) {
-    int streamCount = pool.getGlobalSize();
-    return pool.getPartition()
-        .divideByWeight(
-            group.count(),
-            streamCount,
-            rank ->
-                group.zipfExponent() == 0
-                    ? new PartitionId(rank, streamCount).getItemCount(group.count())
-                    : WeightedSampler.getZipfWeight(rank, group.zipfExponent()));
+  /** Returns how many sockets the readers of {@code partition} hold at most. */
+  public static int countSockets(Workload workload, PartitionId partition) {
+    return partition.getItemCount(estimateHalfOpenCount(workload))
+        + workload.readers().stream()
+            .mapToInt(group -> countLocalReaders(workload, group, partition))
+            .sum();
+  }
+
+  private static int countLocalReaders(
+      Workload workload, ReaderGroup group, PartitionId partition) {
+    if (group.target().equals(ReaderGroup.IDLE_TARGET)) {
+      return divideReaders(group, workload.getIdleStreamCount(), partition);
+    }
+    return workload.producers().stream()
+        .filter(producers -> producers.name().equals(group.target()))
+        .findAny()
+        .map(
+            producers ->
+                divideReaders(
+                    group,
+                    producers.activeStreams(),
+                    LoadPlacement.getGroupPartition(workload, producers, partition)))
+        .orElse(partition.getItemCount(group.count()));
+  }
+
+  private static int divideReaders(ReaderGroup group, int streamCount, PartitionId partition) {
+    return partition.divideByWeight(
+        group.count(),
+        group.zipfExponent() == 0 ? Math.min(streamCount, group.count()) : streamCount,
+        rank ->
+            group.zipfExponent() == 0
+                ? new PartitionId(rank, streamCount).getItemCount(group.count())
+                : WeightedSampler.getZipfWeight(rank, group.zipfExponent()));
   }
 
   /** Spreads the first connects evenly over {@code [startNanos, endNanos)}. */

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 
 /**
  * One of {@code count} disjoint parts of a workload. Ranked items are dealt round-robin, so each
- * partition has hot and cold streams.
+ * partition has hot and cold streams. An {@code index} at or above {@code count} gets no items.
  */
 public record PartitionId(int index, int count) {
   public static final PartitionId WHOLE = new PartitionId(0, 1);
@@ -29,16 +29,9 @@ public record PartitionId(int index, int count) {
     return index + "/" + count;
   }
 
-  /**
-   * Returns the id under which a group is dealt, so that rank 0 of each group has another owner.
-   */
-  public PartitionId rotateBy(int groupIndex) {
-    return new PartitionId(Math.floorMod(index - groupIndex, count), count);
-  }
-
   /** Returns how many of {@code total} ranked items this partition has. */
   public int getItemCount(int total) {
-    return total / count + (index < total % count ? 1 : 0);
+    return index >= count ? 0 : total / count + (index < total % count ? 1 : 0);
   }
 
   public int getGlobalRank(int localRank) {
@@ -48,7 +41,7 @@ public record PartitionId(int index, int count) {
   /** Returns this partition's fraction of the weight of {@code rankCount} ranks. */
   public double getWeightShare(int rankCount, IntToDoubleFunction weights) {
     double[] bounds = getCumulativeShares(rankCount, weights);
-    return bounds[index + 1] - bounds[index];
+    return index >= count ? 0 : bounds[index + 1] - bounds[index];
   }
 
   /**
@@ -56,7 +49,9 @@ public record PartitionId(int index, int count) {
    */
   public int divideByWeight(int total, int rankCount, IntToDoubleFunction weights) {
     double[] bounds = getCumulativeShares(rankCount, weights);
-    return (int) (Math.round(total * bounds[index + 1]) - Math.round(total * bounds[index]));
+    return index >= count
+        ? 0
+        : (int) (Math.round(total * bounds[index + 1]) - Math.round(total * bounds[index]));
   }
 
   private double[] getCumulativeShares(int rankCount, IntToDoubleFunction weights) {

@@ -60,7 +60,7 @@ public final class Producers {
     for (ProducerGroup group : workload.producers()) {
       StreamPool pool =
           new StreamPool(
-              partition.rotateBy(arrivalsByPool.size()),
+              LoadPlacement.getGroupPartition(workload, group, partition),
               firstNumber,
               group.activeStreams(),
               factory);

@@ -11,6 +11,15 @@ final class StepRates {
 
   private StepRates() {}
 
+  /** Returns the mean number of occupied slots if slots never run out, by Little's law. */
+  static double estimateBusySlotCount(ProducerGroup group) {
+    double holdMs =
+        group.recordsPerAttempt().getRoundedMean() * group.recordGapMs().getMean()
+            + group.completeDelayMs().getMean()
+            + group.thinkMs().getMean();
+    return group.getStepsPerSecond() * (1 - group.idleWakeRate()) * holdMs / 1000;
+  }
+
   /**
    * Returns the fraction of the group's steps that one global scheduler would give to the streams
    * of {@code partition}.
@@ -21,16 +30,7 @@ final class StepRates {
    * x}.
    */
   static double getPartitionShare(ProducerGroup group, PartitionId partition) {
-    double holdMs =
-        group.recordsPerAttempt().getRoundedMean() * group.recordGapMs().getMean()
-            + group.completeDelayMs().getMean()
-            + group.thinkMs().getMean();
-    double busyStreams =
-        group.getStepsPerSecond()
-            * (1 - group.idleWakeRate())
-            * holdMs
-            / 1000
-            / group.parallelSteps();
+    double busyStreams = estimateBusySlotCount(group) / group.parallelSteps();
     double[] weights = new double[group.activeStreams()];
     Arrays.setAll(weights, rank -> WeightedSampler.getZipfWeight(rank, group.zipfExponent()));
     double lowExponent = -50;

@@ -38,19 +38,31 @@ class StepArrivalsTest {
 
   @AutoClose private final NettyEventLoop loop = new NettyEventLoop("test");
 
+  private int streamCount = STREAM_COUNT;
+
   private record Task(long nanos, Runnable action) {}
 
   @Test
-  void partitionsKeepTheTotalRateAndApproximateTheSkewOfOneGlobalScheduler() {
+  void partitionsKeepTheTotalRateAndTheSkewOfOneGlobalScheduler() {
     int[] global = countStepsByRank(8, 1, 1);
     int[] partitioned = countStepsByRank(8, 4, 1);
     assertThat(IntStream.of(global).sum()).isCloseTo(8 * DURATION_SECONDS, withinPercentage(2));
     assertThat(IntStream.of(partitioned).sum())
         .isCloseTo(8 * DURATION_SECONDS, withinPercentage(2));
     assertThat(global[0]).isGreaterThan(5 * global[STREAM_COUNT - 1]).isLessThan(DURATION_SECONDS);
-    // A slot that dominates its partition gets fewer steps; see journal/load-generator.md.
+
     for (int rank = 0; rank < 8; rank++) {
-      assertThat(partitioned[rank]).isCloseTo(global[rank], withinPercentage(20));
+      assertThat(partitioned[rank]).isCloseTo(global[rank], withinPercentage(5));
+    }
+  }
+
+  @Test
+  void groupThatSpansPartitionsKeepsTheSkewOfOneGlobalScheduler() {
+    streamCount = 2000;
+    int[] global = countStepsByRank(400, 1, 1);
+    int[] partitioned = countStepsByRank(400, 4, 1);
+    for (int rank = 0; rank < 8; rank++) {
+      assertThat(partitioned[rank]).isCloseTo(global[rank], withinPercentage(1.5));
     }
   }
 
@@ -84,7 +96,7 @@ class StepArrivalsTest {
         new ProducerGroup(
             "tokens",
             false,
-            STREAM_COUNT,
+            streamCount,
             10 * stepsPerSecond,
             1,
             0,
@@ -97,7 +109,7 @@ class StepArrivalsTest {
             0,
             0,
             createConstant(0));
-    int[] counts = new int[STREAM_COUNT];
+    int[] counts = new int[streamCount];
     CompletableFuture.runAsync(
             () -> {
               try (WorkflowEngine engine =
@@ -133,8 +145,12 @@ class StepArrivalsTest {
     arrivals[0] =
         new StepArrivals(
             group,
-            new StreamPool(id, 0, STREAM_COUNT, factory),
-            new StreamPool(id, STREAM_COUNT, 0, factory),
+            new StreamPool(
+                LoadPlacement.getGroupPartition(WORKLOAD, group, id),
+                0,
+                group.activeStreams(),
+                factory),
+            new StreamPool(id, group.activeStreams(), 0, factory),
             new SplittableRandom(id.index()),
             (nanos, action) -> tasks.add(new Task(nanos, action)),
             recorder,

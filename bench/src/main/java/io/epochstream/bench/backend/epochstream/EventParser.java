@@ -23,12 +23,12 @@ final class EventParser {
   private long recordCount = -1;
 
   /**
-   * Parses the JSON object {@code data}.
+   * Parses the JSON object in {@code data} from {@code start} to {@code end}.
    *
    * @throws IOException if it is malformed or names a stream other than {@code expectedStream}
    */
-  EventParser(byte[] data, String expectedStream) throws IOException {
-    try (JsonParser parser = JSON.createParser(data)) {
+  EventParser(byte[] data, int start, int end, String expectedStream) throws IOException {
+    try (JsonParser parser = JSON.createParser(data, start, end - start)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         parser.nextToken();
@@ -40,7 +40,7 @@ final class EventParser {
           case "sequence" -> sequence = parser.getLongValue();
           case "recordCount" -> recordCount = parser.getLongValue();
           case "epoch" -> epoch = parseEpoch(parser);
-          case "records" -> parseRecords(parser, data);
+          case "records" -> parseRecords(parser, data, start);
           default -> parser.skipChildren();
         }
       }
@@ -60,11 +60,12 @@ final class EventParser {
     return epoch;
   }
 
-  private void parseRecords(JsonParser parser, byte[] data) throws IOException {
+  private void parseRecords(JsonParser parser, byte[] data, int dataStart) throws IOException {
     while (parser.nextToken() == JsonToken.START_OBJECT) {
       int start = (int) parser.currentTokenLocation().getByteOffset();
       parser.skipChildren();
-      records.visitRecord(data, start, (int) parser.currentLocation().getByteOffset() - start);
+      records.visitRecord(
+          data, dataStart + start, (int) parser.currentLocation().getByteOffset() - start);
     }
     if (parser.currentToken() != JsonToken.END_ARRAY) {
       throw new IOException("a record is not a JSON object: " + parser.currentToken());

@@ -10,62 +10,66 @@ import io.epochstream.bench.measure.Timeline;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LineBasedFrameDecoder;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One server-sent events response, with the timeouts that detect a silent server. */
-final class SseConnection implements ReaderTransport.ReaderConnection {
+final class SseConnection extends ChannelInboundHandlerAdapter
+    implements ReaderTransport.ReaderConnection, BodyLineDecoder.LineHandler {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final double SILENT_KEEP_ALIVE_INTERVALS = 1.4;
   private static final long DEFAULT_RETRY_MS = 250;
-  private static final int MAX_LINE_BYTES = 64 << 20;
+
   private static final Set<String> POSITION_GONE_CODES =
       Set.of("STREAM_NOT_FOUND", "STREAM_REPLACED", "OFFSET_TRIMMED");
-  private static final ByteBuf DATA_PREFIX = Unpooled.copiedBuffer("data: ", UTF_8);
-  private static final ByteBuf EVENT_PREFIX = Unpooled.copiedBuffer("event: ", UTF_8);
-  private static final ByteBuf ID_PREFIX = Unpooled.copiedBuffer("id: ", UTF_8);
-  private static final ByteBuf RETRY_PREFIX = Unpooled.copiedBuffer("retry: ", UTF_8);
+  private static final byte[] DATA_PREFIX = "data: ".getBytes(UTF_8);
+  private static final byte[] EVENT_PREFIX = "event: ".getBytes(UTF_8);
+  private static final byte[] ID_PREFIX = "id: ".getBytes(UTF_8);
+  private static final byte[] RETRY_PREFIX = "retry: ".getBytes(UTF_8);
 
-  private final Subscription subscription;
+  /** What the connections of one event loop share. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Shared(Bootstrap bootstrap, CoarseTimer timer, byte[] buffer) {}
+
+  private final Shared shared;
+  private final String stream;
   private final long silenceTimeoutNanos;
   private final DeliveryListener listener;
   private final Channel channel;
-  private Future<?> timeout;
+  private @Nullable BodyLineDecoder bodyDecoder;
   private long lastReadNanos;
   private long retryMs = DEFAULT_RETRY_MS;
-  private boolean responded;
+
   private boolean detached;
   private @Nullable String lastEventId;
   private @Nullable String blockId;
   private String blockEventName = "";
-  private byte @Nullable [] blockData;
+  private @Nullable EventParser blockData;
 
   SseConnection(
-      Bootstrap bootstrap, Subscription subscription, long keepAliveMs, DeliveryListener listener) {
-    this.subscription = subscription;
+      Shared shared, Subscription subscription, long keepAliveMs, DeliveryListener listener) {
+    this.shared = shared;
+    stream = subscription.stream();
     this.listener = listener;
     silenceTimeoutNanos = Timeline.millisToNanos(keepAliveMs * SILENT_KEEP_ALIVE_INTERVALS);
     lastEventId = subscription.resumeToken();
     blockId = lastEventId;
-    ChannelFuture registration = bootstrap.clone().handler(new HttpClientCodec()).register();
+    ChannelFuture registration =
+        shared.bootstrap().clone().handler(new HttpRequestEncoder()).register();
     if (registration.cause() != null) {
       throw new IllegalStateException("cannot open a reader socket", registration.cause());
     }
@@ -73,16 +77,9 @@ final class SseConnection implements ReaderTransport.ReaderConnection {
     if (subscription.readBytesPerSecond() > 0) {
       channel.pipeline().addFirst(new ReadThrottle(subscription.readBytesPerSecond()));
     }
-    channel
-        .pipeline()
-        .addFirst(new SocketHandler())
-        .addLast(
-            new ResponseHandler(), new LineBasedFrameDecoder(MAX_LINE_BYTES), new LineHandler());
+    channel.pipeline().addLast(new HttpResponseDecoder(), this);
     lastReadNanos = System.nanoTime();
-    timeout =
-        channel
-            .eventLoop()
-            .schedule(this::checkSilence, RESPONSE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+    shared.timer().scheduleAt(lastReadNanos + RESPONSE_TIMEOUT_NANOS, this::checkSilence);
   }
 
   void sendRequest(InetSocketAddress address, TransportSecurity security, HttpRequest request) {
@@ -110,19 +107,14 @@ final class SseConnection implements ReaderTransport.ReaderConnection {
 
   @Override
   public void close() {
-    detach();
+    detached = true;
     channel.close();
   }
 
   @Override
   public void leaveHalfOpen() {
-    detach();
-    channel.config().setAutoRead(false);
-  }
-
-  private void detach() {
     detached = true;
-    timeout.cancel(false);
+    channel.config().setAutoRead(false);
   }
 
   private void closeAndNotify(Runnable notification) {
@@ -137,21 +129,22 @@ final class SseConnection implements ReaderTransport.ReaderConnection {
   }
 
   private void checkSilence() {
+    if (detached) {
+      return;
+    }
     if (!channel.config().isAutoRead()) {
       lastReadNanos = System.nanoTime();
     }
-    long timeoutNanos = responded ? silenceTimeoutNanos : RESPONSE_TIMEOUT_NANOS;
-    long remainingNanos = lastReadNanos + timeoutNanos - System.nanoTime();
-    if (remainingNanos > 0) {
-      timeout =
-          channel.eventLoop().schedule(this::checkSilence, remainingNanos, TimeUnit.NANOSECONDS);
+    long timeoutNanos = bodyDecoder != null ? silenceTimeoutNanos : RESPONSE_TIMEOUT_NANOS;
+    if (System.nanoTime() - lastReadNanos < timeoutNanos) {
+      shared.timer().scheduleAt(lastReadNanos + timeoutNanos, this::checkSilence);
     } else {
       reportDisconnect();
     }
   }
 
   private void handleStatus(HttpResponse response) {
-    responded = true;
+
     int status = response.status().code();
     if (response.decoderResult().isFailure() || status == 429 || status >= 500) {
       reportDisconnect();
@@ -159,30 +152,40 @@ final class SseConnection implements ReaderTransport.ReaderConnection {
       closeAndNotify(() -> listener.onPositionGone("HTTP status " + status));
     } else if (status != 200) {
       closeAndNotify(() -> listener.onProtocolError("unexpected HTTP status " + status));
+    } else {
+      bodyDecoder =
+          new BodyLineDecoder(HttpUtil.isTransferEncodingChunked(response), shared.buffer(), this);
+      // The removed decoder passes on the bytes after the header.
+      channel.pipeline().remove(HttpResponseDecoder.class);
+      channel.pipeline().remove(HttpRequestEncoder.class);
     }
   }
 
-  private void handleLine(ByteBuf line) throws IOException {
-    if (!line.isReadable()) {
+  @Override
+  public void handleLine(byte[] bytes, int start, int end) throws IOException {
+    if (detached) {
+      return;
+    }
+    if (start == end) {
       finishBlock();
-    } else if (skipPrefix(line, DATA_PREFIX)) {
-      blockData = ByteBufUtil.getBytes(line);
-    } else if (skipPrefix(line, EVENT_PREFIX)) {
-      blockEventName = line.toString(UTF_8);
-    } else if (skipPrefix(line, ID_PREFIX)) {
-      blockId = line.toString(UTF_8);
-    } else if (skipPrefix(line, RETRY_PREFIX)) {
-      retryMs = Long.parseLong(line.toString(UTF_8));
+    } else if (hasPrefix(bytes, start, end, DATA_PREFIX)) {
+      blockData = new EventParser(bytes, start + DATA_PREFIX.length, end, stream);
+    } else if (hasPrefix(bytes, start, end, EVENT_PREFIX)) {
+      blockEventName = decodeText(bytes, start + EVENT_PREFIX.length, end);
+    } else if (hasPrefix(bytes, start, end, ID_PREFIX)) {
+      blockId = decodeText(bytes, start + ID_PREFIX.length, end);
+    } else if (hasPrefix(bytes, start, end, RETRY_PREFIX)) {
+      retryMs = Long.parseLong(decodeText(bytes, start + RETRY_PREFIX.length, end));
     }
   }
 
-  private static boolean skipPrefix(ByteBuf line, ByteBuf prefix) {
-    boolean matches =
-        ByteBufUtil.equals(line, line.readerIndex(), prefix, 0, prefix.readableBytes());
-    if (matches) {
-      line.skipBytes(prefix.readableBytes());
-    }
-    return matches;
+  private static boolean hasPrefix(byte[] bytes, int start, int end, byte[] prefix) {
+    return Arrays.equals(
+        bytes, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
+  }
+
+  private static String decodeText(byte[] bytes, int start, int end) {
+    return new String(bytes, start, end - start, UTF_8);
   }
 
   private void finishBlock() throws IOException {
@@ -191,7 +194,7 @@ final class SseConnection implements ReaderTransport.ReaderConnection {
       listener.onKeepAlive();
       return;
     }
-    EventParser event = new EventParser(blockData, subscription.stream());
+    EventParser event = blockData;
     String name = blockEventName;
     blockData = null;
     blockEventName = "";
@@ -204,56 +207,28 @@ final class SseConnection implements ReaderTransport.ReaderConnection {
     }
   }
 
-  /** Notes each read, and blocks all reads of a half-open connection. */
-  private final class SocketHandler extends ChannelDuplexHandler {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      lastReadNanos = System.nanoTime();
-      context.fireChannelRead(message);
-    }
-
-    @Override
-    public void read(ChannelHandlerContext context) {
-      if (!detached) {
-        context.read();
-      }
-    }
-  }
-
-  /** Checks the status, and passes on the bytes of the body. */
-  private final class ResponseHandler extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      if (message instanceof HttpContent content && !detached) {
-        context.fireChannelRead(content.content());
-        return;
-      }
-      if (message instanceof HttpResponse response) {
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    lastReadNanos = System.nanoTime();
+    try {
+      if (message instanceof ByteBuf bytes && bodyDecoder != null) {
+        bodyDecoder.decodeBytes(bytes);
+      } else if (message instanceof HttpResponse response) {
         handleStatus(response);
       }
+    } catch (IOException e) {
+      closeAndNotify(() -> listener.onProtocolError("malformed event: " + e.getMessage()));
+    } finally {
       ReferenceCountUtil.release(message);
     }
   }
 
-  private final class LineHandler extends SimpleChannelInboundHandler<ByteBuf> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf line) {
-      try {
-        if (!detached) {
-          handleLine(line);
-        }
-      } catch (IOException e) {
-        closeAndNotify(() -> listener.onProtocolError("malformed event: " + e.getMessage()));
-      }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause instanceof IOException) {
-        context.close();
-      } else {
-        closeAndNotify(() -> listener.onProtocolError("cannot handle a delivery: " + cause));
-      }
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      context.close();
+    } else {
+      closeAndNotify(() -> listener.onProtocolError("cannot handle a delivery: " + cause));
     }
   }
 }

@@ -22,7 +22,9 @@ import java.util.function.Function;
 
 /** Connects readers to {@code /v1/events}, with one TCP connection each. */
 final class SseTransport implements ReaderTransport {
-  private final Bootstrap bootstrap;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final SseConnection.Shared shared;
   private final String token;
   private final Function<URI, TransportSecurity> securityByUrl;
   private final long keepAliveMs;
@@ -37,8 +39,13 @@ final class SseTransport implements ReaderTransport {
     this.token = token;
     this.securityByUrl = securityByUrl;
     this.keepAliveMs = keepAliveMs;
-    bootstrap =
-        new Bootstrap().group(loop.getDelegate()).channel(NettyTransport.getSocketChannelClass());
+    shared =
+        new SseConnection.Shared(
+            new Bootstrap()
+                .group(loop.getDelegate())
+                .channel(NettyTransport.getSocketChannelClass()),
+            new CoarseTimer(loop),
+            new byte[BUFFER_BYTES]);
   }
 
   @Override
@@ -47,7 +54,7 @@ final class SseTransport implements ReaderTransport {
     InetSocketAddress address =
         addresses.computeIfAbsent(
             server, url -> new InetSocketAddress(url.getHost(), url.getPort()));
-    SseConnection connection = new SseConnection(bootstrap, subscription, keepAliveMs, listener);
+    SseConnection connection = new SseConnection(shared, subscription, keepAliveMs, listener);
     connection.sendRequest(
         address, securityByUrl.apply(server), createRequest(server, subscription));
     return connection;
