@@ -104,6 +104,13 @@ final class BenchCommand implements Callable<Integer> {
       description = "All nodes of a running cluster. Without it, a local cluster is started.")
   private List<String> addresses = new ArrayList<>();
 
+  @Option(
+      names = "--event-hosts",
+      paramLabel = "HOSTS",
+      split = ",",
+      description = "With --url: the host on which you inject each server event, or \"all\".")
+  private List<String> eventHosts = new ArrayList<>();
+
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
 
   @Option(names = "--report", paramLabel = "FILE", description = "Writes the report as JSON.")
@@ -148,7 +155,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--start-at",
       paramLabel = "UNIX_SECONDS",
-      description = "The common start of all parts, after their preloads.")
+      description = "When the warm-up starts, after the preload and the first connects.")
   private @Nullable Long startEpochSeconds;
 
   @Option(
@@ -240,6 +247,9 @@ final class BenchCommand implements Callable<Integer> {
         part);
 
     checkArgument(
+        eventHosts.isEmpty() || (!addresses.isEmpty() && startEpochSeconds != null),
+        "--event-hosts needs --url and --start-at");
+    checkArgument(
         machineCount >= MIN_MACHINE_COUNT,
         "--machines must be at least %s, but is %s",
         MIN_MACHINE_COUNT,
@@ -256,6 +266,7 @@ final class BenchCommand implements Callable<Integer> {
     return new RunOptions(
         target,
         addresses.stream().map(CommandLines::parseUrl).distinct().toList(),
+        eventHosts,
         credentialOptions.getCredentials(),
         new Target.Topology(machineCount, nodeCount),
         dataDirectory,

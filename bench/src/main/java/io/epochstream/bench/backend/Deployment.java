@@ -48,6 +48,8 @@ public interface Deployment extends AutoCloseable {
    * The resources that servers use.
    *
    * @param cpuSeconds user and kernel time, cumulative across restarts
+   * @param machineCpuSeconds the time of all processes and interrupts on the servers' hosts
    */
-  record ServerUsage(double cpuSeconds, long memoryBytes, long diskBytes) {}
+  record ServerUsage(
+      double cpuSeconds, double machineCpuSeconds, long memoryBytes, long diskBytes) {}
 }

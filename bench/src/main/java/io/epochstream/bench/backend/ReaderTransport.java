@@ -13,13 +13,15 @@ public interface ReaderTransport {
    *
    * @param resumeToken the position of an earlier connection, which overrides {@code fromStart}
    * @param readBytesPerSecond the read throttle, or 0 for none
+   * @param failureCount the connections in a row that have failed before they caught up
    */
   record Subscription(
       String stream,
       boolean provisional,
       boolean fromStart,
       @Nullable String resumeToken,
-      double readBytesPerSecond) {}
+      double readBytesPerSecond,
+      int failureCount) {}
 
   /** One connection. Its listener gets no call after {@link #close} or {@link #leaveHalfOpen}. */
   interface ReaderConnection {

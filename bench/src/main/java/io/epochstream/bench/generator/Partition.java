@@ -41,9 +41,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Partition implements EngineListener {
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long STOP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Leaves time for a sweep of the resolver, which visits streams that are idle for a minute. */
+  private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
 
   private final Workload workload;
+  private final int partitionCount;
   private final Target target;
   private final NettyEventLoop loop;
   private final Recorder recorder = new Recorder();
@@ -62,6 +66,7 @@ final class Partition implements EngineListener {
   Partition(GeneratorPlan plan, int index, NettyEventLoop loop) throws IOException {
     this.loop = loop;
     workload = plan.workload();
+    partitionCount = plan.partitionCount();
     PartitionId id = new PartitionId(index, plan.partitionCount());
     SplittableRandom random =
         new SplittableRandom(
@@ -120,6 +125,7 @@ final class Partition implements EngineListener {
     recorder.setTimeline(timeline);
     readers.startSessions(Math.min(loop.nanoTime(), warmupStartNanos), warmupStartNanos);
     producers.startArrivals(warmupStartNanos);
+    LoopPacer.paceIfBusy(loop, workload.getAppendsPerSecond() / partitionCount);
     for (TimedEvent event : workload.getMeasuredEvents()) {
       if (!event.kind().isServerEvent()) {
         engine.schedule(
@@ -177,7 +183,7 @@ final class Partition implements EngineListener {
     }
     readers.close();
     // Steps retry for as long as the store is down. Their streams then stay unverified.
-    Cancellable timeout = loop.schedule(READ_BACK_TIMEOUT_NANOS, this::finishRun);
+    Cancellable timeout = loop.schedule(STOP_TIMEOUT_NANOS, this::finishRun);
     engine.stopSteps(
         () -> {
           timeout.cancel();

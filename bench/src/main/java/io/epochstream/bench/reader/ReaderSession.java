@@ -45,6 +45,7 @@ final class ReaderSession implements DeliveryListener {
   private @Nullable String resumeToken;
   private Cancellable retryTimer = () -> {};
   private boolean connectionCaughtUp;
+  private int failureCount;
   private long tailOffsetAtConnect;
 
   /** The next committed offset, or -1 until the server has named one. */
@@ -197,6 +198,7 @@ final class ReaderSession implements DeliveryListener {
     }
     nextOffset = Math.max(nextOffset, tailOffset);
     connectionCaughtUp = true;
+    failureCount = 0;
     readers.getBalancer().reportSuccess(requireNonNull(server));
     finishCatchUp(context.loop().nanoTime());
   }
@@ -219,6 +221,7 @@ final class ReaderSession implements DeliveryListener {
     long nowNanos = context.loop().nanoTime();
     resumeToken = requireNonNull(connection).getResumeToken();
     connection = null;
+    failureCount += connectionCaughtUp ? 0 : 1;
     readers.getBalancer().reportFailure(requireNonNull(server), nowNanos);
     context.recorder().addCount(Counter.READER_CONNECTION_FAILURES, nowNanos, 1);
     retryTimer = context.scheduleAt(nowNanos + retryDelayNanos, () -> openConnection(server));
@@ -280,7 +283,8 @@ final class ReaderSession implements DeliveryListener {
                     group.isProvisional(),
                     fromStart,
                     resumeToken,
-                    group.readBytesPerSecond()),
+                    group.readBytesPerSecond(),
+                    failureCount),
                 this);
   }
 

@@ -28,6 +28,8 @@ public record Report(
     List<String> failures,
     double offeredAppendsPerSecond,
     @Nullable Double generatorCoresUsed,
+    @Nullable Double serverMachineCoresUsed,
+    @Nullable Double generatorMachineCoresUsed,
     RunSamples.Environment environment,
     List<LimitCheck> limits,
     Map<String, LatencySummary> latencies,

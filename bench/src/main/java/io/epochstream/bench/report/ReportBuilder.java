@@ -157,7 +157,13 @@ public final class ReportBuilder {
         result.violations(),
         failures,
         workload.getAppendsPerSecond(),
-        ResourceSeries.ofGeneratorCpu(run.resources()).getRate(0, seconds),
+        ResourceSeries.ofGenerator(run.resources(), RunSamples.ResourceSample::generatorCpuSeconds)
+            .getRate(0, seconds),
+        ResourceSeries.ofServers(run.resources(), ServerUsage::machineCpuSeconds)
+            .getRate(0, seconds),
+        ResourceSeries.ofGenerator(
+                run.resources(), RunSamples.ResourceSample::generatorMachineCpuSeconds)
+            .getRate(0, seconds),
         run.environment(),
         checks,
         latencies,

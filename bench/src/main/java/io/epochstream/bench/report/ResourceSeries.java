@@ -28,10 +28,11 @@ final class ResourceSeries {
     return series;
   }
 
-  static ResourceSeries ofGeneratorCpu(List<ResourceSample> samples) {
+  static ResourceSeries ofGenerator(
+      List<ResourceSample> samples, ToDoubleFunction<ResourceSample> resource) {
     ResourceSeries series = new ResourceSeries();
     samples.forEach(
-        sample -> series.valuesBySeconds.put(sample.atSeconds(), sample.generatorCpuSeconds()));
+        sample -> series.valuesBySeconds.put(sample.atSeconds(), resource.applyAsDouble(sample)));
     return series;
   }
 

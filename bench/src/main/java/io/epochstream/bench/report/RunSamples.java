@@ -10,6 +10,8 @@ import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,7 +37,7 @@ public record RunSamples(
     List<EventRecord> events,
     List<String> unsupported,
     List<String> failures) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /**
    * The setup of a run.
@@ -53,7 +55,23 @@ public record RunSamples(
 
   /** One reading, {@code atSeconds} after the start of the measured period. */
   public record ResourceSample(
-      double atSeconds, Deployment.@Nullable ServerUsage servers, double generatorCpuSeconds) {}
+      double atSeconds,
+      Deployment.@Nullable ServerUsage servers,
+      double generatorCpuSeconds,
+      double generatorMachineCpuSeconds) {
+    /** Adds the generator's CPU time from the nearest of another part's {@code samples}. */
+    private ResourceSample addGenerator(List<ResourceSample> samples) {
+      ResourceSample other =
+          Collections.min(
+              samples,
+              Comparator.comparingDouble(sample -> Math.abs(sample.atSeconds - atSeconds)));
+      return new ResourceSample(
+          atSeconds,
+          servers,
+          generatorCpuSeconds + other.generatorCpuSeconds,
+          generatorMachineCpuSeconds + other.generatorMachineCpuSeconds);
+    }
+  }
 
   /** A timed event that ran, with the server machines that it affected. */
   public record EventRecord(
@@ -74,11 +92,10 @@ public record RunSamples(
   }
 
   /**
-   * Combines all parts of one run. The environment and the resource readings are those of the
-   * first.
+   * Combines all parts of one run. The environment and the servers' readings are those of part 0.
    */
   public static RunSamples mergeParts(List<RunSamples> parts) {
-    RunSamples first = parts.get(0);
+    RunSamples first = Collections.min(parts, Comparator.comparingInt(run -> run.part.index()));
     for (RunSamples other : parts) {
       checkArgument(
           other.runId.equals(first.runId) && other.workload.equals(first.workload),
@@ -102,6 +119,12 @@ public record RunSamples(
             .mapToObj(index -> new PartitionId(index, first.part.count()).toString())
             .toList();
     checkArgument(actual.equals(expected), "expected the parts %s, but got %s", expected, actual);
+    List<ResourceSample> resources = new ArrayList<>(first.resources);
+    for (RunSamples other : parts) {
+      if (other.part.index() > 0) {
+        resources.replaceAll(sample -> sample.addGenerator(other.resources));
+      }
+    }
     return new RunSamples(
         FORMAT_VERSION,
         first.runId,
@@ -109,7 +132,7 @@ public record RunSamples(
         first.workload,
         first.environment,
         GeneratorResult.mergeAll(parts.stream().map(RunSamples::result).toList()),
-        first.resources,
+        resources,
         first.events,
         first.unsupported,
         parts.stream().flatMap(part -> part.failures.stream()).toList());

@@ -70,6 +70,12 @@ public final class Summary {
         environment.serverCount(),
         formatNumber(report.serverCoresUsed()),
         environment.serverCoreLimit() == 0 ? "no limit" : "limit " + environment.serverCoreLimit());
+    if (environment.serverCoreLimit() == 0) {
+      addLine(
+          "whole machines: %s cores used on the servers' hosts, %s on the generator's",
+          formatNumber(report.serverMachineCoresUsed()),
+          formatNumber(report.generatorMachineCoresUsed()));
+    }
     addLine(
         "CPU in us per append: servers %s, generator %s",
         formatCpuPerAppend(report.serverCoresUsed(), report),

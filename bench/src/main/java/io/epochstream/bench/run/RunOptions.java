@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
  * Where and how a workload runs.
  *
  * @param urls the servers to use, or none to start them on this host
+ * @param eventHosts the host of each server event that the operator injects into the cluster at
+ *     {@code urls}
  * @param dataDirectory where local servers keep their files, or null for a temporary directory
  * @param threadCount the generator threads on this machine, or 0 to derive them from the workload
  * @param part this machine's part of the load
- * @param startTime when the readers start to connect, or null for the end of the preload
+ * @param startTime when the warm-up starts, or null for as early as possible
  */
 public record RunOptions(
     String target,
     List<URI> urls,
+    List<String> eventHosts,
     Credentials credentials,
     Target.Topology topology,
     @Nullable Path dataDirectory,
@@ -33,6 +36,7 @@ public record RunOptions(
     return new RunOptions(
         target,
         urls,
+        eventHosts,
         credentials,
         topology,
         dataDirectory == null ? null : dataDirectory.resolve(name),

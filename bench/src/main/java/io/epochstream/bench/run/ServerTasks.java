@@ -8,6 +8,7 @@ import io.epochstream.bench.report.RunSamples.EventRecord;
 import io.epochstream.bench.report.RunSamples.ResourceSample;
 import io.epochstream.bench.workload.TimedEvent;
 import io.epochstream.bench.workload.Workload;
+import io.epochstream.server.usage.ProcessUsage;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -44,8 +45,9 @@ final class ServerTasks implements AutoCloseable {
     this.progress = progress;
   }
 
-  void startTasks(Workload workload, Timeline timeline) {
-    startTask("reading the servers' usage", () -> sampleResources(timeline));
+  /** Starts the tasks. Among several generator machines, only one needs {@code readsServers}. */
+  void startTasks(Workload workload, Timeline timeline, boolean readsServers) {
+    startTask("reading the servers' usage", () -> sampleResources(timeline, readsServers));
     for (TimedEvent event : workload.getMeasuredEvents()) {
       if (event.kind().isServerEvent() && !deployment.supportsEvent(event.kind())) {
         unsupported.add(event.kind().getTomlName());
@@ -99,7 +101,8 @@ final class ServerTasks implements AutoCloseable {
             event.kind().getTomlName(), event.atSeconds(), event.forSeconds(), machines));
   }
 
-  private void sampleResources(Timeline timeline) throws InterruptedException {
+  private void sampleResources(Timeline timeline, boolean readsServers)
+      throws InterruptedException {
     long nanos = timeline.getStartNanos();
     while (true) {
       sleepUntil(nanos);
@@ -107,8 +110,9 @@ final class ServerTasks implements AutoCloseable {
       resources.add(
           new ResourceSample(
               (nowNanos - timeline.getStartNanos()) / 1e9,
-              deployment.readUsage(),
-              generators.getCpuSeconds()));
+              readsServers ? deployment.readUsage() : null,
+              generators.getCpuSeconds(),
+              ProcessUsage.readMachineCpuSeconds()));
       if (nowNanos >= timeline.getEndNanos()) {
         return;
       }

@@ -73,7 +73,9 @@ public final class WorkloadRun {
       Instant startTime = options.startTime() == null ? Instant.now() : options.startTime();
       try (Deployment deployment = target.attachToServers(options.urls())) {
         return driveLoad(
-            deployment,
+            options.eventHosts().isEmpty()
+                ? deployment
+                : new ExternalEvents(deployment, workload, options.eventHosts()),
             CpuAllocation.UNLIMITED,
             "bench-" + Long.toString(startTime.toEpochMilli(), Character.MAX_RADIX));
       }
@@ -120,10 +122,10 @@ public final class WorkloadRun {
                   workload.openStreams(), deployment.getUrls().size(), threadCount, plans.size()));
       generators.startProcesses(plans, cpus.getGeneratorPrefix(threadCount));
       awaitPreload(generators);
-      Timeline timeline = new Timeline(workload, awaitStartTime() + getConnectNanos());
+      Timeline timeline = new Timeline(workload, awaitConnectTime() + getConnectNanos());
       generators.startLoad(timeline.getWarmupStartNanos());
       tasks.unsupported.addAll(unsupportedKeys);
-      tasks.startTasks(workload, timeline);
+      tasks.startTasks(workload, timeline, options.part().index() == 0);
       GeneratorResult result = awaitResult(generators, timeline);
       tasks.awaitTasks();
       tasks.failures.addAll(deployment.getFailures());
@@ -185,15 +187,16 @@ public final class WorkloadRun {
     }
   }
 
-  private long awaitStartTime() throws InterruptedException {
+  private long awaitConnectTime() throws InterruptedException {
     if (options.startTime() == null) {
       return System.nanoTime();
     }
-    Duration remaining = Duration.between(Instant.now(), options.startTime());
+    Duration remaining =
+        Duration.between(Instant.now(), options.startTime()).minusNanos(getConnectNanos());
     long startNanos = System.nanoTime() + remaining.toNanos();
     checkState(
         !remaining.isNegative(),
-        "the preload ended %s ms after --start-at %s; choose a later time",
+        "the preload ended %s ms too late for --start-at %s; choose a later time",
         -remaining.toMillis(),
         options.startTime());
     progress.accept("waiting until " + options.startTime());

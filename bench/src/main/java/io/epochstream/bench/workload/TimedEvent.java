@@ -56,6 +56,14 @@ public record TimedEvent(
       return name().startsWith("SERVER_");
     }
 
+    /** Returns whether the readers of the target machine give failover samples. */
+    public boolean isOutage() {
+      return this == SERVER_POWER_LOSS
+          || this == SERVER_REPLACE
+          || this == SERVER_PAUSE
+          || this == SERVER_PARTITION;
+    }
+
     public String getTomlName() {
       return name().toLowerCase(Locale.ROOT);
     }

@@ -107,7 +107,26 @@ class ReportBuilderTest {
         .isEqualTo("INCOMPLETE");
   }
 
+  @Test
+  void mergeAddsTheGeneratorsCpuAndCountsTheServersOnce() {
+    Report report =
+        ReportBuilder.buildReport(
+            RunSamples.mergeParts(
+                List.of(
+                    createSamples(new PartitionId(1, 2), 0, List.of()),
+                    createSamples(new PartitionId(0, 2), 0, List.of()))));
+    assertThat(Summary.formatReport(report))
+        .contains("generator: 2 cores", "2 cores used (limit 6)");
+    assertThat(report.serverMachineCoresUsed()).isEqualTo(5);
+    assertThat(report.generatorMachineCoresUsed()).isEqualTo(8);
+  }
+
   private Report buildReport(long violationCount, List<String> unsupported) {
+    return ReportBuilder.buildReport(createSamples(PartitionId.WHOLE, violationCount, unsupported));
+  }
+
+  private RunSamples createSamples(
+      PartitionId part, long violationCount, List<String> unsupported) {
     List<RunSamples.ResourceSample> resources =
         IntStream.rangeClosed(0, 100)
             .mapToObj(
@@ -115,20 +134,20 @@ class ReportBuilderTest {
                     new RunSamples.ResourceSample(
                         second,
                         new Deployment.ServerUsage(
-                            2.0 * second, 1000, 1000 + second * diskBytesPerSecond),
-                        second))
+                            2.0 * second, 5.0 * second, 1000, 1000 + second * diskBytesPerSecond),
+                        second,
+                        4.0 * second))
             .toList();
-    return ReportBuilder.buildReport(
-        new RunSamples(
-            RunSamples.FORMAT_VERSION,
-            "run",
-            PartitionId.WHOLE,
-            workload,
-            new RunSamples.Environment("epochstream", 3, 6, 1, 1, 8, "17"),
-            new GeneratorResult(recorder.getMeasurements(), violationCount, List.of(), 0, Map.of()),
-            resources,
-            List.of(),
-            unsupported,
-            List.of()));
+    return new RunSamples(
+        RunSamples.FORMAT_VERSION,
+        "run",
+        part,
+        workload,
+        new RunSamples.Environment("epochstream", 3, 6, 1, 1, 8, "17"),
+        new GeneratorResult(recorder.getMeasurements(), violationCount, List.of(), 0, Map.of()),
+        resources,
+        List.of(),
+        unsupported,
+        List.of());
   }
 }

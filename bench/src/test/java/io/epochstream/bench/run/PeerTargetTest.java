@@ -51,6 +51,7 @@ class PeerTargetTest {
         new RunOptions(
             target,
             List.of(),
+            List.of(),
             Credentials.NONE,
             new Target.Topology(3, 0),
             directory,

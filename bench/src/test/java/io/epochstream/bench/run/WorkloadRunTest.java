@@ -39,6 +39,7 @@ class WorkloadRunTest {
         new RunOptions(
             "epochstream",
             List.of(),
+            List.of(),
             Credentials.NONE,
             TOPOLOGY,
             directory.resolve("data"),
@@ -75,6 +76,7 @@ class WorkloadRunTest {
             new RunOptions(
                 "epochstream",
                 servers.getUrls(),
+                List.of(),
                 Credentials.NONE,
                 TOPOLOGY,
                 null,

@@ -1,6 +1,7 @@
 package io.epochstream.server.usage;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
@@ -12,18 +13,23 @@ import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The resources that one process uses.
  *
  * @param cpuSeconds user and kernel time since its start
+ * @param machineCpuSeconds see {@link #readMachineCpuSeconds}
  * @param memoryBytes 0 on a system without {@code /proc}
  * @param diskBytes the size of the files in its data directory
  */
-public record ProcessUsage(long pid, double cpuSeconds, long memoryBytes, long diskBytes) {
+public record ProcessUsage(
+    long pid, double cpuSeconds, double machineCpuSeconds, long memoryBytes, long diskBytes) {
   /**
    * Reads the usage of any process, with its resident anonymous memory. Returns null if it has
    * exited.
@@ -37,6 +43,7 @@ public record ProcessUsage(long pid, double cpuSeconds, long memoryBytes, long d
                 new ProcessUsage(
                     process.pid(),
                     cpu.toNanos() / 1e9,
+                    readMachineCpuSeconds(),
                     readAnonymousBytes(process.pid()),
                     sumFileSizes(dataDirectory)))
         .orElse(null);
@@ -57,8 +64,25 @@ public record ProcessUsage(long pid, double cpuSeconds, long memoryBytes, long d
     return new ProcessUsage(
         usage.pid,
         usage.cpuSeconds,
+        usage.machineCpuSeconds,
         nativeBytes + readHeapBytesAfterCollection().orElse(heap.getUsed()),
         usage.diskBytes);
+  }
+
+  /**
+   * Returns the time of all processes and interrupts since boot, or 0 on a system without {@code
+   * /proc}.
+   */
+  public static double readMachineCpuSeconds() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      List<String> columns =
+          Splitter.on(' ').omitEmptyStrings().splitToList(lines.findFirst().orElseThrow());
+      // The columns user, nice, system, irq and softirq, in hundredths of a second.
+      return IntStream.of(1, 2, 3, 6, 7).mapToLong(i -> Long.parseLong(columns.get(i))).sum()
+          / 100.0;
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private static Optional<Long> readHeapBytesAfterCollection() {

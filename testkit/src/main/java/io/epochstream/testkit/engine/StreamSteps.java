@@ -159,6 +159,10 @@ final class StreamSteps {
 
   /** Drops the regular steps that have finished on schedule, and have not begun to execute. */
   void dropBlockedSteps() {
+    if (state == State.TERMINATING) {
+      // A workflow terminates during an attempt, so that attempt has to start.
+      return;
+    }
     int stepCount = steps.size();
     steps.removeIf(
         step ->

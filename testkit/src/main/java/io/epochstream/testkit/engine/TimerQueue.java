@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class TimerQueue {
   /** The shortest interval between wake-ups, which cost more than the actions that they run. */
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   /** Lets the loop serve its sockets while it works off a backlog. */
   private static final int MAX_ACTIONS_PER_TASK = 4096;

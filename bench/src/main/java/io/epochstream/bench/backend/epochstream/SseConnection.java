@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SseConnection extends ChannelInboundHandlerAdapter
     implements ReaderTransport.ReaderConnection, BodyLineDecoder.LineHandler {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
   private static final double SILENT_KEEP_ALIVE_INTERVALS = 1.4;
   private static final long DEFAULT_RETRY_MS = 250;
 
@@ -47,6 +48,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
 
   private final Shared shared;
   private final String stream;
+  private final long responseTimeoutNanos;
   private final long silenceTimeoutNanos;
   private final DeliveryListener listener;
   private final Channel channel;
@@ -65,6 +67,9 @@ final class SseConnection extends ChannelInboundHandlerAdapter
     this.shared = shared;
     stream = subscription.stream();
     this.listener = listener;
+    // A fixed timeout would keep an overloaded server busy with requests that are abandoned.
+    responseTimeoutNanos =
+        RESPONSE_TIMEOUT_NANOS << Math.min(MAX_TIMEOUT_DOUBLINGS, subscription.failureCount());
     silenceTimeoutNanos = Timeline.millisToNanos(keepAliveMs * SILENT_KEEP_ALIVE_INTERVALS);
     lastEventId = subscription.resumeToken();
     blockId = lastEventId;
@@ -135,7 +140,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
     if (!channel.config().isAutoRead()) {
       lastReadNanos = System.nanoTime();
     }
-    long timeoutNanos = bodyDecoder != null ? silenceTimeoutNanos : RESPONSE_TIMEOUT_NANOS;
+    long timeoutNanos = bodyDecoder != null ? silenceTimeoutNanos : responseTimeoutNanos;
     if (System.nanoTime() - lastReadNanos < timeoutNanos) {
       shared.timer().scheduleAt(lastReadNanos + timeoutNanos, this::checkSilence);
     } else {

@@ -118,7 +118,7 @@ class SseTransportTest {
                   + HostAndPort.fromParts(
                       server.getInetAddress().getHostAddress(), server.getLocalPort()));
       Subscription subscription =
-          new Subscription("a/b c", true, false, "first", readBytesPerSecond);
+          new Subscription("a/b c", true, false, "first", readBytesPerSecond, 0);
       connection =
           CompletableFuture.supplyAsync(
                   () ->
