@@ -1,7 +1,10 @@
 package io.epochstream.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An undecided attempt of a loaded stream, with direct references to all that an append changes.
@@ -9,7 +12,7 @@ import io.epochstream.core.StreamState;
 final class ActiveAttempt extends AttemptBuffer {
   final CachedStream stream;
   final StreamState streamState;
-  final Attempt attempt;
+  private @Nullable Attempt attempt;
 
   /** The size of the stored records that stay in memory for a subscriber. */
   long retainedBytes;
@@ -19,5 +22,14 @@ final class ActiveAttempt extends AttemptBuffer {
     this.stream = stream;
     this.streamState = stream.getState();
     this.attempt = attempt;
+  }
+
+  Attempt getAttempt() {
+    return requireNonNull(attempt, "the attempt is decided or evicted");
+  }
+
+  /** Lets the collector free the attempt, while its records may still await a write batch. */
+  void releaseAttempt() {
+    attempt = null;
   }
 }

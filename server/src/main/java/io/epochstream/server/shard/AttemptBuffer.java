@@ -3,10 +3,11 @@ package io.epochstream.server.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.server.shard.store.BufferedRecords;
 import io.epochstream.server.shard.store.RecordRun;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,9 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   private int openRunBytes;
   private int openRunRecordCount;
 
-  private final List<RecordRun> runs = new ArrayList<>(0);
+  /** Replaced on each change. Most attempts never have more than one run. */
+  private ImmutableList<RecordRun> runs = ImmutableList.of();
+
   private long runBytes;
   private long firstSequence;
 
@@ -72,12 +75,8 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   /** Adds records after all closed runs. */
   void addRun(RecordRun run) {
-    runs.add(run);
+    runs = appendRun(runs, run);
     runBytes += run.getSizeBytes();
-  }
-
-  int getRunCount() {
-    return runs.size();
   }
 
   long getSizeBytes() {
@@ -99,13 +98,13 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   }
 
   BufferedRecords copyRecords() {
-    closeRun();
-    return new BufferedRecords(firstSequence, List.copyOf(runs));
+    return new BufferedRecords(
+        firstSequence, openRunRecordCount == 0 ? runs : appendRun(runs, createOpenRun()));
   }
 
   /** Returns all buffered records in one array. */
   RecordBatch gatherRecords() {
-    return RecordBatch.concat(List.copyOf(copyRecords().batches()));
+    return gatherRuns(copyRecords().runs());
   }
 
   /** Returns the records that no write batch has picked up yet. */
@@ -113,20 +112,11 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     closeRun();
     fragments = null;
     BufferedRecords records =
-        new BufferedRecords(
-            capturedEndSequence, List.copyOf(runs.subList(capturedCount, runs.size())));
+        new BufferedRecords(capturedEndSequence, runs.subList(capturedCount, runs.size()));
     for (; capturedCount < runs.size(); capturedCount++) {
       capturedEndSequence += runs.get(capturedCount).getRecordCount();
     }
     return records;
-  }
-
-  /** Drops all records of a withdrawn attempt, so that no write batch picks them up. */
-  void discardRecords() {
-    closeRun();
-    runs.clear();
-    capturedCount = 0;
-    runBytes = 0;
   }
 
   /** Drops the captured records, which must be readable from the store. */
@@ -134,27 +124,46 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     for (int i = 0; i < capturedCount; i++) {
       runBytes -= runs.get(i).getSizeBytes();
     }
-    runs.subList(0, capturedCount).clear();
+    runs = ImmutableList.copyOf(runs.subList(capturedCount, runs.size()));
     capturedCount = 0;
     firstSequence = capturedEndSequence;
   }
 
   /** Copies the captured records out of their log entries, and returns their size. */
   long retainCapturedRecords() {
-    long bytes = 0;
-    for (int i = 0; i < capturedCount; i++) {
-      runs.set(i, RecordRun.of(runs.get(i).toBatch()));
-      bytes += runs.get(i).getSizeBytes();
-    }
-    return bytes;
+    RecordBatch captured = gatherRuns(runs.subList(0, capturedCount));
+    runs =
+        ImmutableList.<RecordRun>builder()
+            .add(RecordRun.of(captured))
+            .addAll(runs.subList(capturedCount, runs.size()))
+            .build();
+    capturedCount = 1;
+    return captured.getSizeBytes();
   }
 
   private void closeRun() {
     if (openRunRecordCount > 0) {
-      addRun(requireNonNull(fragments).createRun(lastFragment, openRunBytes, openRunRecordCount));
+      addRun(createOpenRun());
       lastFragment = FragmentTable.NO_FRAGMENT;
       openRunBytes = 0;
       openRunRecordCount = 0;
     }
+  }
+
+  private RecordRun createOpenRun() {
+    return requireNonNull(fragments).createRun(lastFragment, openRunBytes, openRunRecordCount);
+  }
+
+  private static ImmutableList<RecordRun> appendRun(ImmutableList<RecordRun> list, RecordRun run) {
+    return list.isEmpty()
+        ? ImmutableList.of(run)
+        : ImmutableList.<RecordRun>builderWithExpectedSize(list.size() + 1)
+            .addAll(list)
+            .add(run)
+            .build();
+  }
+
+  private static RecordBatch gatherRuns(List<RecordRun> list) {
+    return RecordBatch.concat(List.copyOf(Lists.transform(list, RecordRun::toBatch)));
   }
 }

@@ -23,7 +23,7 @@ public final class CachePrefetcher {
   private final List<AttemptHandle> appendHandles = new ArrayList<>();
   private final List<AttemptHandle> otherHandles = new ArrayList<>();
   private final List<ActiveAttempt> attempts = new ArrayList<>();
-  private final List<AttemptBuffer> buffers = new ArrayList<>();
+  private final List<UnwrittenCommit> commits = new ArrayList<>();
 
   /** Streams of which the object itself is needed, and streams that are needed with their state. */
   private final List<CachedStream> pinnedStreams = new ArrayList<>();
@@ -80,7 +80,7 @@ public final class CachePrefetcher {
               ? cache.findAttempt(numbered.attemptNumber)
               : null;
       if (active != null && operation.isAppend() && active.hasFragments()) {
-        states.addAppend(active.streamState, active.attempt);
+        states.addAppend(active.streamState, active.getAttempt());
       } else if (active != null) {
         streams.add(active.stream);
       }
@@ -93,17 +93,21 @@ public final class CachePrefetcher {
     streams.addAll(sealedStreams);
     long sum = loadStreams(streams);
     for (CachedStream stream : streams) {
-      sum += requireNonNull(stream.sealedChanges).buffers.size();
+      sum += readReference(requireNonNull(stream.sealedChanges).commits);
     }
     for (CachedStream stream : streams) {
-      for (AttemptBuffer buffer : requireNonNull(stream.sealedChanges).buffers) {
-        buffers.add(buffer);
-      }
+      sum += requireNonNull(stream.sealedChanges).commits.size();
     }
-    for (AttemptBuffer buffer : buffers) {
-      sum += buffer.getRunCount();
+    for (CachedStream stream : streams) {
+      commits.addAll(requireNonNull(stream.sealedChanges).commits);
     }
-    buffers.clear();
+    for (UnwrittenCommit commit : commits) {
+      sum += commit.offset + readReference(commit.buffer);
+    }
+    for (UnwrittenCommit commit : commits) {
+      sum += commit.buffer.getSizeBytes();
+    }
+    commits.clear();
     checksum = sum + loadStreamState();
   }
 
@@ -118,7 +122,7 @@ public final class CachePrefetcher {
   private long loadAttempts() {
     long sum = 0;
     for (ActiveAttempt active : attempts) {
-      sum += active.getSizeBytes() + readReference(active.attempt);
+      sum += active.getSizeBytes() + readReference(active.getAttempt());
     }
     attempts.clear();
     return sum;
@@ -140,7 +144,7 @@ public final class CachePrefetcher {
     for (CachedStream stream : streams) {
       sum +=
           stream.name.length()
-              + (stream.openChanges == null ? 0 : stream.openChanges.commits.size());
+              + (stream.openChanges == null ? 0 : readReference(stream.openChanges.commits));
     }
     for (CachedStream stream : streams) {
       if (stream.state != null) {

@@ -59,7 +59,9 @@ final class ChangeRecorder implements StreamEffects {
       applyAppend(operation, active);
     } else {
       applyCommand(
-          operation, active.stream, operation.toCommand(active.attempt.getId(active.stream.name)));
+          operation,
+          active.stream,
+          operation.toCommand(active.getAttempt().getId(active.stream.name)));
     }
   }
 
@@ -69,7 +71,7 @@ final class ChangeRecorder implements StreamEffects {
     if (!active.hasFragmentsIn(fragments)) {
       addToOpenBatch(active);
     }
-    Attempt attempt = active.attempt;
+    Attempt attempt = active.getAttempt();
     checkState(
         machine.tryAppend(
             active.streamState, attempt, append.sequence, append.records, shard.getTimeMs()),
@@ -95,8 +97,8 @@ final class ChangeRecorder implements StreamEffects {
   private void addToOpenBatch(ActiveAttempt active) {
     writer.captureStream(active.stream);
     writer.markChanged(active.stream);
-    writer.openChanges(active.stream).buffers.add(active);
-    markProducerChanged(active.stream, active.streamState.getProducer(active.attempt));
+
+    markProducerChanged(active.stream, active.streamState.getProducer(active.getAttempt()));
   }
 
   /** Runs {@code command}, or maintenance if that is null. Its rows must be loaded. */
@@ -145,7 +147,7 @@ final class ChangeRecorder implements StreamEffects {
       writer.addGarbage(
           new Garbage(getStream().getId(), Garbage.Type.ATTEMPT, attempt.getNumber(), 0));
     }
-    buffer.discardRecords();
+
     if (!attempt.isHidden()) {
       onAttemptHidden(state, attempt);
     }
@@ -170,7 +172,7 @@ final class ChangeRecorder implements StreamEffects {
       StreamState state, long attemptNumber, long offset, RecordBatch records) {
     AttemptBuffer buffer = new AttemptBuffer(attemptNumber, 0);
     buffer.addRun(RecordRun.of(records.compact()));
-    writer.openChanges(getStream()).buffers.add(buffer);
+
     writer.addUnwrittenBytes(BATCH_BYTES + records.getSizeBytes());
     recordCommit(
         new CommitRow(offset, records.getRecordCount(), attemptNumber, "", new Epoch(0, 0, 0)),
@@ -224,7 +226,7 @@ final class ChangeRecorder implements StreamEffects {
   private void recordCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
     RecordBatch records = RecordBatch.EMPTY;
     if (row.recordCount() > 0) {
-      writer.openChanges(getStream()).commits.add(new StreamChanges.Commit(row, buffer));
+      writer.openChanges(getStream()).addCommit(new UnwrittenCommit(row, buffer));
       writer.addUnwrittenBytes(COMMIT_BYTES);
       records = null;
     }

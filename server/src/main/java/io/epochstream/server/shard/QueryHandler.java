@@ -110,15 +110,14 @@ final class QueryHandler {
     List<RecordReader.BufferedCommit> copies = new ArrayList<>();
     long bytes = 0;
     for (StreamChanges changes : stream.listUnwrittenChanges()) {
-      List<Long> endOffsets =
-          Lists.transform(changes.commits, commit -> commit.row().getEndOffset());
+      List<Long> endOffsets = Lists.transform(changes.commits, commit -> commit.endOffset);
       int match = Collections.binarySearch(endOffsets, offset + 1);
       for (int i = match < 0 ? ~match : match; i < endOffsets.size() && bytes <= maxBytes; i++) {
-        StreamChanges.Commit commit = changes.commits.get(i);
-        AttemptBuffer buffer = commit.buffer();
-        boolean isReadWhole = commit.row().offset() >= offset;
+        UnwrittenCommit commit = changes.commits.get(i);
+        AttemptBuffer buffer = commit.buffer;
+        boolean isReadWhole = commit.offset >= offset;
         bytes += RecordReader.RANGE_OVERHEAD_BYTES + (isReadWhole ? buffer.getSizeBytes() : 0);
-        copies.add(new RecordReader.BufferedCommit(commit.row(), buffer.copyRecords()));
+        copies.add(new RecordReader.BufferedCommit(commit.toRow(), buffer.copyRecords()));
       }
     }
     return copies;

@@ -3,6 +3,7 @@ package io.epochstream.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ShardRoute;
@@ -55,6 +56,10 @@ final class StoreWriter {
     final WriteBatch rows;
     final FragmentTable fragments;
     final List<CachedStream> streams = new ArrayList<>();
+
+    /** The attempts that were undecided when the batch captured their records. */
+    final List<ActiveAttempt> attempts = new ArrayList<>();
+
     final List<Runnable> callbacks = new ArrayList<>();
 
     long ageMs;
@@ -188,7 +193,18 @@ final class StoreWriter {
   void captureStream(CachedStream stream) {
     if (stream.awaitsCapture) {
       stream.awaitsCapture = false;
-      requireNonNull(stream.sealedChanges).capture(stream, requireNonNull(sealedBatch).rows);
+      requireNonNull(stream.sealedChanges)
+          .capture(stream, requireNonNull(sealedBatch).rows, this::captureAttempt);
+      cache.updateSizeEstimate(stream);
+    }
+  }
+
+  private void captureAttempt(Attempt attempt) {
+    Batch batch = requireNonNull(sealedBatch);
+    ActiveAttempt active = requireNonNull(cache.findAttempt(attempt.getNumber()));
+    if (active.hasUncapturedRecords()) {
+      batch.rows.putRecords(active.stream.getId(), attempt.getNumber(), active.captureRecords());
+      batch.attempts.add(active);
     }
   }
 
@@ -212,24 +228,27 @@ final class StoreWriter {
       stream.openChanges = null;
       stream.awaitsCapture = true;
     }
-    forEachStream(batch.streams, this::captureStream, () -> writeBatch(batch));
+    forEachSlice(batch.streams, this::captureStreams, () -> writeBatch(batch));
   }
 
-  /** Runs {@code action} on a few streams per loop task, and then {@code continuation}. */
-  private void forEachStream(
-      List<CachedStream> streams, Consumer<CachedStream> action, Runnable continuation) {
+  /** Runs {@code action} on one slice of {@code items} per loop task, then {@code continuation}. */
+  private <T> void forEachSlice(List<T> items, Consumer<List<T>> action, Runnable continuation) {
     if (closed) {
       return;
     }
-    List<CachedStream> slice = streams.subList(0, Math.min(streams.size(), STREAMS_PER_TASK));
-    context.prefetcher.loadSealedChanges(slice);
-    slice.forEach(action);
-    if (slice.size() == streams.size()) {
+    int endIndex = Math.min(items.size(), STREAMS_PER_TASK);
+    action.accept(items.subList(0, endIndex));
+    if (endIndex == items.size()) {
       continuation.run();
     } else {
-      List<CachedStream> remaining = streams.subList(slice.size(), streams.size());
-      context.loop.execute(() -> forEachStream(remaining, action, continuation));
+      context.loop.execute(
+          () -> forEachSlice(items.subList(endIndex, items.size()), action, continuation));
     }
+  }
+
+  private void captureStreams(List<CachedStream> streams) {
+    context.prefetcher.loadSealedChanges(streams);
+    streams.forEach(this::captureStream);
   }
 
   private void writeBatch(Batch batch) {
@@ -237,15 +256,18 @@ final class StoreWriter {
         () -> batch.rows.writeTo(context.store),
         rowCount -> {
           context.counters.addCount(ShardCounters.Counter.ROW_WRITES, rowCount);
-          forEachStream(batch.streams, this::finishStream, () -> finishBatch(batch));
+          forEachSlice(
+              batch.attempts,
+              attempts -> attempts.forEach(this::releaseWrittenRecords),
+              () -> forEachSlice(batch.streams, this::finishStreams, () -> finishBatch(batch)));
         });
   }
 
-  private void finishStream(CachedStream stream) {
-    releaseWrittenRecords(stream);
-    stream.sealedChanges = null;
-    cache.updateSizeEstimate(stream);
-    cache.evictWhileFull(2);
+  private void finishStreams(List<CachedStream> streams) {
+    for (CachedStream stream : streams) {
+      stream.sealedChanges = null;
+    }
+    cache.evictWhileFull(2 * streams.size());
   }
 
   private void finishBatch(Batch batch) {
@@ -260,20 +282,15 @@ final class StoreWriter {
   }
 
   /** A subscribed stream keeps small undecided attempts, so that their commits need no read. */
-  private void releaseWrittenRecords(CachedStream stream) {
-    for (AttemptBuffer buffer : requireNonNull(stream.sealedChanges).buffers) {
-      ActiveAttempt attempt = cache.findAttempt(buffer.getAttemptNumber());
-      boolean retainsRecords =
-          attempt != null
-              && subscriptions.hasSubscriber(stream, /* provisional= */ false)
-              && attempt.fitsNotification()
-              && !context.isCacheFull();
-      if (!retainsRecords) {
-        buffer.releaseCapturedRecords();
-      }
-      if (attempt != null) {
-        cache.setRetainedBytes(attempt, attempt.retainCapturedRecords());
-      }
+  private void releaseWrittenRecords(ActiveAttempt attempt) {
+    if (subscriptions.hasSubscriber(attempt.stream, /* provisional= */ false)
+        && cache.findAttempt(attempt.getAttemptNumber()) != null
+        && attempt.fitsNotification()
+        && !context.isCacheFull()) {
+      cache.setRetainedBytes(attempt, attempt.retainCapturedRecords());
+    } else {
+      attempt.releaseCapturedRecords();
+      cache.setRetainedBytes(attempt, 0);
     }
   }
 }

@@ -34,9 +34,9 @@ final class StreamCache {
   private static final int MAX_EVICTION_CANDIDATES = 4096;
   private static final int MAX_IDLE_PRODUCERS = 8;
 
-  private static final int STREAM_BYTES = 900;
-  private static final int PRODUCER_BYTES = 500;
-  private static final int ATTEMPT_BYTES = 900;
+  private static final int STREAM_BYTES = 550;
+  private static final int PRODUCER_BYTES = 350;
+  private static final int ATTEMPT_BYTES = 700;
 
   private final ShardContext context;
   private final BlockingExecutor readExecutor;
@@ -121,6 +121,7 @@ final class StreamCache {
     ActiveAttempt active = requireNonNull(findAttempt(attempt.getNumber()));
     attempts.removeEntry(active);
     setRetainedBytes(active, 0);
+    active.releaseAttempt();
     return active;
   }
 

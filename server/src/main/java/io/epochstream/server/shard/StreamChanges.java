@@ -1,9 +1,9 @@
 package io.epochstream.server.shard;
 
+import io.epochstream.core.Attempt;
 import io.epochstream.core.ProducerState;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
-import io.epochstream.server.shard.store.CommitRow;
 import io.epochstream.server.shard.store.StreamId;
 import io.epochstream.server.shard.store.WriteBatch;
 import java.util.ArrayList;
@@ -11,22 +11,26 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one write batch stores for one stream, besides the stream's row. */
 final class StreamChanges {
   private @Nullable ProducerState owner;
   private @Nullable Map<String, ProducerState> otherProducers;
-  final List<AttemptBuffer> buffers = new ArrayList<>(1);
 
   /** Consecutive commits in offset order. */
-  final List<Commit> commits = new ArrayList<>(0);
+  List<UnwrittenCommit> commits = List.of();
 
   /** The captured rows of evicted producers. They serve loads until the batch is in the store. */
   @Nullable Map<String, byte[]> evictedProducerRows;
 
-  /** A commit, with those of its records that were in memory. */
-  record Commit(CommitRow row, AttemptBuffer buffer) {}
+  void addCommit(UnwrittenCommit commit) {
+    if (commits.isEmpty()) {
+      commits = new ArrayList<>(2);
+    }
+    commits.add(commit);
+  }
 
   /** Returns whether {@code producer} is new in this batch, and needs memory of its own. */
   boolean addProducer(ProducerState producer) {
@@ -40,8 +44,12 @@ final class StreamChanges {
     return otherProducers.put(producer.getName(), producer) == null;
   }
 
-  /** Encodes these changes, and the current rows of {@code stream}, into {@code rows}. */
-  void capture(CachedStream stream, WriteBatch rows) {
+  /**
+   * Encodes these changes, and the current rows of {@code stream}, into {@code rows}.
+   *
+   * @param attemptListener gets the undecided attempts of the changed producers
+   */
+  void capture(CachedStream stream, WriteBatch rows, Consumer<Attempt> attemptListener) {
     StreamState state = stream.getState();
     StreamId id = stream.getId();
     rows.putStream(stream.getHash(), state, stream.indexedDeadlineMs);
@@ -49,15 +57,21 @@ final class StreamChanges {
     if (state.exists() && !state.hasEnded()) {
       captureProducers(stream, id, rows);
     }
+    for (UnwrittenCommit commit : commits) {
+      rows.putCommit(id, commit.toRow());
+      rows.putRecords(id, commit.buffer.getAttemptNumber(), commit.buffer.captureRecords());
+    }
+    forEachProducer(producer -> producer.getAttempts().forEach(attemptListener));
     owner = null;
     otherProducers = null;
-    for (Commit commit : commits) {
-      rows.putCommit(id, commit.row());
+  }
+
+  private void forEachProducer(Consumer<ProducerState> action) {
+    if (owner != null) {
+      action.accept(owner);
     }
-    for (AttemptBuffer buffer : buffers) {
-      if (buffer.hasUncapturedRecords()) {
-        rows.putRecords(id, buffer.getAttemptNumber(), buffer.captureRecords());
-      }
+    if (otherProducers != null) {
+      otherProducers.values().forEach(action);
     }
   }
 
@@ -66,12 +80,7 @@ final class StreamChanges {
       evictedProducerRows = new HashMap<>();
       StreamCache.evictIdleProducers(stream);
     }
-    if (owner != null) {
-      captureProducer(stream, id, owner, rows);
-    }
-    if (otherProducers != null) {
-      otherProducers.values().forEach(producer -> captureProducer(stream, id, producer, rows));
-    }
+    forEachProducer(producer -> captureProducer(stream, id, producer, rows));
   }
 
   private void captureProducer(
@@ -101,7 +110,6 @@ final class StreamChanges {
   }
 
   void discardRecords() {
-    buffers.clear();
-    commits.clear();
+    commits = List.of();
   }
 }

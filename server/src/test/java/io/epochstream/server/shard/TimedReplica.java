@@ -48,7 +48,7 @@ final class TimedReplica implements EventLoop, ReplicaGroup, BlockingExecutor {
     ReplicaSettings defaults = ReplicaSettings.DEFAULT;
     ReplicaSettings settings =
         defaults
-            .withMemoryBudgetBytes(1L << 30)
+            .withMemoryBudgetBytes(2L << 30)
             .withWriteThresholds(
                 SHARD_COUNT * defaults.writeBatchBytes(), defaults.writeIntervalMs());
     var context =
