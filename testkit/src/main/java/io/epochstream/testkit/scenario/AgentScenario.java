@@ -45,14 +45,8 @@ public final class AgentScenario {
   private static final Sampler OFFLINE_MS = Sampler.ofUniform(0, 300);
   private static final long READER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final StepProfile PROFILE =
-      new StepProfile(
-          /* recordCount= */ Sampler.ofUniform(0, 10),
-          /* recordGapMs= */ Sampler.ofUniform(0, 30),
-          /* completeDelayMs= */ Sampler.ofUniform(0, 20),
-          RecordSource.ofRandomText(Sampler.ofUniform(60, 400), 0.5),
-          /* continueAsNewRate= */ 0.15,
-          /* closeRate= */ 0.03);
+  /** The size limit of records, unless the caller gives another. */
+  public static final int DEFAULT_MAX_RECORD_BYTES = 400;
 
   private static final FaultRates FAULTS =
       new FaultRates(
@@ -75,6 +69,7 @@ public final class AgentScenario {
 
   private final EventLoop loop;
   private final History history;
+  private final StepProfile profile;
   private final WorkflowEngine engine;
   private final ClusterChannel readerChannel;
   private final TailHub hub;
@@ -91,7 +86,16 @@ public final class AgentScenario {
       EventLoop loop,
       Supplier<? extends ClusterChannel> channelFactory,
       History history,
-      long seed) {
+      long seed,
+      int maxRecordBytes) {
+    profile =
+        new StepProfile(
+            /* recordCount= */ Sampler.ofUniform(0, 10),
+            /* recordGapMs= */ Sampler.ofUniform(0, 30),
+            /* completeDelayMs= */ Sampler.ofUniform(0, 20),
+            RecordSource.ofRandomText(Sampler.ofUniform(60, maxRecordBytes), 0.5),
+            /* continueAsNewRate= */ 0.15,
+            /* closeRate= */ 0.03);
     this.loop = loop;
     this.history = history;
     random = new SplittableRandom(seed);
@@ -121,8 +125,19 @@ public final class AgentScenario {
       History history,
       long seed,
       int agentCount) {
+    return start(loop, channelFactory, history, seed, agentCount, DEFAULT_MAX_RECORD_BYTES);
+  }
+
+  /** Starts agents whose records have up to {@code maxRecordBytes}. */
+  public static AgentScenario start(
+      EventLoop loop,
+      Supplier<? extends ClusterChannel> channelFactory,
+      History history,
+      long seed,
+      int agentCount,
+      int maxRecordBytes) {
     checkArgument(agentCount > 0, "agentCount must be positive: %s", agentCount);
-    AgentScenario scenario = new AgentScenario(loop, channelFactory, history, seed);
+    AgentScenario scenario = new AgentScenario(loop, channelFactory, history, seed, maxRecordBytes);
     long nowNanos = loop.nanoTime();
     for (int i = 0; i < agentCount; i++) {
       Agent agent = scenario.new Agent();
@@ -233,7 +248,7 @@ public final class AgentScenario {
       }
       engine.runStep(
           child != null && random.nextDouble() < CHILD_STEP_SHARE ? child : workflow,
-          PROFILE,
+          profile,
           timeNanos);
       if (readerRandom.nextDouble() < LATE_READER_RATE) {
         addLateReader();

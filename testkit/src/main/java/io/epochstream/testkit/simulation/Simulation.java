@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(6);
   private static final int MAX_AGENT_COUNT = 4;
+  private static final int BUSY_AGENT_COUNT = 24;
+  private static final int LARGE_RECORD_PERCENT = 15;
+  private static final int LARGE_RECORD_BYTES = 40_000;
 
   private Simulation() {}
 
@@ -94,9 +97,20 @@ public final class Simulation {
     SimulatedClient workers = cluster.addClient("workers");
     SimulatedClient writer = cluster.addClient("writer");
     SimulatedClient reader = cluster.addClient("reader");
-    int agentCount = cluster.scheduler.getRandom().nextInt(MAX_AGENT_COUNT) + 1;
+    // A few seeds reach the paths that only a high request or byte rate enables.
+    int loadDraw = cluster.scheduler.getRandom().nextInt(100);
+    int agentCount =
+        loadDraw == 0
+            ? BUSY_AGENT_COUNT
+            : cluster.scheduler.getRandom().nextInt(MAX_AGENT_COUNT) + 1;
+    // A node whose budget holds only a few records would be overloaded without any fault.
+boolean holdsLargeRecords = cluster.settings.node().replica().memoryBudgetBytes() > 25L * LARGE_RECORD_BYTES;
+int maxRecordBytes = holdsLargeRecords && loadDraw >= 100 - LARGE_RECORD_PERCENT
+            ? LARGE_RECORD_BYTES
+            : AgentScenario.DEFAULT_MAX_RECORD_BYTES;
     AgentScenario scenario =
-        AgentScenario.start(workers.loop, workers::openChannel, cluster.history, seed, agentCount);
+        AgentScenario.start(
+            workers.loop, workers::openChannel, cluster.history, seed, agentCount, maxRecordBytes);
     PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader, cluster.nodes);
     FaultInjector injector = new FaultInjector(cluster);
     injector.scheduleFaults();

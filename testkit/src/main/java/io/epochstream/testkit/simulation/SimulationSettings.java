@@ -1,5 +1,6 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.core.ShardSettings;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.placement.PlannerSettings;
 import io.epochstream.replication.ReplicationSettings;
@@ -39,12 +40,12 @@ record SimulationSettings(
         nodeCount,
         replicationFactor,
         random.nextInt(1, 4),
-        random.nextBoolean() ? drawControllerSettings(scheduler) : FIXED_PLACEMENT);
+        random.nextBoolean() ? drawControllerSettings(scheduler) : FIXED_PLACEMENT, random.nextInt(4) == 0 ? drawShardSettings(scheduler) : ShardSettings.DEFAULT);
   }
 
   static SimulationSettings drawSettings(
       Scheduler scheduler, int nodeCount, int replicationFactor, int shardCount) {
-    return drawSettings(scheduler, nodeCount, replicationFactor, shardCount, FIXED_PLACEMENT);
+    return drawSettings(scheduler, nodeCount, replicationFactor, shardCount, FIXED_PLACEMENT, ShardSettings.DEFAULT);
   }
 
   private static SimulationSettings drawSettings(
@@ -52,7 +53,7 @@ record SimulationSettings(
       int nodeCount,
       int replicationFactor,
       int shardCount,
-      ControllerSettings controller) {
+      ControllerSettings controller, ShardSettings shard) {
     long checkpointBytes = scheduler.drawLogUniform(1 << 10, 256 << 10);
     ReplicationSettings replication =
         ReplicationSettings.DEFAULTS.withLogLimits(
@@ -60,7 +61,7 @@ record SimulationSettings(
             scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes),
             scheduler.drawLogUniform(512, 64 << 10));
     ReplicaSettings replica =
-        ReplicaSettings.DEFAULT
+        ReplicaSettings.DEFAULT.withShardSettings(shard)
             .withMemoryBudgetBytes(scheduler.drawLogUniform(4 << 10, 4 << 20))
             .withWriteThresholds(
                 scheduler.drawLogUniform(256, 256 << 10), scheduler.drawLogUniform(20, 5_000));
@@ -93,7 +94,13 @@ record SimulationSettings(
         List.of());
   }
 
-  boolean changesPlacement() {
+  /** Attempts time out during faults, and tombstones fold into the purge horizon. */
+private static ShardSettings drawShardSettings(Scheduler scheduler) {
+ShardSettings defaults = ShardSettings.DEFAULT;
+return new ShardSettings(defaults.limits(), /* defaultAttemptTimeoutMs= */ scheduler.drawLogUniform(700, 5_000), defaults.retentionAfterCloseMs(), /* clockSkewMarginMs= */ 100, /* tombstoneGraceMs= */ scheduler.drawLogUniform(100, 5_000), defaults.maxFutureStartMs());
+}
+
+boolean changesPlacement() {
     return !node.controller().equals(FIXED_PLACEMENT);
   }
 }

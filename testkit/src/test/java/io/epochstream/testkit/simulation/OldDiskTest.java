@@ -3,17 +3,6 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.epochstream.client.cluster.ChannelOptions;
-import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.protocol.AttemptId;
-import io.epochstream.protocol.Command;
-import io.epochstream.protocol.ContentKind;
-import io.epochstream.protocol.Epoch;
-import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Query;
-import io.epochstream.protocol.RecordBatch;
-import io.epochstream.protocol.Request;
-import io.epochstream.protocol.Response;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.GroupStatus.Role;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
@@ -23,7 +12,6 @@ import org.junit.jupiter.api.Test;
 
 /** Scripts in which replica B returns with an old disk, each with and without a planted bug. */
 class OldDiskTest {
-  private static final String STREAM = "stream";
 
   /**
    * The tail offsets that a reader gets while A is cut off and after it returns, or -1 for none.
@@ -62,8 +50,8 @@ class OldDiskTest {
       SimulatedCluster cluster =
           new SimulatedCluster(
               scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
-      SimulatedClient client = cluster.addClient("client");
-      commitRecord(cluster, client, 1);
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
       cluster.runFor(Duration.ofSeconds(3));
       List<Integer> voters = getShardStatus(cluster.getNode(1)).membership().voters();
       SimulatedNode nodeA = cluster.getNode(voters.get(0));
@@ -86,7 +74,7 @@ class OldDiskTest {
                   && getShardStatus(nodeB).awaitedNodeIds().equals(List.of(nodeA.getId())));
       setDisconnected(cluster, nodeB, nodeC.getHost(), true);
       nodeA.getProcess().setPaused(false);
-      commitRecord(cluster, client, 2);
+      client.commitRecord(2);
 
       setIsolated(cluster, nodeA, true);
       setDisconnected(cluster, nodeB, nodeC.getHost(), false);
@@ -95,7 +83,7 @@ class OldDiskTest {
       nodeC.getProcess().setDiskStalled(false);
       cluster.runFor(Duration.ofSeconds(1));
       setIsolated(cluster, nodeA, false);
-      return readTailOffset(cluster, client);
+      return client.readTailOffset();
     }
   }
 
@@ -110,25 +98,25 @@ class OldDiskTest {
       SimulatedCluster cluster =
           new SimulatedCluster(
               scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
-      SimulatedClient client = cluster.addClient("client");
+      ScriptedClient client = new ScriptedClient(cluster);
       SimulatedNode nodeA = cluster.getNode(1);
       SimulatedNode nodeB = cluster.getNode(2);
       SimulatedNode nodeC = cluster.getNode(3);
-      commitRecord(cluster, client, 1);
+      client.commitRecord(1);
       cluster.runFor(Duration.ofSeconds(1));
       NodeStorage oldStorage = nodeB.getStorage().copy();
 
       setIsolated(cluster, nodeC, true);
-      commitRecord(cluster, client, 2);
+      client.commitRecord(2);
       // Frames that carry the commit must not reach C when it returns.
       cluster.network.resetConnections(nodeC.getHost(), 1);
       nodeB.replaceStorage(oldStorage);
       nodeB.start();
       setIsolated(cluster, nodeC, false);
       setIsolated(cluster, nodeA, true);
-      long withoutA = readTailOffset(cluster, client);
+      long withoutA = client.readTailOffset();
       setIsolated(cluster, nodeA, false);
-      return new TailOffsets(withoutA, withoutA < 0 ? readTailOffset(cluster, client) : -1);
+      return new TailOffsets(withoutA, withoutA < 0 ? client.readTailOffset() : -1);
     }
   }
 
@@ -142,42 +130,5 @@ class OldDiskTest {
       SimulatedCluster cluster, SimulatedNode node, String host, boolean disconnected) {
     cluster.network.getLink(node.getHost(), host).setConditions(disconnected ? 1 : 0, 0);
     cluster.network.getLink(host, node.getHost()).setConditions(disconnected ? 1 : 0, 0);
-  }
-
-  private static void commitRecord(SimulatedCluster cluster, SimulatedClient client, long task) {
-    AttemptId attempt =
-        new AttemptId(STREAM, AttemptId.DEFAULT_PRODUCER, new Epoch(1, task, 1), "writer");
-    sendRequest(
-        cluster,
-        client,
-        new Command.Open(
-            attempt,
-            client.loop.currentTimeMillis(),
-            List.of(),
-            0,
-            ContentKind.DEFAULT_CONTENT_TYPE,
-            ""));
-    sendRequest(cluster, client, new Command.Append(attempt, 0, RecordBatch.ofStrings("{}")));
-    sendRequest(cluster, client, new Command.Prepare(attempt, 1, false));
-    assertThat(sendRequest(cluster, client, new Command.Commit(attempt)))
-        .isEqualTo(new Response.Committed(task - 1, 1));
-  }
-
-  private static long readTailOffset(SimulatedCluster cluster, SimulatedClient client) {
-    Response response = sendRequest(cluster, client, new Query.Describe(STREAM));
-    if (response instanceof Response.Refused refused) {
-      assertThat(refused.code()).isEqualTo(ErrorCode.UNAVAILABLE);
-      return -1;
-    }
-    return ((Response.Described) response).stream().nextOffset();
-  }
-
-  private static Response sendRequest(
-      SimulatedCluster cluster, SimulatedClient client, Request request) {
-    ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
-    Response response =
-        cluster.awaitResult("a response", client.loop, callback -> channel.send(request, callback));
-    channel.close();
-    return response;
   }
 }
