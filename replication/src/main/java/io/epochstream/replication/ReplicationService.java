@@ -295,14 +295,19 @@ public final class ReplicationService {
     tickTimer = node.loop().schedule(FailureDetector.TICK_NANOS, this::tick);
     node.transport().tick();
     forEachReplica(Replica::tick);
+    updateIsolation();
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       forEachReplica(Replica::maintainPeers);
       checkpointer.maintainLog();
-      isolated =
-          !replicas.isEmpty() && replicas.values().stream().allMatch(Replica::isQuorumUnreachable);
+
       // A stalled node has failed, and must not slow the majority that replaces it.
       node.pressure().publishPressure(node.isDiskStalled() ? Pressure.NONE : pressureSource.get());
     }
+  }
+
+  private void updateIsolation() {
+    isolated =
+        !replicas.isEmpty() && replicas.values().stream().allMatch(Replica::isQuorumUnreachable);
   }
 
   /** Iterates over a copy, because a state machine may start or delete groups from a callback. */
@@ -327,6 +332,7 @@ public final class ReplicationService {
     @Override
     public void onSessionChange(int peerId) {
       forEachReplica(replica -> replica.onSessionChange(peerId));
+      updateIsolation();
     }
   }
 }

@@ -104,8 +104,10 @@ public final class Simulation {
             ? BUSY_AGENT_COUNT
             : cluster.scheduler.getRandom().nextInt(MAX_AGENT_COUNT) + 1;
     // A node whose budget holds only a few records would be overloaded without any fault.
-boolean holdsLargeRecords = cluster.settings.node().replica().memoryBudgetBytes() > 25L * LARGE_RECORD_BYTES;
-int maxRecordBytes = holdsLargeRecords && loadDraw >= 100 - LARGE_RECORD_PERCENT
+    boolean holdsLargeRecords =
+        cluster.settings.node().replica().memoryBudgetBytes() > 25L * LARGE_RECORD_BYTES;
+    int maxRecordBytes =
+        holdsLargeRecords && loadDraw >= 100 - LARGE_RECORD_PERCENT
             ? LARGE_RECORD_BYTES
             : AgentScenario.DEFAULT_MAX_RECORD_BYTES;
     AgentScenario scenario =

@@ -1,8 +1,8 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.core.ShardSettings;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.placement.PlannerSettings;
+import io.epochstream.core.ShardSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.shard.ReplicaSettings;
@@ -40,12 +40,19 @@ record SimulationSettings(
         nodeCount,
         replicationFactor,
         random.nextInt(1, 4),
-        random.nextBoolean() ? drawControllerSettings(scheduler) : FIXED_PLACEMENT, random.nextInt(4) == 0 ? drawShardSettings(scheduler) : ShardSettings.DEFAULT);
+        random.nextBoolean() ? drawControllerSettings(scheduler) : FIXED_PLACEMENT,
+        random.nextInt(4) == 0 ? drawShardSettings(scheduler) : ShardSettings.DEFAULT);
   }
 
   static SimulationSettings drawSettings(
       Scheduler scheduler, int nodeCount, int replicationFactor, int shardCount) {
-    return drawSettings(scheduler, nodeCount, replicationFactor, shardCount, FIXED_PLACEMENT, ShardSettings.DEFAULT);
+    return drawSettings(
+        scheduler,
+        nodeCount,
+        replicationFactor,
+        shardCount,
+        FIXED_PLACEMENT,
+        ShardSettings.DEFAULT);
   }
 
   private static SimulationSettings drawSettings(
@@ -53,7 +60,8 @@ record SimulationSettings(
       int nodeCount,
       int replicationFactor,
       int shardCount,
-      ControllerSettings controller, ShardSettings shard) {
+      ControllerSettings controller,
+      ShardSettings shard) {
     long checkpointBytes = scheduler.drawLogUniform(1 << 10, 256 << 10);
     ReplicationSettings replication =
         ReplicationSettings.DEFAULTS.withLogLimits(
@@ -61,7 +69,8 @@ record SimulationSettings(
             scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes),
             scheduler.drawLogUniform(512, 64 << 10));
     ReplicaSettings replica =
-        ReplicaSettings.DEFAULT.withShardSettings(shard)
+        ReplicaSettings.DEFAULT
+            .withShardSettings(shard)
             .withMemoryBudgetBytes(scheduler.drawLogUniform(4 << 10, 4 << 20))
             .withWriteThresholds(
                 scheduler.drawLogUniform(256, 256 << 10), scheduler.drawLogUniform(20, 5_000));
@@ -95,12 +104,18 @@ record SimulationSettings(
   }
 
   /** Attempts time out during faults, and tombstones fold into the purge horizon. */
-private static ShardSettings drawShardSettings(Scheduler scheduler) {
-ShardSettings defaults = ShardSettings.DEFAULT;
-return new ShardSettings(defaults.limits(), /* defaultAttemptTimeoutMs= */ scheduler.drawLogUniform(700, 5_000), defaults.retentionAfterCloseMs(), /* clockSkewMarginMs= */ 100, /* tombstoneGraceMs= */ scheduler.drawLogUniform(100, 5_000), defaults.maxFutureStartMs());
-}
+  private static ShardSettings drawShardSettings(Scheduler scheduler) {
+    ShardSettings defaults = ShardSettings.DEFAULT;
+    return new ShardSettings(
+        defaults.limits(),
+        /* defaultAttemptTimeoutMs= */ scheduler.drawLogUniform(700, 5_000),
+        defaults.retentionAfterCloseMs(),
+        /* clockSkewMarginMs= */ 100,
+        /* tombstoneGraceMs= */ scheduler.drawLogUniform(100, 5_000),
+        defaults.maxFutureStartMs());
+  }
 
-boolean changesPlacement() {
+  boolean changesPlacement() {
     return !node.controller().equals(FIXED_PLACEMENT);
   }
 }
