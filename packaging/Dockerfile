@@ -1,6 +1,6 @@
 # The build context is the unpacked server archive.
 FROM eclipse-temurin:21-jre
-RUN useradd --system --uid 10001 epochstream && install -d -o epochstream /var/lib/epochstream
+RUN useradd --uid 10001 epochstream && install -d -o epochstream /var/lib/epochstream
 COPY bin /opt/epochstream/bin
 COPY lib /opt/epochstream/lib
 COPY epochstream.jar LICENSE /opt/epochstream/
