@@ -22,6 +22,9 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -101,6 +104,8 @@ public final class PortListener implements AutoCloseable {
       TransportSecurity security,
       EndpointSelector selector)
       throws IOException {
+    // One task per accepted socket, so the descriptor limit bounds these queues.
+    Map<NettyEventLoop, Executor> httpExecutors = new HashMap<>();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop.getDelegate())
@@ -112,7 +117,9 @@ public final class PortListener implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new ProtocolDetector(security, selector));
+                    channel
+                        .pipeline()
+                        .addLast(new ProtocolDetector(security, selector, httpExecutors));
                   }
                 })
             .bind(address.getHost(), address.getPort())
@@ -137,11 +144,16 @@ public final class PortListener implements AutoCloseable {
   private static final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     private final TransportSecurity security;
     private final EndpointSelector selector;
+    private final Map<NettyEventLoop, Executor> httpExecutors;
     private final ByteBuf received = Unpooled.buffer(0);
     private @Nullable Future<?> timeout;
     private @Nullable Service service;
 
-    ProtocolDetector(TransportSecurity security, EndpointSelector selector) {
+    ProtocolDetector(
+        TransportSecurity security,
+        EndpointSelector selector,
+        Map<NettyEventLoop, Executor> httpExecutors) {
+      this.httpExecutors = httpExecutors;
       this.security = security;
       this.selector = selector;
     }
@@ -175,7 +187,13 @@ public final class PortListener implements AutoCloseable {
       Endpoint endpoint = selector.selectEndpoint(service);
       requireNonNull(timeout).cancel(false);
       channel.config().setAutoRead(false);
-      channel.deregister().addListener(future -> registerChannel(channel, endpoint));
+      Executor executor =
+          service == null
+              ? httpExecutors.computeIfAbsent(endpoint.loop(), PacedExecutor::new)
+              : endpoint.loop();
+      channel
+          .deregister()
+          .addListener(future -> executor.execute(() -> registerChannel(channel, endpoint)));
     }
 
     /** Returns whether the service is known and the other end may use it. */

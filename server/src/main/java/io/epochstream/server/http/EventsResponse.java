@@ -99,15 +99,20 @@ final class EventsResponse {
       exchange.sendEmpty(204);
     } else {
       exchange.setAbortHandler(refusal -> sendFailure(null, refusal));
+      exchange.admitAsTail();
     }
   }
 
   private void onStreamReady() {
     if (++readyCount == cursors.size()) {
-      writer.start(cursors);
-      writer.writeText("retry: " + RECONNECT_DELAY_MS + "\n");
+      startBody(cursors);
       writeId();
     }
+  }
+
+  private void startBody(List<TailCursor> readyCursors) {
+    writer.start(readyCursors);
+    writer.writeText("retry: " + RECONNECT_DELAY_MS + "\n");
   }
 
   private void writeId() {
@@ -123,7 +128,7 @@ final class EventsResponse {
         exchange.sendRefusal(refusal);
         return;
       }
-      writer.start(List.of());
+      startBody(List.of());
     }
     ObjectNode problem =
         JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal).put("stream", stream);

@@ -119,8 +119,7 @@ public final class HttpExchange {
   }
 
   /**
-   * Writes the headers of a 200 response of unknown length, without a flush, and frees the
-   * request's and the response's headers.
+   * Writes the headers of a 200 response of unknown length, without a flush, and frees them and the request's head.
    *
    * @return whether the caller must frame the body in chunks
    */
@@ -137,7 +136,7 @@ public final class HttpExchange {
         .write(
             new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders));
     responseHeaders.clear();
-    request.discardHeaders();
+    request.discardHead();
     return chunked;
   }
 
@@ -208,6 +207,11 @@ public final class HttpExchange {
     if (refusal != null) {
       throw new RefusalException(refusal);
     }
+  }
+
+  /** Marks this exchange as a tail, which an isolated node refuses or aborts. */
+  void admitAsTail() {
+    gateway.getIsolationGuard().admitTail(this);
   }
 
   /** Checks access, and passes the cluster's response or refusal to {@code callback}. */

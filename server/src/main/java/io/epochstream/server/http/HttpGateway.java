@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +31,7 @@ public final class HttpGateway {
   private final EventLoop loop;
   private final ClusterChannel channel;
   private final HttpSettings settings;
+  private final IsolationGuard isolationGuard;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private Access.Policy accessPolicy = (exchange, access) -> null;
@@ -40,6 +42,7 @@ public final class HttpGateway {
     this.loop = loop;
     this.channel = channel;
     this.settings = settings;
+    this.isolationGuard = new IsolationGuard(loop);
     TailHub hub = new TailHub(loop, channel);
     FlushScheduler flushScheduler = new FlushScheduler(loop, settings.maxProvisionalDelay());
     EventEncoder encoder = new EventEncoder(loop);
@@ -92,6 +95,11 @@ public final class HttpGateway {
     receiveBudget = budget;
   }
 
+  /** Refuses and ends tails while {@code check}, which is polled on the loop, returns true. */
+  public void setIsolationCheck(BooleanSupplier check) {
+    isolationGuard.setIsolationCheck(check);
+  }
+
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
     HttpConnection connection = new HttpConnection(this);
@@ -134,6 +142,10 @@ public final class HttpGateway {
 
   void removeConnection(HttpConnection connection) {
     connections.remove(connection);
+  }
+
+  IsolationGuard getIsolationGuard() {
+    return isolationGuard;
   }
 
   ReceiveBudget getReceiveBudget() {

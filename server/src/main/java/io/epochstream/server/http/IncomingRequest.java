@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The request of an {@link HttpExchange}. A getter that meets malformed input refuses the request.
  */
 public final class IncomingRequest {
+  private static final QueryStringDecoder DISCARDED_TARGET = new QueryStringDecoder("/");
+
   private final HttpRequest head;
-  private final QueryStringDecoder target;
+  private QueryStringDecoder target;
   private final ByteBuf body = Unpooled.buffer(0);
   private Response.@Nullable Refused refusal;
 
@@ -109,10 +111,11 @@ public final class IncomingRequest {
     body.writeBytes(content);
   }
 
-  /** Drops all headers but the one that decides whether the connection stays open. */
-  void discardHeaders() {
+  /** Drops the URL and all headers but the one that decides whether the connection stays open. */
+  void discardHead() {
+    target = DISCARDED_TARGET;
     boolean keepAlive = HttpUtil.isKeepAlive(head);
-    head.headers().clear();
+    head.setUri("/").headers().clear();
     HttpUtil.setKeepAlive(head, keepAlive);
   }
 

@@ -72,6 +72,10 @@ final class StreamReadEndpoint {
             exchange.getSettings().longPollTimeout().toMillis(),
             0,
             MAX_LONG_POLL_TIMEOUT_MS);
+    if (!mode.isEmpty()) {
+      exchange.checkAccess(new Access(Access.Action.READ, name));
+      exchange.admitAsTail();
+    }
     readPage(
         exchange,
         name,

@@ -48,6 +48,7 @@ final class StreamSseResponse implements TailListener {
 
   void start(TailHub hub, String name, TailPosition start) {
     exchange.checkAccess(new Access(Access.Action.READ, name));
+    exchange.admitAsTail();
     cursor = hub.openCursor(name, TailView.COMMITTED, start, this);
     cursor.pause();
     exchange.cancelOnFinish(cursor);

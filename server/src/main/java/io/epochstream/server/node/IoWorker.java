@@ -65,6 +65,7 @@ final class IoWorker implements AutoCloseable {
     channel = new RoutingChannel(loop, network, List.of(ownAddress), GATEWAY_OPTIONS);
     gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
     gateway.setReceiveBudget(security.getBodyBudget());
+    gateway.setIsolationCheck(node.getReplication()::isIsolated);
     gateway.setAccessPolicy(security.createHttpPolicy());
     gateway.addRoute(
         HttpMethod.GET,

@@ -187,6 +187,44 @@ class HttpConnectionTest {
     assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/events?stream=s",
+    "/v1/stream/s?offset=-1&live=sse",
+    "/v1/stream/s?offset=-1&live=long-poll"
+  })
+  void isolatedNodeRefusesNewAndStartingTails(String target) {
+    String request = "GET " + target + " HTTP/1.1\r\n\r\n";
+    assertThat(sendText(request)).isEmpty();
+    gateway.setIsolationCheck(() -> true);
+    advancePolls(1);
+
+    assertThat(readText()).startsWith("HTTP/1.1 503");
+    assertThat(sendText(request)).startsWith("HTTP/1.1 503");
+    assertThat(cluster.subscribers).isEmpty();
+  }
+
+  @Test
+  void establishedTailSurvivesOnlyAShortIsolation() {
+    openTail();
+    advancePolls(20);
+    for (boolean isolated : List.of(true, false, true, false)) {
+      gateway.setIsolationCheck(() -> isolated);
+      advancePolls(4);
+    }
+    assertThat(readText()).isEmpty();
+
+    gateway.setIsolationCheck(() -> true);
+    advancePolls(45);
+    assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
+  }
+
+  private void advancePolls(int count) {
+    for (int i = 0; i < count; i++) {
+      cluster.advanceTime(Duration.ofMillis(50));
+    }
+  }
+
   @Test
   void shutdownEndsATail() {
     openTail();
