@@ -1,0 +1,117 @@
+package io.epochstream.bench.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import io.epochstream.client.EpochStreamClient;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.List;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** A running cluster without credentials, whose benchmark streams hold numbered records. */
+final class BenchmarkCluster implements AutoCloseable {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final String PADDING = "x".repeat(104);
+  private static final String DATA_PREFIX = "data: ";
+
+  private final List<String> urls;
+  private final EpochStreamClient client;
+
+  BenchmarkCluster(String commaSeparatedUrls) {
+    // By default, HttpURLConnection keeps only five idle connections per node.
+    System.setProperty("http.maxConnections", "10000");
+    urls = Splitter.on(',').splitToList(commaSeparatedUrls);
+    client = EpochStreamClient.builder().urls(urls).build();
+  }
+
+  static String createRecord(long offset) {
+    return "\"" + offset + PADDING + "\"";
+  }
+
+  EpochStreamClient getClient() {
+    return client;
+  }
+
+  String getUrl(int nodeIndex) {
+    return urls.get(nodeIndex % urls.size());
+  }
+
+  double getServerCpuSeconds() throws IOException {
+    double seconds = 0;
+    for (int index = 0; index < urls.size(); index++) {
+      seconds += readJson(createRequest(index, "/v1/node/usage")).get("cpuSeconds").asDouble();
+    }
+    return seconds;
+  }
+
+  void postOperation(int nodeIndex, String operation, String body) throws IOException {
+    HttpURLConnection request = createRequest(nodeIndex, "/v1/attempts/" + operation);
+    request.setDoOutput(true);
+    request.setRequestProperty("Content-Type", "application/json");
+    request.getOutputStream().write(body.getBytes(UTF_8));
+    readJson(request);
+  }
+
+  /** Reads a closed stream with plain GETs, and checks each record. */
+  void checkPages(String stream, long expectedCount) throws IOException {
+    long offset = 0;
+    String token = "-1";
+    HttpURLConnection request;
+    do {
+      request = createRequest(0, "/v1/stream/" + stream + "?offset=" + token);
+      offset = checkRecords(readJson(request), offset);
+      token = request.getHeaderField("Stream-Next-Offset");
+    } while (request.getHeaderField("Stream-Up-To-Date") == null);
+    checkCount(stream, offset, expectedCount);
+  }
+
+  /** Reads a closed stream as events, and checks each record. */
+  void checkEvents(String stream, long expectedCount) throws IOException {
+    long offset = 0;
+    InputStream body = createRequest(0, "/v1/events?stream=" + stream).getInputStream();
+    try (var lines = new BufferedReader(new InputStreamReader(body, UTF_8))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        if (line.startsWith(DATA_PREFIX)) {
+          offset = checkRecords(MAPPER.readTree(line.substring(DATA_PREFIX.length())).path("records"), offset);
+        }
+      }
+    }
+    checkCount(stream, offset, expectedCount);
+  }
+
+  /** Returns the offset after {@code records}. */
+  private static long checkRecords(JsonNode records, long firstOffset) {
+    long offset = firstOffset;
+    for (JsonNode record : records) {
+      checkState(record.asText().equals(offset + PADDING), "offset %s holds %s", offset, record);
+      offset++;
+    }
+    return offset;
+  }
+
+  private static void checkCount(String stream, long count, long expectedCount) {
+    checkState(count == expectedCount, "%s has %s records, expected %s", stream, count, expectedCount);
+  }
+
+  private HttpURLConnection createRequest(int nodeIndex, String path) throws IOException {
+    return (HttpURLConnection) URI.create(getUrl(nodeIndex) + path).toURL().openConnection(Proxy.NO_PROXY);
+  }
+
+  private static JsonNode readJson(HttpURLConnection request) throws IOException {
+    try (InputStream body = request.getInputStream()) {
+      return MAPPER.readTree(body.readAllBytes());
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}
