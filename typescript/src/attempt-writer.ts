@@ -1,3 +1,4 @@
+import { type AppendBatcher, MAX_BATCH_LENGTH } from "./append-batcher.js";
 import { EpochStreamError } from "./error.js";
 import type { AttemptId, Epoch } from "./events.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
@@ -31,15 +32,13 @@ export interface AttemptOptions {
   getOutcome?: (attempt: PreparedAttempt) => Outcome | Promise<Outcome>;
 }
 
-/** In UTF-16 code units, each at most 3 bytes, so a batch stays far below the request limit. */
-const MAX_BATCH_LENGTH = 1 << 19;
-
 /**
  * Writes one attempt. One append request is in flight at a time, and carries the records that
  * accumulated during the previous one. After an append fails, `append`, `flush` and `prepare` reject.
  */
 export class AttemptWriter<T = unknown> {
   readonly #pool: NodePool;
+  readonly #batcher: AppendBatcher;
   readonly #options: AttemptOptions;
   readonly #identity: Pick<AttemptOptions, "stream" | "producer" | "epoch"> & { writer: string };
   /** The last batch, as long as it can take more records. */
@@ -50,16 +49,21 @@ export class AttemptWriter<T = unknown> {
   #recordCount = 0;
   #state: "open" | "failed" | "sealed" = "open";
 
-  private constructor(pool: NodePool, options: AttemptOptions) {
+  private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
     this.#pool = pool;
+    this.#batcher = batcher;
     this.#options = options;
     // Browsers have crypto.randomUUID only in secure contexts.
     const writer = crypto.getRandomValues(new Uint32Array(4)).join("-");
     this.#identity = { stream: options.stream, producer: options.producer, epoch: options.epoch, writer };
   }
 
-  static async openAttempt<T>(pool: NodePool, options: AttemptOptions): Promise<AttemptWriter<T>> {
-    const writer = new AttemptWriter<T>(pool, options);
+  static async openAttempt<T>(
+    pool: NodePool,
+    batcher: AppendBatcher,
+    options: AttemptOptions,
+  ): Promise<AttemptWriter<T>> {
+    const writer = new AttemptWriter<T>(pool, batcher, options);
     await writer.#sendOperation("open", options);
     return writer;
   }
@@ -135,7 +139,7 @@ export class AttemptWriter<T = unknown> {
       if (this.#openBatch === batch) {
         this.#openBatch = undefined;
       }
-      await this.#pool.postJson("/v1/attempts/append", `{${fields},"records":[${batch.records.join(",")}]}`);
+      await this.#batcher.sendAppend(`${fields},"records":[${batch.records.join(",")}]`);
       this.#unacknowledgedLength -= batch.length;
     });
     this.#lastRequest.catch(() => (this.#state = "failed"));

@@ -1,3 +1,4 @@
+import { AppendBatcher } from "./append-batcher.js";
 import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 import type { StreamEvent } from "./events.js";
 import { type ClientOptions, NodePool } from "./node-pool.js";
@@ -6,14 +7,16 @@ import { readEvents, type ReadOptions } from "./reader.js";
 /** Writes and reads streams over HTTP. It holds no connection of its own, so it needs no closing. */
 export class EpochStreamClient {
   readonly #pool: NodePool;
+  readonly #batcher: AppendBatcher;
 
   constructor(options: ClientOptions) {
     this.#pool = new NodePool(options);
+    this.#batcher = new AppendBatcher(this.#pool);
   }
 
   /** Opens an attempt, which fences its predecessors. Rejects with `FENCED` if a newer one has opened. */
   openAttempt<T = unknown>(options: AttemptOptions): Promise<AttemptWriter<T>> {
-    return AttemptWriter.openAttempt(this.#pool, options);
+    return AttemptWriter.openAttempt(this.#pool, this.#batcher, options);
   }
 
   /**

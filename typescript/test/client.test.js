@@ -1,5 +1,5 @@
 import { setTimeout } from "node:timers/promises";
-import { describe, expect, inject, test } from "vitest";
+import { describe, expect, inject, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 import { splitBytes, startProxy } from "./support/proxy.js";
 import { appendRecords, commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
@@ -22,6 +22,33 @@ describe("the writer", () => {
     await expect(zombie.flush()).rejects.toMatchObject({ code: "FENCED" });
     await expect(zombie.append("later")).rejects.toMatchObject({ code: "FENCED" });
     await expect(zombie.prepare()).rejects.toMatchObject({ code: "FENCED" });
+  });
+
+  test.each([
+    ["is fenced", "FENCED", "late"],
+    [
+      "makes the node refuse their request",
+      "LIMIT_EXCEEDED",
+      JSON.parse("[".repeat(1100) + "]".repeat(1100)),
+    ],
+  ])("shares requests among attempts, also if one %s", async (_, code, record) => {
+    const streams = Array.from({ length: 20 }, (_, index) => `writer/shared/${code}/${index}`);
+    const writers = await Promise.all(streams.map((stream) => stageRecords(client, stream, [0, 1, 1], [])));
+    const [failing] = writers.splice(10, 1);
+    await stageRecords(client, streams.splice(10, 1)[0], [0, 1, 2], []);
+    // With a stopped clock, all appends but the first wait for the batch timer.
+    const clock = vi.spyOn(performance, "now").mockReturnValue(performance.now());
+    const requests = vi.spyOn(globalThis, "fetch");
+    await Promise.all([...writers.map((writer, index) => writer.append(index)), failing.append(record)]);
+    await expect(failing.flush()).rejects.toMatchObject({ code });
+    clock.mockRestore();
+    expect(requests.mock.calls.filter(([url]) => url.endsWith("/batch"))).toHaveLength(1);
+    requests.mockRestore();
+    for (const [index, writer] of writers.entries()) {
+      await writer.prepare({ close: true });
+      await writer.commit();
+      expect(await startReader(client, streams[index]).finished).toEqual([index]);
+    }
   });
 
   test("stores each record once when the first reply to every request is lost", async () => {

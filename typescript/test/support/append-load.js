@@ -7,7 +7,11 @@ const [writerCount, recordCount, gapMs] = numbers.map(Number);
 const client = new EpochStreamClient({ urls: url });
 
 async function writeStream(index) {
-  const writer = await client.openAttempt({ stream: prefix + index, epoch: [0, 1, 1], startedAtMs: Date.now() });
+  const writer = await client.openAttempt({
+    stream: prefix + index,
+    epoch: [0, 1, 1],
+    startedAtMs: Date.now(),
+  });
   const startMs = performance.now() + Math.random() * gapMs;
   for (let sequence = 0; sequence < recordCount; sequence++) {
     await setTimeout(Math.max(0, startMs + sequence * gapMs - performance.now()));
