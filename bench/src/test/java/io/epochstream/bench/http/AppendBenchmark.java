@@ -1,30 +1,29 @@
 package io.epochstream.bench.http;
-import java.util.concurrent.ThreadLocalRandom;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.protocol.Epoch;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static com.google.common.base.Preconditions.checkState;
 
 /**
  * Compares the CPU time of appends by transport, on a running cluster. Each writer appends a record
  * of 110 bytes every 20 ms, and all records are read back.
  *
  * <p>Arguments: the URLs of all nodes, and then runs such as {@code binary:40}, {@code http:400} or
- * {@code typescript:400}, where the number counts writers. {@code http} sends one request per record.
- * {@code typescript} needs the built package in the working directory's {@code typescript/}.
+ * {@code typescript:400}, where the number counts writers. {@code http} sends one request per
+ * record. {@code typescript} needs the built package in the working directory's {@code
+ * typescript/}.
  */
 final class AppendBenchmark {
   private static final int RECORD_COUNT = 250;
@@ -65,17 +64,23 @@ final class AppendBenchmark {
       cluster.checkPages(prefix + index, RECORD_COUNT);
     }
     int appendCount = writerCount * RECORD_COUNT;
-    System.out.printf("%s, %d writers: %.1f s for a 5 s schedule, %.0f us of server CPU per append%n",
+    System.out.printf(
+        "%s, %d writers: %.1f s for a 5 s schedule, %.0f us of server CPU per append%n",
         transport, writerCount, seconds, cpuSeconds * 1e6 / appendCount);
   }
 
   private static void runWriters(String prefix, int writerCount, Writer writer) throws Exception {
     ExecutorService threads = Executors.newCachedThreadPool();
     List<Future<?>> results = new ArrayList<>();
-    IntStream.range(0, writerCount).forEach(index -> results.add(threads.submit(() -> {
-      writer.writeStream(prefix + index, index);
-      return null;
-    })));
+    IntStream.range(0, writerCount)
+        .forEach(
+            index ->
+                results.add(
+                    threads.submit(
+                        () -> {
+                          writer.writeStream(prefix + index, index);
+                          return null;
+                        })));
     threads.shutdown();
     for (Future<?> result : results) {
       result.get();
@@ -83,7 +88,8 @@ final class AppendBenchmark {
   }
 
   private void writeBinary(String stream) {
-    AttemptWriter writer = cluster.getClient().openAttempt(stream, new Epoch(0, 1, 1), Instant.now());
+    AttemptWriter writer =
+        cluster.getClient().openAttempt(stream, new Epoch(0, 1, 1), Instant.now());
     long startNanos = chooseStartNanos();
     for (int sequence = 0; sequence < RECORD_COUNT; sequence++) {
       waitForRecord(startNanos, sequence);
@@ -95,28 +101,38 @@ final class AppendBenchmark {
 
   private void writeHttp(String stream, int nodeIndex) throws IOException {
     String attempt = "{\"stream\":\"" + stream + "\",\"epoch\":[0,1,1],\"writer\":\"w\"";
-    cluster.postOperation(nodeIndex, "open", attempt + ",\"startedAtMs\":" + System.currentTimeMillis() + "}");
+    cluster.postOperation(
+        nodeIndex, "open", attempt + ",\"startedAtMs\":" + System.currentTimeMillis() + "}");
     long startNanos = chooseStartNanos();
     for (int sequence = 0; sequence < RECORD_COUNT; sequence++) {
       waitForRecord(startNanos, sequence);
       String record = BenchmarkCluster.createRecord(sequence);
-      cluster.postOperation(nodeIndex, "append", attempt + ",\"sequence\":" + sequence + ",\"records\":[" + record + "]}");
+      cluster.postOperation(
+          nodeIndex,
+          "append",
+          attempt + ",\"sequence\":" + sequence + ",\"records\":[" + record + "]}");
     }
-    cluster.postOperation(nodeIndex, "prepare", attempt + ",\"close\":true,\"recordCount\":" + RECORD_COUNT + "}");
+    cluster.postOperation(
+        nodeIndex, "prepare", attempt + ",\"close\":true,\"recordCount\":" + RECORD_COUNT + "}");
     cluster.postOperation(nodeIndex, "commit", attempt + "}");
   }
 
   private static long chooseStartNanos() {
-    return System.nanoTime() + ThreadLocalRandom.current().nextLong(TimeUnit.MILLISECONDS.toNanos(RECORD_GAP_MS));
+    return System.nanoTime()
+        + ThreadLocalRandom.current().nextLong(TimeUnit.MILLISECONDS.toNanos(RECORD_GAP_MS));
   }
 
   private static void waitForRecord(long startNanos, long sequence) {
-    LockSupport.parkNanos(startNanos + TimeUnit.MILLISECONDS.toNanos(sequence * RECORD_GAP_MS) - System.nanoTime());
+    LockSupport.parkNanos(
+        startNanos + TimeUnit.MILLISECONDS.toNanos(sequence * RECORD_GAP_MS) - System.nanoTime());
   }
 
   private void runTypeScript(String prefix, int writerCount) throws Exception {
-    List<String> command = new ArrayList<>(List.of("node", "typescript/test/support/append-load.js", cluster.getUrl(0), prefix));
-    IntStream.of(writerCount, RECORD_COUNT, RECORD_GAP_MS).forEach(value -> command.add(Integer.toString(value)));
+    List<String> command =
+        new ArrayList<>(
+            List.of("node", "typescript/test/support/append-load.js", cluster.getUrl(0), prefix));
+    IntStream.of(writerCount, RECORD_COUNT, RECORD_GAP_MS)
+        .forEach(value -> command.add(Integer.toString(value)));
     int exitCode = new ProcessBuilder(command).inheritIO().start().waitFor();
     checkState(exitCode == 0, "%s exited with %s", command, exitCode);
   }

@@ -1,5 +1,8 @@
 package io.epochstream.bench.http;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
@@ -12,8 +15,6 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.List;
-import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** A running cluster without credentials, whose benchmark streams hold numbered records. */
 final class BenchmarkCluster implements AutoCloseable {
@@ -79,7 +80,9 @@ final class BenchmarkCluster implements AutoCloseable {
     try (var lines = new BufferedReader(new InputStreamReader(body, UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         if (line.startsWith(DATA_PREFIX)) {
-          offset = checkRecords(MAPPER.readTree(line.substring(DATA_PREFIX.length())).path("records"), offset);
+          offset =
+              checkRecords(
+                  MAPPER.readTree(line.substring(DATA_PREFIX.length())).path("records"), offset);
         }
       }
     }
@@ -97,11 +100,13 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   private static void checkCount(String stream, long count, long expectedCount) {
-    checkState(count == expectedCount, "%s has %s records, expected %s", stream, count, expectedCount);
+    checkState(
+        count == expectedCount, "%s has %s records, expected %s", stream, count, expectedCount);
   }
 
   private HttpURLConnection createRequest(int nodeIndex, String path) throws IOException {
-    return (HttpURLConnection) URI.create(getUrl(nodeIndex) + path).toURL().openConnection(Proxy.NO_PROXY);
+    return (HttpURLConnection)
+        URI.create(getUrl(nodeIndex) + path).toURL().openConnection(Proxy.NO_PROXY);
   }
 
   private static JsonNode readJson(HttpURLConnection request) throws IOException {

@@ -17,7 +17,8 @@ import java.util.stream.LongStream;
 /**
  * Times reading a history over {@code /v1/events} and plain GETs, on a running cluster.
  *
- * <p>Arguments: the URLs of all nodes, the records per attempt, and then each history's record count.
+ * <p>Arguments: the URLs of all nodes, the records per attempt, and then each history's record
+ * count.
  */
 final class CatchUpBenchmark {
   private static final int READ_COUNT = 3;
@@ -43,24 +44,37 @@ final class CatchUpBenchmark {
           eventsMs.add(TimeUnit.NANOSECONDS.toMillis(middleNanos - startNanos));
           pagesMs.add(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - middleNanos));
         }
-        System.out.printf("%d records: events %s ms, plain reads %s ms%n", recordCount, eventsMs, pagesMs);
+        System.out.printf(
+            "%d records: events %s ms, plain reads %s ms%n", recordCount, eventsMs, pagesMs);
       }
     }
   }
 
-  private static void writeHistory(BenchmarkCluster cluster, String stream, int recordCount, int recordsPerAttempt) {
+  private static void writeHistory(
+      BenchmarkCluster cluster, String stream, int recordCount, int recordsPerAttempt) {
     StreamAdmin admin = cluster.getClient().getAdmin();
     List<CompletableFuture<Response>> responses = new ArrayList<>();
     for (int offset = 0; offset < recordCount; offset += recordsPerAttempt) {
       int endOffset = Math.min(offset + recordsPerAttempt, recordCount);
-      AttemptId attempt = new AttemptId(stream, AttemptId.DEFAULT_PRODUCER, new Epoch(0, offset, 1), "w");
-      RecordBatch records = RecordBatch.ofStrings(LongStream.range(offset, endOffset).mapToObj(BenchmarkCluster::createRecord).toArray(String[]::new));
+      AttemptId attempt =
+          new AttemptId(stream, AttemptId.DEFAULT_PRODUCER, new Epoch(0, offset, 1), "w");
+      RecordBatch records =
+          RecordBatch.ofStrings(
+              LongStream.range(offset, endOffset)
+                  .mapToObj(BenchmarkCluster::createRecord)
+                  .toArray(String[]::new));
       List.of(
-          new Command.Open(attempt, System.currentTimeMillis(), List.of(), 0, ContentKind.DEFAULT_CONTENT_TYPE, ""),
-          new Command.Append(attempt, 0, records),
-          new Command.Prepare(attempt, records.getRecordCount(), endOffset == recordCount),
-          new Command.Commit(attempt))
-        .forEach(command -> responses.add(admin.sendRequest(command, Response.class)));
+              new Command.Open(
+                  attempt,
+                  System.currentTimeMillis(),
+                  List.of(),
+                  0,
+                  ContentKind.DEFAULT_CONTENT_TYPE,
+                  ""),
+              new Command.Append(attempt, 0, records),
+              new Command.Prepare(attempt, records.getRecordCount(), endOffset == recordCount),
+              new Command.Commit(attempt))
+          .forEach(command -> responses.add(admin.sendRequest(command, Response.class)));
       if (endOffset % MAX_RECORDS_IN_FLIGHT < recordsPerAttempt || endOffset == recordCount) {
         responses.forEach(CompletableFuture::join);
         responses.clear();

@@ -119,7 +119,8 @@ public final class HttpExchange {
   }
 
   /**
-   * Writes the headers of a 200 response of unknown length, without a flush, and frees them and the request's head.
+   * Writes the headers of a 200 response of unknown length, without a flush, and frees them and the
+   * request's head.
    *
    * @return whether the caller must frame the body in chunks
    */
