@@ -15,6 +15,8 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -292,6 +294,65 @@ class HttpConnectionTest {
 
     cluster.advanceTime(Duration.ofSeconds(1));
     assertThat(stageRecords(subscriber, 1)).contains("event: provisional");
+  }
+
+  @Test
+  void commitOvertakesTheFanOutOfAnotherStream() {
+    List<String> writtenStreams = new ArrayList<>();
+    for (int i = 0; i <= 200; i++) {
+      String stream = i < 200 ? "popular" : "ordinary";
+      EmbeddedChannel reader =
+          new EmbeddedChannel(
+              new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void flush(ChannelHandlerContext context) {
+                  writtenStreams.add(stream);
+                  context.flush();
+                }
+              });
+      gateway.installHandlers(reader.pipeline());
+      reader.writeInbound(
+          Unpooled.copiedBuffer("GET /v1/events?stream=" + stream + " HTTP/1.1\r\n\r\n", UTF_8));
+      cluster.sendResponse(new Response.Described(STREAM));
+    }
+    cluster.subscribers.forEach(
+        feed -> feed.onChange(new StreamChange.Snapshot(STREAM, List.of())));
+    cluster.runTasks();
+    writtenStreams.clear();
+
+    cluster.subscribers.forEach(
+        feed ->
+            feed.onChange(
+                new StreamChange.Committed("workflow", EPOCH, 0, 1, RecordBatch.ofStrings("1"))));
+    cluster.runTasks();
+
+    assertThat(writtenStreams).hasSize(201);
+    assertThat(writtenStreams.subList(0, 20)).contains("ordinary");
+  }
+
+  @Test
+  void blockedSocketHoldsOneChunkAndStillGetsTheEndOfItsResponse() {
+    ClusterChannel.Subscriber subscriber = openTail();
+    socket
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    String record = '"' + "z".repeat(1 << 20) + '"';
+    subscriber.onChange(
+        new StreamChange.Committed("workflow", EPOCH, 0, 1, RecordBatch.ofStrings(record)));
+    subscriber.onFailure(NO_LEADER);
+    assertThat(readText()).isEmpty();
+    assertThat(socket.bytesBeforeWritable()).isLessThan(FlushScheduler.MAX_WRITE_BYTES);
+
+    socket.pipeline().removeFirst();
+    socket.flush();
+    String text = readText();
+    assertThat(text.chars().filter(character -> character == 'z').count()).isEqualTo(1 << 20);
+    assertThat(text.substring(1 << 20)).contains("event: failure").endsWith("\r\n0\r\n\r\n");
+    assertThat(sendText("GET /missing HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
   }
 
   /** Stages records one at a time, and returns what the last one caused to be written. */
