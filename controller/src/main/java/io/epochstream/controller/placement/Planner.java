@@ -228,9 +228,13 @@ public final class Planner {
   }
 
   private void trackNode(PlacedNode node) {
-    placement.refreshNode(node);
     addresses.add(node.info.address());
     unissuedNodes.add(node);
+    replanNode(node);
+  }
+
+  private void replanNode(PlacedNode node) {
+    placement.refreshNode(node);
     if (unplannedNodes.isEmpty()) {
       firstChangeNanos = nowNanos;
     }
@@ -255,7 +259,7 @@ public final class Planner {
         return;
       }
       oldest.getKey().expired = true;
-      trackNode(oldest.getKey());
+      replanNode(oldest.getKey());
     }
   }
 

@@ -76,6 +76,8 @@ final class Splitter {
     List<PlacedShard> due =
         placement.nodesByLeaderLoad.descendingSet().stream()
             .takeWhile(node -> (double) node.leaderLoad > MAX_LEADER_IMBALANCE * meanLoad)
+            // These splits are optional, so they do not compete with a move.
+            .filter(node -> node.shards.stream().allMatch(this::hasFulfilledPlan))
             .flatMap(
                 node ->
                     node.shards.stream()
@@ -117,8 +119,11 @@ final class Splitter {
   }
 
   private boolean canSplit(PlacedShard shard) {
-    return shard.endHash - shard.startHash > 1
-        && shard.toPlan(Version.INITIAL).isFulfilledBy(map.findShard(shard.id));
+    return shard.endHash - shard.startHash > 1 && hasFulfilledPlan(shard);
+  }
+
+  private boolean hasFulfilledPlan(PlacedShard shard) {
+    return shard.toPlan(Version.INITIAL).isFulfilledBy(map.findShard(shard.id));
   }
 
   private void splitShard(PlacedShard shard, long halfWeight) {
