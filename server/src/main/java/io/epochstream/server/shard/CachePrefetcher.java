@@ -88,6 +88,11 @@ public final class CachePrefetcher {
     checksum += loadStreamState();
   }
 
+  void loadCachedStreams(List<CachedStream> cachedStreams) {
+    streams.addAll(cachedStreams);
+    checksum = loadStreamState();
+  }
+
   /** Loads the state and the sealed changes of {@code sealedStreams}. */
   void loadSealedChanges(List<CachedStream> sealedStreams) {
     streams.addAll(sealedStreams);

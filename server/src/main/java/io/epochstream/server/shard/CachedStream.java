@@ -55,6 +55,9 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   long lastUseMs;
   long accountedBytes;
 
+  /** Whether a producer row was loaded since eviction last considered the stream. */
+  boolean hasLoadedProducer;
+
   /** Rises when a producer row that is being read may have become stale. */
   int producerGeneration;
 

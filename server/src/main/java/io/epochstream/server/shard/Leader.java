@@ -91,6 +91,7 @@ final class Leader {
   void close() {
     closed = true;
     readExecutor.close();
+    queryHandler.close();
     state.cache.discardLeaderState();
     proposer.close();
     pendingRequests.close();

@@ -34,6 +34,7 @@ final class QueryHandler {
   private final AppliedState state;
   private final KeyValueStore store;
   private final BlockingExecutor readExecutor;
+  private final SlicedIteration slices;
   private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
   private int runningReadCount;
 
@@ -41,6 +42,7 @@ final class QueryHandler {
     this.state = state;
     this.store = state.context.store;
     this.readExecutor = readExecutor;
+    slices = new SlicedIteration(state.context.loop);
   }
 
   /** {@code stream} must stay pinned until {@code callback} has run. */
@@ -63,12 +65,28 @@ final class QueryHandler {
               ErrorCode.INVALID_REQUEST, "the cursor does not come from an earlier page"));
       return;
     }
-    queueRead(
+    queueRead(() -> scanPage(query, callback));
+  }
+
+  void close() {
+    slices.close();
+  }
+
+  /**
+   * Lists each stream as of some time after this call: from the store if that has all its changes
+   * now, and otherwise from memory.
+   */
+  private void scanPage(Query.ScanQuery query, Consumer<Response> callback) {
+    ListingScan<?> scan = Listings.createScan(state.route, query, state.clock.getTimeMs());
+    runningReadCount++;
+    slices.forEachSlice(
+        state.writer.listUnwrittenStreams(),
+        streams -> {
+          state.context.prefetcher.loadCachedStreams(streams);
+          streams.forEach(stream -> scan.addUnwrittenStream(stream.getHash(), stream.getState()));
+        },
         () -> {
-          ListingScan<?> scan = Listings.createScan(state.route, query, state.clock.getTimeMs());
-          for (CachedStream stream : state.writer.getUnwrittenStreams()) {
-            scan.addUnwrittenStream(stream.getHash(), stream.getState());
-          }
+          runningReadCount--;
           submitRead(() -> scan.readPage(store), callback);
         });
   }

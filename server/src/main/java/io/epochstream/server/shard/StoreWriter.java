@@ -2,7 +2,6 @@ package io.epochstream.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamState;
@@ -13,7 +12,6 @@ import io.epochstream.server.shard.store.StreamId;
 import io.epochstream.server.shard.store.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * stores the batch. At most one batch is sealed at a time.
  */
 final class StoreWriter {
-  private static final int STREAMS_PER_TASK = 128;
 
   /** The heap that a changed stream takes, beyond its cached state, until it is written. */
   private static final int CHANGED_STREAM_BYTES = 256;
@@ -38,6 +35,7 @@ final class StoreWriter {
   private final StreamCache cache;
   private final Subscriptions subscriptions;
   private final ScopedExecutor writeExecutor;
+  private final SlicedIteration slices;
   private final Reclaimer reclaimer;
   private final MemoryAccount openMemory;
   private final MemoryAccount sealedMemory;
@@ -47,7 +45,6 @@ final class StoreWriter {
   private long appliedIndex;
   private long sealedIndex;
   private boolean insideEntry;
-  private boolean closed;
 
   /** The earliest deadline of the streams written since {@link #pollEarliestWrittenDeadlineMs}. */
   private long earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
@@ -80,6 +77,7 @@ final class StoreWriter {
     this.shard = row.state();
     this.cache = cache;
     this.subscriptions = subscriptions;
+    slices = new SlicedIteration(context.loop);
     writeExecutor = new ScopedExecutor(context.writeExecutor);
     reclaimer =
         new Reclaimer(context.store, route, writeExecutor, () -> earliestWrittenDeadlineMs = 0);
@@ -96,7 +94,7 @@ final class StoreWriter {
   }
 
   void close() {
-    closed = true;
+    slices.close();
     writeExecutor.close();
     openMemory.releaseAll();
     sealedMemory.releaseAll();
@@ -154,10 +152,12 @@ final class StoreWriter {
   }
 
   /** Returns the streams whose stored rows may be stale. A stream may occur twice. */
-  Iterable<CachedStream> getUnwrittenStreams() {
-    return sealedBatch == null
-        ? openBatch.streams
-        : Iterables.concat(sealedBatch.streams, openBatch.streams);
+  List<CachedStream> listUnwrittenStreams() {
+    List<CachedStream> streams = new ArrayList<>(openBatch.streams);
+    if (sealedBatch != null) {
+      streams.addAll(sealedBatch.streams);
+    }
+    return streams;
   }
 
   long pollEarliestWrittenDeadlineMs() {
@@ -228,22 +228,7 @@ final class StoreWriter {
       stream.openChanges = null;
       stream.awaitsCapture = true;
     }
-    forEachSlice(batch.streams, this::captureStreams, () -> writeBatch(batch));
-  }
-
-  /** Runs {@code action} on one slice of {@code items} per loop task, then {@code continuation}. */
-  private <T> void forEachSlice(List<T> items, Consumer<List<T>> action, Runnable continuation) {
-    if (closed) {
-      return;
-    }
-    int endIndex = Math.min(items.size(), STREAMS_PER_TASK);
-    action.accept(items.subList(0, endIndex));
-    if (endIndex == items.size()) {
-      continuation.run();
-    } else {
-      context.loop.execute(
-          () -> forEachSlice(items.subList(endIndex, items.size()), action, continuation));
-    }
+    slices.forEachSlice(batch.streams, this::captureStreams, () -> writeBatch(batch));
   }
 
   private void captureStreams(List<CachedStream> streams) {
@@ -256,10 +241,12 @@ final class StoreWriter {
         () -> batch.rows.writeTo(context.store),
         rowCount -> {
           context.counters.addCount(ShardCounters.Counter.ROW_WRITES, rowCount);
-          forEachSlice(
+          slices.forEachSlice(
               batch.attempts,
               attempts -> attempts.forEach(this::releaseWrittenRecords),
-              () -> forEachSlice(batch.streams, this::finishStreams, () -> finishBatch(batch)));
+              () ->
+                  slices.forEachSlice(
+                      batch.streams, this::finishStreams, () -> finishBatch(batch)));
         });
   }
 

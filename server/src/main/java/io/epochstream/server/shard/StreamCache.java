@@ -227,12 +227,12 @@ final class StreamCache {
     }
     evictionQueue.add(stream);
     // Refused commands load producers without causing a write batch.
-    if (stream.openChanges == null
-        && stream.sealedChanges == null
-        && stream.state != null
-        && hasManyIdleProducers(stream.state)) {
-      evictIdleProducers(stream);
-      updateSizeEstimate(stream);
+    if (stream.hasLoadedProducer && stream.openChanges == null && stream.sealedChanges == null) {
+      stream.hasLoadedProducer = false;
+      if (hasManyIdleProducers(stream.getState())) {
+        evictIdleProducers(stream);
+        updateSizeEstimate(stream);
+      }
     }
   }
 
@@ -262,6 +262,7 @@ final class StreamCache {
             producerLoads.remove(load);
             if (stream.producerGeneration == load.generation()) {
               stream.getState().loadProducer(load.producer(), row);
+              stream.hasLoadedProducer = true;
             }
             loadListener.accept(stream);
           };

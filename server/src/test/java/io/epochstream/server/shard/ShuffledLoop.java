@@ -91,6 +91,10 @@ final class ShuffledLoop implements EventLoop {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
+    if (delayNanos == 0) {
+      tasks.add(task);
+      return () -> tasks.remove(task);
+    }
     Timer timer = new Timer(nowNanos + delayNanos, task);
     timers.add(timer);
     return () -> timers.remove(timer);
