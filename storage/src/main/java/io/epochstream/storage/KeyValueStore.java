@@ -30,6 +30,13 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     return bytes.sum();
   }
 
+  /**
+   * Does a bounded amount of work to free the space of deleted rows. Returns whether more remains.
+   */
+  default boolean reclaimSpace() {
+    return false;
+  }
+
   /** Pins the current contents until the snapshot is closed. */
   Snapshot openSnapshot();
 

@@ -38,6 +38,8 @@ final class RocksDbOptions implements AutoCloseable {
             .setCreateMissingColumnFamilies(true)
             // Without RocksDB's WAL, only an atomic flush keeps the tables at the same write.
             .setAtomicFlush(true)
+            // One thread writes, and its inserts can then reuse the previous search path.
+            .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
             .setMaxOpenFiles(1024)
             .setMaxFileOpeningThreads(2)
@@ -65,6 +67,18 @@ final class RocksDbOptions implements AutoCloseable {
                     ? CompressionType.LZ4_COMPRESSION
                     : CompressionType.NO_COMPRESSION)
             .setTableFormatConfig(createTableConfig(cache, 32 << 10));
+    String layout = System.getProperty("epochstream.chunkLayout", "segments");
+    if (!layout.equals("inline")) {
+      chunks
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setTableFormatConfig(
+              createTableConfig(cache, 4 << 10)
+                  .setFilterPolicy(addNativeObject(new BloomFilter(10)))
+                  .setPartitionFilters(true))
+          .setEnableBlobFiles(layout.equals("blob"))
+          .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setEnableBlobGarbageCollection(layout.equals("blob"));
+    }
     columnFamilies =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, state),

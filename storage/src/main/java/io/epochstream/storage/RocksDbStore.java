@@ -32,14 +32,10 @@ import org.rocksdb.WriteOptions;
 
 /**
  * A {@link KeyValueStore} in RocksDB, with one column family per table. RocksDB's own WAL is off,
- * because the Raft log already holds every unflushed write.
- *
- * <p>RocksDB finds most corruption only when it reads the damaged block. The store then writes a
- * marker file, so that the next {@link #open} reports the corruption instead of running into it
- * again.
+ * because the Raft log already holds every unflushed write. Damage leaves a {@link
+ * CorruptionMarker}.
  */
 public final class RocksDbStore implements KeyValueStore {
-  private static final String CORRUPTION_MARKER = "CORRUPT";
 
   private final Path directory;
   private final RocksDbOptions options;
@@ -86,11 +82,8 @@ public final class RocksDbStore implements KeyValueStore {
    * @throws CorruptStorageException if the store is damaged; see {@link #destroy}
    */
   public static RocksDbStore open(Path directory, Settings settings) {
-    byte[] marker = new FileDisk(directory).readFile(CORRUPTION_MARKER);
-    if (marker != null) {
-      throw new CorruptStorageException(new String(marker, UTF_8));
-    }
-    RocksDbLibrary.loadLibrary(directory);
+    CorruptionMarker.checkAbsent(new FileDisk(directory));
+    NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
       return new RocksDbStore(directory, options);
@@ -107,12 +100,12 @@ public final class RocksDbStore implements KeyValueStore {
   public static void destroy(Path directory) {
     Disk disk = new FileDisk(directory);
     disk.replaceFile(
-        CORRUPTION_MARKER, ("store " + directory + " is partly deleted").getBytes(UTF_8));
+        CorruptionMarker.FILE_NAME, ("store " + directory + " is partly deleted").getBytes(UTF_8));
     disk.listFiles().stream()
-        .filter(name -> !name.equals(CORRUPTION_MARKER))
+        .filter(name -> !name.equals(CorruptionMarker.FILE_NAME))
         .forEach(disk::deleteFile);
     disk.syncDirectory();
-    disk.deleteFile(CORRUPTION_MARKER);
+    disk.deleteFile(CorruptionMarker.FILE_NAME);
     disk.syncDirectory();
   }
 
@@ -246,13 +239,8 @@ public final class RocksDbStore implements KeyValueStore {
           "store " + directory + " failed: " + cause.getMessage(), new IOException(cause));
     }
     String message = "store " + directory + " is corrupt: " + cause.getMessage();
-    RuntimeException exception = new CorruptStorageException(message, cause);
-    try {
-      new FileDisk(directory).replaceFile(CORRUPTION_MARKER, message.getBytes(UTF_8));
-    } catch (UncheckedIOException e) {
-      exception.addSuppressed(e);
-    }
-    return exception;
+    return CorruptionMarker.recordCorruption(
+        new FileDisk(directory), new CorruptStorageException(message, cause));
   }
 
   private interface DatabaseOperation<T> {

@@ -158,21 +158,6 @@ class KeyValueStoreTest {
     }
 
     @Test
-    void storesChunksVerbatimOnlyWithCompressionOff() {
-      String payload = "payload ".repeat(100);
-      for (boolean compress : List.of(true, false)) {
-        RocksDbStore.destroy(directory);
-        try (KeyValueStore store =
-            RocksDbStore.open(directory, new RocksDbStore.Settings(8 << 20, compress))) {
-          store.write(List.of(createPut(Table.CHUNKS, "a", payload)));
-          store.flush();
-        }
-        byte[] contents = new FileDisk(directory).readFile(listTableFiles().get(0));
-        assertThat(new String(contents, ISO_8859_1).contains(payload)).isEqualTo(!compress);
-      }
-    }
-
-    @Test
     void corruptionFoundByAReadIsReportedByTheNextOpen() {
       byte[] payload = new byte[10_000];
       new SplittableRandom(1).nextBytes(payload);

@@ -6,11 +6,14 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
+import io.epochstream.storage.segment.SegmentSettings;
+import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,10 +43,14 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Opens the store. A corrupt one is discarded with the log, if peers hold other copies. */
-  KeyValueStore openStore(RocksDbStore.Settings settings) {
+  KeyValueStore openStore(RocksDbStore.Settings settings, SegmentSettings segmentSettings) {
     Path storePath = path.resolve("store");
+    Supplier<KeyValueStore> opener =
+        () ->
+            SegmentedStore.open(
+                RocksDbStore.open(storePath, settings), new FileDisk(storePath), segmentSettings);
     try {
-      return RocksDbStore.open(storePath, settings);
+      return opener.get();
     } catch (CorruptStorageException e) {
       if (ClusterMapFile.readMap(disk).getReplicationFactor() == 1) {
         throw e;
@@ -51,7 +58,7 @@ final class DataDirectory implements AutoCloseable {
       LOG.error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
       WriteAheadLog.deleteAll(disk);
       RocksDbStore.destroy(storePath);
-      return RocksDbStore.open(storePath, settings);
+      return opener.get();
     }
   }
 

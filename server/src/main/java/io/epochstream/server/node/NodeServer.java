@@ -19,6 +19,7 @@ import io.epochstream.runtime.netty.ThreadBlockingExecutor;
 import io.epochstream.server.security.NodeSecurity;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
+import io.epochstream.storage.segment.SegmentSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -94,7 +95,8 @@ public final class NodeServer implements AutoCloseable {
             .loadIdentity();
     KeyValueStore store =
         dataDirectory.openStore(
-            new RocksDbStore.Settings(options.storeMemoryBytes, options.compression));
+            new RocksDbStore.Settings(options.storeMemoryBytes, false),
+            SegmentSettings.DEFAULT.withCompression(options.compression));
     resources.register(store::close);
     resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));
 

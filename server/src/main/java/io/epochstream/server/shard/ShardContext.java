@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardContext {
   static final long TICK_MS = 100;
   private static final int DISK_POLL_TICKS = 5;
+  private static final int RECLAIM_TICKS = 20;
 
   final EventLoop loop;
   final KeyValueStore store;
@@ -38,6 +39,7 @@ public final class ShardContext {
   final MemoryAccount unwrittenMemory = new MemoryAccount(pendingMemory);
 
   private final LongSupplier freeDiskBytes;
+  private final SpaceReclaimer spaceReclaimer;
   private final List<ShardReplica> replicas = new ArrayList<>();
   private @Nullable Cancellable timer;
   private int tickCount;
@@ -65,6 +67,7 @@ public final class ShardContext {
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
     this.freeDiskBytes = freeDiskBytes;
+    spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
   }
 
   public ShardCounters getCounters() {
@@ -125,6 +128,9 @@ public final class ShardContext {
   private void runTick() {
     timer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::runTick);
     tickTimeMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
+    if (tickCount % RECLAIM_TICKS == 0) {
+      spaceReclaimer.ensureRunning();
+    }
     if (tickCount++ % DISK_POLL_TICKS == 0 && !pollingDisk) {
       pollingDisk = true;
       readExecutor.submit(

@@ -58,8 +58,7 @@ final class StreamChanges {
       captureProducers(stream, id, rows);
     }
     for (UnwrittenCommit commit : commits) {
-      rows.putCommit(id, commit.toRow());
-      rows.putRecords(id, commit.buffer.getAttemptNumber(), commit.buffer.captureRecords());
+      rows.putCommit(id, commit.toRow(), commit.buffer.captureRecords());
     }
     forEachProducer(producer -> producer.getAttempts().forEach(attemptListener));
     owner = null;

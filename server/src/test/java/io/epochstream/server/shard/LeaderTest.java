@@ -229,6 +229,7 @@ class LeaderTest {
   @Test
   void readOvertakenByATrimIsRefusedInsteadOfSkippingRecords() {
     shard.execute(first.writeAll("a"));
+    shard.writeCheckpoints();
     shard.execute(new TestAttempt("chat", 2, 1).writeAll("b"));
     shard.writeCheckpoints();
     shard.getLeader().loop.readsStalled = true;

@@ -30,7 +30,7 @@ class ShardStorageTest {
   private final TestAttempt attempt = new TestAttempt("chat", 1, 1);
 
   @Test
-  void appendsAreWrittenAsOneChunkAndReadableBeforeThat() {
+  void appendsAreWrittenAsOneRowAndReadableBeforeThat() {
     shard.execute(attempt.open());
     String[] records = createRecords(200, 20);
     for (int sequence = 0; sequence < records.length; sequence++) {
@@ -43,8 +43,8 @@ class ShardStorageTest {
     shard.runFor(60_000);
     assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).hasSize(1);
     assertThat(shard.getLeader().getCount(Counter.ROW_WRITES))
-        .as("shard, stream, commit and chunk")
-        .isEqualTo(4);
+        .as("shard, stream and commit")
+        .isEqualTo(3);
     assertThat(shard.readStream("chat", 100)).containsExactly(records);
   }
 
@@ -78,7 +78,7 @@ class ShardStorageTest {
     shard.writeCheckpoints();
 
     assertThat(getChunkBytes()).isBetween(100_000, 180_000);
-    assertThat(shard.getLeader().dumpRows(Table.STATE)).as("shard, stream and commit").hasSize(3);
+    assertThat(shard.getLeader().dumpRows(Table.STATE)).as("shard and stream").hasSize(2);
     assertThat(shard.readStream("chat", 25_000))
         .containsExactly(Arrays.copyOfRange(records, 90, 100));
   }

@@ -37,6 +37,11 @@ record FaultInjectingStore(KeyValueStore delegate, Supplier<NodeFaults> faults)
   }
 
   @Override
+  public boolean reclaimSpace() {
+    return delegate.reclaimSpace();
+  }
+
+  @Override
   public Snapshot openSnapshot() {
     return delegate.openSnapshot();
   }

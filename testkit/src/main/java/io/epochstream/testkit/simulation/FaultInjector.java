@@ -193,13 +193,11 @@ final class FaultInjector {
 
   private NodeStorage drawOldStorage(SimulatedNode node) {
     NodeStorage old = backups.getOrDefault(node.getId(), NodeStorage.createEmpty());
-    NodeStorage mixed =
-        switch (random.nextInt(6)) {
-          case 0 -> new NodeStorage(old.disk(), node.getStorage().store());
-          case 1 -> new NodeStorage(node.getStorage().disk(), old.store());
-          default -> old;
-        };
-    return mixed.copy();
+    return switch (random.nextInt(6)) {
+      case 0 -> old.copyWithStoreOf(node.getStorage());
+      case 1 -> node.getStorage().copyWithStoreOf(old);
+      default -> old.copy();
+    };
   }
 
   private @Nullable Runnable replaceStorage(SimulatedNode node, NodeStorage replacement) {

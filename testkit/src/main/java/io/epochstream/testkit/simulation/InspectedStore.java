@@ -35,6 +35,11 @@ record InspectedStore(KeyValueStore delegate, Consumer<byte[]> inspector) implem
   }
 
   @Override
+  public boolean reclaimSpace() {
+    return delegate.reclaimSpace();
+  }
+
+  @Override
   public Snapshot openSnapshot() {
     return delegate.openSnapshot();
   }

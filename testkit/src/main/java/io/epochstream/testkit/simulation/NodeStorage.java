@@ -2,16 +2,42 @@ package io.epochstream.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.MemoryDisk;
 import io.epochstream.storage.MemoryKeyValueStore;
+import io.epochstream.storage.segment.SegmentSettings;
+import io.epochstream.storage.segment.SegmentedStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** All persistent state of one simulated node. */
 record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store) {
+  /** Small enough that a run fills and compacts several segments. */
+  private static final SegmentSettings SEGMENT_SETTINGS = new SegmentSettings(8 << 10, 512, true);
+
   static NodeStorage createEmpty() {
     return new NodeStorage(new MemoryDisk(), new MemoryKeyValueStore());
+  }
+
+  /** Opens the store as a starting node does, with {@link #store} as its index. */
+  KeyValueStore openStore() {
+    return SegmentedStore.open(store, disk, SEGMENT_SETTINGS);
+  }
+
+  /** Returns a copy that has the store, with its segment files, of {@code other}. */
+  NodeStorage copyWithStoreOf(NodeStorage other) {
+    NodeStorage copy = new NodeStorage(disk.copy(), other.store.copy());
+    listSegmentFiles().forEach(copy.disk::deleteFile);
+    copy.disk.syncDirectory();
+    for (String name : other.listSegmentFiles()) {
+      copy.disk.replaceFile(name, requireNonNull(other.disk.readFile(name)));
+    }
+    return copy;
+  }
+
+  private List<String> listSegmentFiles() {
+    return disk.listFiles().stream().filter(name -> name.endsWith(".chunks")).toList();
   }
 
   NodeStorage copy() {

@@ -83,7 +83,8 @@ final class ReplicaAudit {
       NodeStorage storage = cluster.getNode(nodeId).getStorage();
       searchLog(storage.disk().copy(), route.id(), commitIndex);
       List<String> actual =
-          new OfflineReplica(cluster, loop, executor, storage.store().copy(), route).readContents();
+          new OfflineReplica(cluster, loop, executor, storage.copy().openStore(), route)
+              .readContents();
       if (expected != null && !actual.equals(expected)) {
         throw new IllegalStateException(
             "violation: node %d differs from its peers on shard %d: %s"

@@ -218,7 +218,7 @@ final class SimulatedNode {
             loop,
             cluster.network.createEndpoint(process, loop),
             storage.disk(),
-            new InspectedStore(storage.store(), cluster.history::checkStoredBytes),
+            new InspectedStore(storage.openStore(), cluster.history::checkStoredBytes),
             process.createExecutor(loop, 1, latencyNanos),
             process.createExecutor(loop, 1, latencyNanos),
             process.createExecutor(loop, 1, 10 * latencyNanos),

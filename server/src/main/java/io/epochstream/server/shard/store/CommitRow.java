@@ -11,20 +11,15 @@ public record CommitRow(
     return offset + recordCount;
   }
 
-  byte[] encode() {
-    return ValueFormat.encodeValue(
-        32,
-        output -> {
-          Fields.writeVarLong(output, offset);
-          Fields.writeVarLong(output, recordCount);
-          Fields.writeVarLong(output, attemptNumber);
-          Fields.writeString(output, producer);
-          Fields.writeEpoch(output, epoch);
-        });
+  void writeTo(ByteBuf output) {
+    Fields.writeVarLong(output, offset);
+    Fields.writeVarLong(output, recordCount);
+    Fields.writeVarLong(output, attemptNumber);
+    Fields.writeString(output, producer);
+    Fields.writeEpoch(output, epoch);
   }
 
-  static CommitRow decode(byte[] value) {
-    ByteBuf input = ValueFormat.openValue(value);
+  static CommitRow readFrom(ByteBuf input) {
     return new CommitRow(
         Fields.readVarLong(input),
         Fields.readVarLong(input),

@@ -4,6 +4,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,6 +14,7 @@ import java.util.List;
  */
 public final class ReclaimPass {
   private static final int SCANS_PER_STEP = 128;
+  private static final int COMMIT_ROWS_PER_STEP = 16;
 
   /** A range with more rows is deleted with one range tombstone. */
   private static final int MAX_POINT_DELETES = 256;
@@ -79,16 +81,22 @@ public final class ReclaimPass {
 
   /** Keeps the commit row and the chunk that straddle {@code toOffset}. */
   private void deleteOffsets(StreamId stream, long fromOffset, long toOffset) {
-    List<KeyRange.Row> rows = stream.getCommitRange(fromOffset).readRows(store, SCANS_PER_STEP);
+    List<KeyRange.Row> rows =
+        stream.getCommitRange(fromOffset).readRows(store, COMMIT_ROWS_PER_STEP);
+    scanCount += rows.size();
     long offset = fromOffset;
     for (int i = 0; i < rows.size() && offset < toOffset; i++) {
-      CommitRow commit = CommitRow.decode(rows.get(i).value());
-      offset = commit.getEndOffset();
-      if (commit.offset() < toOffset) {
-        deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toOffset - commit.offset()));
+      ByteBuf input = ValueFormat.openValue(rows.get(i).value());
+      while (input.isReadable()) {
+        RecordReader.BufferedCommit stored = RecordRows.readCommit(input);
+        CommitRow commit = stored.row();
+        offset = commit.getEndOffset();
+        if (commit.offset() < toOffset && stored.records().firstSequence() > 0) {
+          deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toOffset - commit.offset()));
+        }
       }
       if (offset <= toOffset) {
-        mutations.add(new Mutation.Delete(Table.STATE, rows.get(i).key()));
+        mutations.add(new Mutation.Delete(RowKind.COMMIT.table, rows.get(i).key()));
       }
     }
     if (offset < toOffset && !rows.isEmpty()) {
@@ -98,6 +106,11 @@ public final class ReclaimPass {
 
   private void deleteRange(KeyRange range) {
     scanCount++;
+    if (range.table() == Table.CHUNKS && System.getProperty("epochstream.chunkLayout") == null) {
+      // The store finds these rows in its index, without reading their values.
+      mutations.add(range.toDeletion());
+      return;
+    }
     List<Mutation> deletes = new ArrayList<>();
     range.scan(
         store,

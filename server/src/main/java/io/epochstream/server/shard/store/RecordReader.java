@@ -3,6 +3,7 @@ package io.epochstream.server.shard.store;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.storage.KeyValueReader;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +27,7 @@ public final class RecordReader {
   private long nextSequence;
   private long endSequence;
 
-  /** A commit whose row may not be in the store yet. */
+  /** A commit, with those of its records that need not be read from chunks. */
   public record BufferedCommit(CommitRow row, BufferedRecords records) {}
 
   public RecordReader(KeyValueReader reader, StreamId stream, int maxBytes) {
@@ -47,11 +48,7 @@ public final class RecordReader {
     if (offset < storedEndOffset) {
       stream
           .getCommitRange(offset)
-          .scan(
-              reader,
-              (key, value) ->
-                  addCommit(CommitRow.decode(value), BufferedRecords.NONE)
-                      && nextOffset < storedEndOffset);
+          .scan(reader, (key, value) -> addCommitRow(value, storedEndOffset));
     }
     for (BufferedCommit commit : bufferedCommits) {
       if (!addCommit(commit.row(), commit.records())) {
@@ -59,6 +56,19 @@ public final class RecordReader {
       }
     }
     return ranges;
+  }
+
+  /** Returns whether the read continues with the next row. */
+  private boolean addCommitRow(byte[] value, long endOffset) {
+    ByteBuf input = ValueFormat.openValue(value);
+    while (input.isReadable()) {
+      BufferedCommit commit = RecordRows.readCommit(input);
+      if (commit.row().getEndOffset() > nextOffset
+          && !(addCommit(commit.row(), commit.records()) && nextOffset < endOffset)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether the read continues after {@code commit}. */
@@ -98,7 +108,7 @@ public final class RecordReader {
   }
 
   private boolean addChunk(byte[] key, byte[] value) {
-    RecordBatch records = RecordBatch.readFrom(ValueFormat.openValue(value));
+    RecordBatch records = RecordRows.readRecords(ValueFormat.openValue(value));
     return addRecords(RowKind.getNumber(key, 2) - records.getRecordCount(), records);
   }
 

@@ -15,8 +15,8 @@ import java.util.Arrays;
 enum RowKind {
   /** Stream hash, incarnation, producer name: a producer that has an undecided attempt. */
   ACTIVE_PRODUCER('A', Table.STATE),
-  /** Stream hash, incarnation, end offset: the attempt that holds a range of offsets. */
-  COMMIT('C', Table.STATE),
+  /** Stream hash, incarnation, end offset: consecutive commits; see {@link RecordRows}. */
+  COMMIT('C', Table.CHUNKS),
   /** The shard's start hash, deadline, stream name. */
   DEADLINE('D', Table.STATE),
   /** Stream hash, incarnation, garbage type, number: rows that await deletion. */

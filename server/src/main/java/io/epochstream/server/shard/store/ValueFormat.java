@@ -14,11 +14,15 @@ final class ValueFormat {
   private ValueFormat() {}
 
   static byte[] encodeValue(int expectedBytes, Consumer<ByteBuf> writer) {
-    ByteBuf output = Unpooled.buffer(expectedBytes + 16).writeByte(VERSION);
+    ByteBuf output = startValue(Unpooled.buffer(expectedBytes + 16));
     writer.accept(output);
     byte[] value = ByteBufUtil.getBytes(output);
     output.release();
     return value;
+  }
+
+  static ByteBuf startValue(ByteBuf output) {
+    return output.writeByte(VERSION);
   }
 
   /** Checks the version of {@code value} and returns its content. */

@@ -2,15 +2,13 @@ package io.epochstream.server.shard.store;
 
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
-import io.epochstream.protocol.Fields;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * it to the write executor, which builds the chunks and stores everything atomically.
  */
 public final class WriteBatch {
-  /** A chunk ends with the record that takes it to this size. */
-  private static final int CHUNK_BYTES = 64 << 10;
+
+  private static final Comparator<Mutation> KEY_ORDER =
+      (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
   private static final byte[] EMPTY_VALUE = new byte[0];
 
@@ -30,7 +29,7 @@ public final class WriteBatch {
   /** Encodings of immutable inputs, which run on the write executor and add to the mutations. */
   private final List<Runnable> deferredEncodings = new ArrayList<>();
 
-  private final ByteBuf chunk = Unpooled.buffer(0);
+  private final RecordRows recordRows = new RecordRows(mutations);
 
   public WriteBatch(ShardRoute route) {
     this.route = route;
@@ -71,12 +70,13 @@ public final class WriteBatch {
     setRow(stream.getProducerKey(RowKind.IDLE_PRODUCER, producer), row);
   }
 
-  public void putCommit(StreamId stream, CommitRow row) {
-    deferredEncodings.add(() -> setRow(stream.getCommitKey(row.getEndOffset()), row.encode()));
+  /** Stores a commit with its attempt's unwritten records. Call it in the order of the offsets. */
+  public void putCommit(StreamId stream, CommitRow row, BufferedRecords records) {
+    deferredEncodings.add(() -> recordRows.addCommit(stream, row, records));
   }
 
   public void putRecords(StreamId stream, long attemptNumber, BufferedRecords records) {
-    deferredEncodings.add(() -> new ChunkWriter(stream, attemptNumber).writeRecords(records));
+    deferredEncodings.add(() -> recordRows.addChunks(stream, attemptNumber, records));
   }
 
   public void putGarbage(Garbage garbage) {
@@ -86,6 +86,9 @@ public final class WriteBatch {
   /** Stores the batch and returns its mutation count. Blocks. */
   public int writeTo(KeyValueStore store) {
     deferredEncodings.forEach(Runnable::run);
+    recordRows.finishCommitRow();
+    // Sorted rows are cheaper to insert, and keep a snapshot's reads sequential.
+    mutations.sort(KEY_ORDER);
     store.write(mutations);
     return mutations.size();
   }
@@ -95,50 +98,5 @@ public final class WriteBatch {
         value == null
             ? new Mutation.Delete(Table.STATE, key)
             : new Mutation.Put(Table.STATE, key, value));
-  }
-
-  /** Cuts consecutive records of one attempt into chunks. */
-  private final class ChunkWriter implements RecordBatch.RecordVisitor {
-    private final StreamId stream;
-    private final long attemptNumber;
-    private long endSequence;
-
-    ChunkWriter(StreamId stream, long attemptNumber) {
-      this.stream = stream;
-      this.attemptNumber = attemptNumber;
-    }
-
-    void writeRecords(BufferedRecords records) {
-      endSequence = records.firstSequence();
-      for (RecordBatch batch : records.batches()) {
-        batch.forEachRecord(this);
-      }
-      if (chunk.isReadable()) {
-        finishChunk();
-      }
-    }
-
-    @Override
-    public void visitRecord(byte[] array, int offset, int length) {
-      Fields.writeVarLong(chunk, length);
-      chunk.writeBytes(array, offset, length);
-      endSequence++;
-      if (chunk.readableBytes() >= CHUNK_BYTES) {
-        finishChunk();
-      }
-    }
-
-    private void finishChunk() {
-      byte[] value =
-          ValueFormat.encodeValue(
-              chunk.readableBytes(),
-              output -> {
-                Fields.writeVarLong(output, chunk.readableBytes());
-                output.writeBytes(chunk);
-              });
-      chunk.clear();
-      mutations.add(
-          new Mutation.Put(Table.CHUNKS, stream.getChunkKey(attemptNumber, endSequence), value));
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.epochstream.storage;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -12,19 +13,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads RocksDB's native library without leaking files.
+ * Loads the native libraries of RocksDB and Zstandard without leaking files.
  *
  * <p>By default RocksDB extracts the library under a random temporary name and deletes it at JVM
  * exit, so every killed process leaves a copy. This class extracts it to a fixed path, which the
  * next start reuses, and unlinks it as soon as it is mapped.
  */
-final class RocksDbLibrary {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbLibrary.class);
+final class NativeLibraries {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NativeLibraries.class);
   private static boolean loaded;
 
-  private RocksDbLibrary() {}
+  private NativeLibraries() {}
 
-  static synchronized void loadLibrary(Path storeDirectory) {
+  static synchronized void loadLibraries(Path storeDirectory) {
     if (loaded) {
       return;
     }
@@ -36,7 +37,7 @@ final class RocksDbLibrary {
         extractAndLoad(Files.createTempDirectory("epochstream-rocksdb"));
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot extract RocksDB's native library: " + e, e);
+      throw new UncheckedIOException("cannot extract the native libraries: " + e, e);
     }
     RocksDB.loadLibrary();
     loaded = true;
@@ -45,6 +46,7 @@ final class RocksDbLibrary {
   private static void extractAndLoad(Path directory) throws IOException {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      Native.load(directory.toFile());
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -1,0 +1,179 @@
+package io.epochstream.storage.segment;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of a segment file, which is a sequence of blocks. Any threads may decode, and one at a
+ * time may encode.
+ *
+ * <pre>
+ * block: crc32c:4 bodyBytes:4 decodedBytes:4 body
+ * row:   keyBytes:4 valueBytes:4 key value
+ * </pre>
+ *
+ * <p>The body is a sequence of rows, as a Zstandard frame if it is shorter than {@code
+ * decodedBytes}. A block with no decoded bytes is padding.
+ */
+final class BlockCodec implements AutoCloseable {
+  static final int HEADER_BYTES = 12;
+  private static final int ROW_HEADER_BYTES = 8;
+
+  private static final int COMPRESSION_LEVEL = 1;
+
+  /**
+   * Rows that do not shrink to half cost the most CPU for the least gain, so the rows after them
+   * are not compressed. The pause doubles with each such block, up to this many times its size. See
+   * journal/compression.md.
+   */
+  private static final int MAX_SKIP_FACTOR = 64;
+
+  private final boolean compression;
+  private @Nullable ZstdCompressCtx compressor;
+  private int skipFactor;
+  private long remainingSkippedBytes;
+
+  /** Creating a context executes CPUID, which takes tens of microseconds in a virtual machine. */
+  private final Queue<ZstdDecompressCtx> idleDecompressors = new ConcurrentLinkedQueue<>();
+
+  BlockCodec(boolean compression) {
+    this.compression = compression;
+  }
+
+  static int getRowBytes(Mutation.Put row) {
+    return ROW_HEADER_BYTES + row.key().length + row.value().length;
+  }
+
+  static void writeRow(Mutation.Put row, ByteBuf rows) {
+    rows.writeInt(row.key().length)
+        .writeInt(row.value().length)
+        .writeBytes(row.key())
+        .writeBytes(row.value());
+  }
+
+  static byte[] readValue(ByteBuffer rows, RowLocation location) {
+    byte[] value = new byte[rows.getInt(location.offset() + Integer.BYTES)];
+    rows.get(location.offset() + location.sizeBytes() - value.length, value);
+    return value;
+  }
+
+  static void forEachRow(
+      ByteBuffer rows, BlockAddress address, BiConsumer<RowLocation, Mutation.Put> visitor) {
+    int offset = 0;
+    while (offset < rows.limit()) {
+      byte[] key = new byte[rows.getInt(offset)];
+      rows.get(offset + ROW_HEADER_BYTES, key);
+      int rowBytes = ROW_HEADER_BYTES + key.length + rows.getInt(offset + Integer.BYTES);
+      RowLocation location = new RowLocation(address, offset, rowBytes);
+      visitor.accept(location, new Mutation.Put(Table.CHUNKS, key, readValue(rows, location)));
+      offset += rowBytes;
+    }
+  }
+
+  boolean compressesNextBlock() {
+    return compression && remainingSkippedBytes <= 0;
+  }
+
+  /** Appends a block with all of {@code rows} to {@code output}. Both are unpooled heap buffers. */
+  void encodeBlock(ByteBuf rows, ByteBuf output) {
+    int decodedBytes = rows.writerIndex();
+    int start = output.writerIndex();
+    output.writeZero(HEADER_BYTES);
+    if (!compressesNextBlock() || !tryCompress(rows, output)) {
+      remainingSkippedBytes -= decodedBytes;
+      output.writeBytes(rows, 0, decodedBytes);
+    }
+    setHeader(output, start, decodedBytes);
+  }
+
+  /** Appends a block that extends {@code output} to a multiple of {@code alignmentBytes}. */
+  static void encodePadding(ByteBuf output, int alignmentBytes) {
+    int start = output.writerIndex();
+    output.writeZero((int) Disk.alignUp(start + HEADER_BYTES, alignmentBytes) - start);
+    setHeader(output, start, 0);
+  }
+
+  /** Returns the size that the unverified header at {@code index} states. */
+  static int getBlockBytes(ByteBuffer blocks, int index) {
+    return HEADER_BYTES + blocks.getInt(index + Integer.BYTES);
+  }
+
+  /** Returns the rows of {@code block}, or null if it is damaged. */
+  @Nullable ByteBuffer decodeBlock(ByteBuffer block) {
+    if (block.getInt() != computeChecksum(block.array(), block.arrayOffset(), block.limit())) {
+      return null;
+    }
+    int bodyBytes = block.getInt();
+    int decodedBytes = block.getInt();
+    if (bodyBytes >= decodedBytes) {
+      return block.slice(HEADER_BYTES, decodedBytes);
+    }
+    byte[] rows = new byte[decodedBytes];
+    ZstdDecompressCtx decompressor =
+        requireNonNullElseGet(idleDecompressors.poll(), ZstdDecompressCtx::new);
+    int length =
+        decompressor.decompressByteArray(
+            rows, 0, decodedBytes, block.array(), block.arrayOffset() + HEADER_BYTES, bodyBytes);
+    idleDecompressors.add(decompressor);
+    return length == decodedBytes ? ByteBuffer.wrap(rows) : null;
+  }
+
+  @Override
+  public void close() {
+    while (!idleDecompressors.isEmpty()) {
+      idleDecompressors.remove().close();
+    }
+    if (compressor != null) {
+      compressor.close();
+    }
+  }
+
+  private boolean tryCompress(ByteBuf rows, ByteBuf output) {
+    if (compressor == null) {
+      compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+    }
+    int decodedBytes = rows.writerIndex();
+    output.ensureWritable(Math.toIntExact(Zstd.compressBound(decodedBytes)));
+    int bodyBytes =
+        compressor.compressByteArray(
+            output.array(),
+            output.writerIndex(),
+            output.writableBytes(),
+            rows.array(),
+            0,
+            decodedBytes);
+    skipFactor = bodyBytes > decodedBytes / 2 ? Math.min(2 * skipFactor + 1, MAX_SKIP_FACTOR) : 0;
+    remainingSkippedBytes = (long) skipFactor * decodedBytes;
+    if (bodyBytes >= decodedBytes) {
+      return false;
+    }
+    output.writerIndex(output.writerIndex() + bodyBytes);
+    return true;
+  }
+
+  private static void setHeader(ByteBuf output, int start, int decodedBytes) {
+    int blockBytes = output.writerIndex() - start;
+    output.setInt(start + Integer.BYTES, blockBytes - HEADER_BYTES);
+    output.setInt(start + 2 * Integer.BYTES, decodedBytes);
+    output.setInt(start, computeChecksum(output.array(), start, blockBytes));
+  }
+
+  private static int computeChecksum(byte[] array, int start, int blockBytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(array, start + Integer.BYTES, blockBytes - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+}

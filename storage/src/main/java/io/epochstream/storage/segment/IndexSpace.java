@@ -1,0 +1,56 @@
+package io.epochstream.storage.segment;
+
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of row in the index's {@link Table#CHUNKS}. A key starts with its space's byte. */
+enum IndexSpace {
+  /** By {@link RowLocation}, without a value: a deleted row that is still in its segment. */
+  DELETIONS('d'),
+  /** By segment id: a {@link SegmentUsage}. */
+  SEGMENTS('f'),
+  /** By the row's key: its {@link RowLocation}. */
+  LOCATIONS('l'),
+  /** By the row's key: its weight, if it is in the {@link SizeSample}. */
+  SAMPLES('s');
+
+  private final byte id;
+
+  IndexSpace(char id) {
+    this.id = (byte) id;
+  }
+
+  Mutation createPut(byte[] key, byte[] value) {
+    return new Mutation.Put(Table.CHUNKS, addPrefix(key), value);
+  }
+
+  Mutation createDelete(byte[] key) {
+    return new Mutation.Delete(Table.CHUNKS, addPrefix(key));
+  }
+
+  Mutation createDeleteRange(byte[] fromKey, byte[] toKey) {
+    return new Mutation.DeleteRange(Table.CHUNKS, addPrefix(fromKey), addPrefix(toKey));
+  }
+
+  byte @Nullable [] get(KeyValueReader index, byte[] key) {
+    return index.get(Table.CHUNKS, addPrefix(key));
+  }
+
+  void scan(KeyValueReader index, byte[] fromKey, byte[] toKey, KeyValueReader.RowVisitor visitor) {
+    index.scan(
+        Table.CHUNKS,
+        addPrefix(fromKey),
+        addPrefix(toKey),
+        (key, value) -> visitor.visitRow(Arrays.copyOfRange(key, 1, key.length), value));
+  }
+
+  private byte[] addPrefix(byte[] key) {
+    byte[] prefixed = new byte[key.length + 1];
+    prefixed[0] = id;
+    System.arraycopy(key, 0, prefixed, 1, key.length);
+    return prefixed;
+  }
+}

@@ -1,0 +1,72 @@
+package io.epochstream.storage.segment;
+
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.Mutation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Turns deletions of key ranges into index changes and deleted bytes. It reads no segment. */
+final class RowDeletion {
+  /** A range with more rows is deleted with a range tombstone. */
+  private static final int MAX_POINT_DELETES = 256;
+
+  private static final byte[] NO_BYTES = {};
+
+  private final KeyValueReader index;
+  private final List<Mutation> indexChanges;
+  private final TreeMap<Integer, Long> bytesBySegment = new TreeMap<>();
+
+  private RowDeletion(KeyValueReader index, List<Mutation> indexChanges) {
+    this.index = index;
+    this.indexChanges = indexChanges;
+  }
+
+  /**
+   * Adds to {@code indexChanges}, and returns the deleted bytes by segment id. Ranges may overlap.
+   */
+  static Map<Integer, Long> deleteRanges(
+      KeyValueReader index, List<Mutation.DeleteRange> ranges, List<Mutation> indexChanges) {
+    RowDeletion deletion = new RowDeletion(index, indexChanges);
+    ranges.sort(Comparator.comparing(Mutation.DeleteRange::fromKey, Arrays::compareUnsigned));
+    byte[] nextKey = NO_BYTES;
+    for (Mutation.DeleteRange range : ranges) {
+      if (Arrays.compareUnsigned(nextKey, range.fromKey()) < 0) {
+        nextKey = range.fromKey();
+      }
+      if (Arrays.compareUnsigned(nextKey, range.toKey()) < 0) {
+        deletion.deleteRange(nextKey, range.toKey());
+        nextKey = range.toKey();
+      }
+    }
+    return deletion.bytesBySegment;
+  }
+
+  private void deleteRange(byte[] fromKey, byte[] toKey) {
+    List<Mutation> deletes = new ArrayList<>();
+    IndexSpace.LOCATIONS.scan(
+        index,
+        fromKey,
+        toKey,
+        (key, value) -> {
+          RowLocation location = RowLocation.decode(value);
+          bytesBySegment.merge(
+              location.block().segmentId(), (long) location.sizeBytes(), Long::sum);
+          indexChanges.add(IndexSpace.DELETIONS.createPut(value, NO_BYTES));
+          if (deletes.size() <= MAX_POINT_DELETES) {
+            deletes.add(IndexSpace.LOCATIONS.createDelete(key));
+            SizeSample.removeRow(key, location.sizeBytes(), deletes);
+          }
+          return true;
+        });
+    if (deletes.size() <= MAX_POINT_DELETES) {
+      indexChanges.addAll(deletes);
+    } else {
+      indexChanges.add(IndexSpace.LOCATIONS.createDeleteRange(fromKey, toKey));
+      indexChanges.add(IndexSpace.SAMPLES.createDeleteRange(fromKey, toKey));
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.epochstream.storage.segment;
+
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees the space of deleted rows: it copies the remaining rows of a mostly deleted segment to the
+ * active one, and deletes the file once the index is durable without references to it. One step
+ * runs at a time.
+ */
+final class SegmentCompactor {
+  /** At most one byte is copied per byte freed, and the files take at most twice the live size. */
+  private static final double MIN_DELETED_SHARE = 0.5;
+
+  private static final int BLOCKS_PER_STEP = 64;
+
+  /** While more segments await compaction, this many deletions share one flush of the index. */
+  private static final int SEGMENTS_PER_FLUSH = 8;
+
+  private final Disk disk;
+  private final KeyValueStore index;
+  private final SegmentFiles files;
+  private final SegmentWriter writer;
+  private final int stepBytes;
+  private final int minActiveBytes;
+  private @Nullable SegmentUsage source;
+
+  /** False from a search that found no segment until the next deletion. */
+  private volatile boolean searchNeeded = true;
+
+  SegmentCompactor(
+      Disk disk,
+      KeyValueStore index,
+      SegmentFiles files,
+      SegmentWriter writer,
+      SegmentSettings settings) {
+    this.disk = disk;
+    this.index = index;
+    this.files = files;
+    this.writer = writer;
+    stepBytes = BLOCKS_PER_STEP * settings.blockBytes();
+    minActiveBytes = settings.segmentBytes() / 64;
+  }
+
+  /** Must follow each index write that deleted rows, under the writer's lock. */
+  void recordDeletion() {
+    searchNeeded = true;
+  }
+
+  /** Returns whether more work remains. */
+  boolean runStep() {
+    if (source == null && searchNeeded) {
+      source = selectSource();
+    }
+    SegmentUsage segment = source;
+    if (segment != null) {
+      moveRows(segment);
+    }
+    List<Integer> unusedIds = files.pollUnpinnedSegments(segment == null ? 1 : SEGMENTS_PER_FLUSH);
+    if (!unusedIds.isEmpty()) {
+      index.flush();
+      unusedIds.forEach(segmentId -> disk.deleteFile(SegmentFiles.getFileName(segmentId)));
+    }
+    return segment != null;
+  }
+
+  private @Nullable SegmentUsage selectSource() {
+    synchronized (writer) {
+      SegmentUsage segment =
+          writer.getSegments().stream()
+              .filter(usage -> usage.getDeletedShare() >= MIN_DELETED_SHARE)
+              .filter(
+                  usage ->
+                      !writer.isActive(usage.segmentId()) || usage.fileBytes() >= minActiveBytes)
+              .max(Comparator.comparingDouble(SegmentUsage::getDeletedShare))
+              .orElse(null);
+      searchNeeded = segment != null;
+      if (segment != null && writer.isActive(segment.segmentId())) {
+        writer.startNextSegment();
+      }
+      return segment;
+    }
+  }
+
+  private void moveRows(SegmentUsage segment) {
+    int segmentId = segment.segmentId();
+    int startOffset = segment.movedBytes();
+    Map<RowLocation, Mutation.Put> rows = new LinkedHashMap<>();
+    int endOffset =
+        segment.deletedBytes() == segment.rowBytes()
+            ? segment.fileBytes()
+            : files.readRows(segment, startOffset, stepBytes, rows::put);
+    boolean isFinished = endOffset == segment.fileBytes();
+    // The lock covers the scan, because moving a row that is deleted meanwhile would bring it back.
+    synchronized (writer) {
+      IndexSpace.DELETIONS.scan(
+          index,
+          encodePosition(segmentId, startOffset),
+          encodePosition(segmentId, endOffset),
+          (key, value) -> {
+            rows.remove(RowLocation.decode(key));
+            return true;
+          });
+      List<Mutation> indexChanges = new ArrayList<>();
+      writer.appendRows(List.copyOf(rows.values()), indexChanges);
+      if (isFinished) {
+        writer.removeSegment(segmentId, indexChanges);
+        indexChanges.add(
+            IndexSpace.DELETIONS.createDeleteRange(
+                encodePosition(segmentId, 0), encodePosition(segmentId, endOffset)));
+      } else {
+        writer.setMovedBytes(segmentId, endOffset, indexChanges);
+      }
+      index.write(indexChanges);
+    }
+    source = isFinished ? null : segment.withMovedBytes(endOffset);
+    if (isFinished) {
+      files.retireSegment(segmentId);
+    }
+  }
+
+  /** Returns the prefix of the encoded locations in the block at {@code offset}. */
+  private static byte[] encodePosition(int segmentId, int offset) {
+    return ByteBuffer.allocate(2 * Integer.BYTES).putInt(segmentId).putInt(offset).array();
+  }
+}

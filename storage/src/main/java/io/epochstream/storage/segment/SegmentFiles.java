@@ -1,0 +1,189 @@
+package io.epochstream.storage.segment;
+
+import com.google.common.base.Strings;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.TreeMultiset;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.CorruptionMarker;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.Mutation;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/** Reads segment files, and keeps each one for as long as a reader may need it. Thread-safe. */
+final class SegmentFiles {
+  private static final String SUFFIX = ".chunks";
+  private static final long CACHE_BYTES = 8 << 20;
+  private static final int CACHE_ENTRY_BYTES = 200;
+
+  private final Disk disk;
+  private final BlockCodec codec;
+  private final Cache<BlockAddress, ByteBuffer> decodedBlocks =
+      CacheBuilder.newBuilder()
+          .maximumWeight(CACHE_BYTES)
+          .<BlockAddress, ByteBuffer>weigher((address, rows) -> CACHE_ENTRY_BYTES + rows.capacity())
+          .build();
+
+  /** The segments that the index no longer refers to, by the count of earlier retirements. */
+  private final TreeMap<Long, Integer> retiredSegmentIds = new TreeMap<>();
+
+  /** The value of {@link #retirementCount} at the start of each running read. */
+  private final TreeMultiset<Long> pins = TreeMultiset.create();
+
+  private long retirementCount;
+
+  /** A file that is being written must not be read through the page cache. */
+  private volatile int activeSegmentId;
+
+  SegmentFiles(Disk disk, BlockCodec codec) {
+    this.codec = codec;
+    this.disk = disk;
+  }
+
+  static String getFileName(int segmentId) {
+    return Strings.padStart(Integer.toString(segmentId), 10, '0') + SUFFIX;
+  }
+
+  /**
+   * Checks that the files of {@code segments} are complete, and deletes all other segment files.
+   */
+  void recoverFiles(Collection<SegmentUsage> segments) {
+    Set<String> unusedNames = new LinkedHashSet<>(disk.listFiles());
+    for (SegmentUsage segment : segments) {
+      String name = getFileName(segment.segmentId());
+      if (!unusedNames.remove(name)) {
+        throw new CorruptStorageException("segment " + name + " is missing");
+      }
+      try (DiskFile file = disk.openFile(name)) {
+        if (file.getSize() < segment.fileBytes()) {
+          throw new CorruptStorageException(
+              "segment "
+                  + name
+                  + " has "
+                  + file.getSize()
+                  + " bytes, expected "
+                  + segment.fileBytes());
+        }
+        file.truncate(segment.fileBytes());
+      }
+    }
+    unusedNames.stream().filter(name -> name.endsWith(SUFFIX)).forEach(disk::deleteFile);
+  }
+
+  void setActiveSegmentId(int segmentId) {
+    activeSegmentId = segmentId;
+  }
+
+  /** The caller must hold a pin that it took before it read {@code location} from the index. */
+  byte[] readValue(RowLocation location) {
+    BlockAddress address = location.block();
+    ByteBuffer rows = decodedBlocks.getIfPresent(address);
+    if (rows == null) {
+      String name = getFileName(address.segmentId());
+      try (DiskFile file =
+          address.segmentId() == activeSegmentId
+              ? disk.openDirectFile(name)
+              : disk.openFile(name)) {
+        rows = decodeBlock(readBytes(file, address.offset(), address.sizeBytes()), address);
+      }
+      decodedBlocks.put(address, rows);
+    }
+    return BlockCodec.readValue(rows, location);
+  }
+
+  /**
+   * Visits the rows of the blocks that start within {@code length} bytes from {@code startOffset},
+   * and returns the offset of the next block.
+   */
+  int readRows(
+      SegmentUsage segment,
+      int startOffset,
+      int length,
+      BiConsumer<RowLocation, Mutation.Put> visitor) {
+    int endOffset = Math.min(startOffset + length, segment.fileBytes());
+    int offset = startOffset;
+    try (DiskFile file = disk.openDirectFile(getFileName(segment.segmentId()))) {
+      ByteBuffer span =
+          readBytes(
+              file,
+              startOffset,
+              Math.min(endOffset + BlockCodec.HEADER_BYTES, segment.fileBytes()) - startOffset);
+      while (offset < endOffset) {
+        int spanIndex = offset - startOffset;
+        int blockBytes = BlockCodec.getBlockBytes(span, spanIndex);
+        if (blockBytes < BlockCodec.HEADER_BYTES || blockBytes > segment.fileBytes() - offset) {
+          throw reportDamage(segment.segmentId(), offset);
+        }
+        ByteBuffer block =
+            spanIndex + blockBytes <= span.limit()
+                ? span.slice(spanIndex, blockBytes)
+                : readBytes(file, offset, blockBytes);
+        BlockAddress address = new BlockAddress(segment.segmentId(), offset, blockBytes);
+        BlockCodec.forEachRow(decodeBlock(block, address), address, visitor);
+        offset += blockBytes;
+      }
+    }
+    return offset;
+  }
+
+  private static ByteBuffer readBytes(DiskFile file, int offset, int length) {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    file.read(offset, bytes);
+    return bytes.flip();
+  }
+
+  private ByteBuffer decodeBlock(ByteBuffer block, BlockAddress address) {
+    ByteBuffer rows = codec.decodeBlock(block);
+    if (rows == null) {
+      throw reportDamage(address.segmentId(), address.offset());
+    }
+    return rows;
+  }
+
+  /** Keeps all files that the index refers to now, until {@link #releasePin}. */
+  synchronized long acquirePin() {
+    pins.add(retirementCount);
+    return retirementCount;
+  }
+
+  synchronized void releasePin(long pin) {
+    pins.remove(pin);
+  }
+
+  /** Must follow the index write that removes the last reference to the segment. */
+  synchronized void retireSegment(int segmentId) {
+    retiredSegmentIds.put(retirementCount++, segmentId);
+  }
+
+  /**
+   * Removes and returns the retired segments that no reader needs, if there are {@code minCount}.
+   */
+  synchronized List<Integer> pollUnpinnedSegments(int minCount) {
+    Map<Long, Integer> unpinned =
+        retiredSegmentIds.headMap(pins.isEmpty() ? retirementCount : pins.elementSet().first());
+    if (unpinned.size() < minCount) {
+      return List.of();
+    }
+    List<Integer> segmentIds = List.copyOf(unpinned.values());
+    unpinned.clear();
+    return segmentIds;
+  }
+
+  private CorruptStorageException reportDamage(int segmentId, int offset) {
+    String message =
+        "segment "
+            + getFileName(segmentId)
+            + " is corrupt: the block at offset "
+            + offset
+            + " fails its checksum";
+    return CorruptionMarker.recordCorruption(disk, new CorruptStorageException(message));
+  }
+}

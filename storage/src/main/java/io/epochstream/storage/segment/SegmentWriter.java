@@ -1,0 +1,170 @@
+package io.epochstream.storage.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.Mutation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends rows to the active segment, and keeps the counters of all segments. Its methods add the
+ * matching index changes to a list, which the caller writes before it releases this object's lock.
+ */
+final class SegmentWriter implements AutoCloseable {
+  /** Bounds one disk request, and so the time for which it can delay the log's fsync. */
+  private static final int WRITE_BYTES = 512 << 10;
+
+  private final Disk disk;
+  private final SegmentFiles files;
+  private final SegmentSettings settings;
+  private final BlockCodec codec;
+  private final NavigableMap<Integer, SegmentUsage> segments;
+  private final ByteBuf blockRows = Unpooled.buffer(0);
+  private final ByteBuf output = Unpooled.buffer(0);
+  private int activeSegmentId;
+  private @Nullable DiskFile activeFile;
+
+  SegmentWriter(
+      Disk disk,
+      SegmentFiles files,
+      BlockCodec codec,
+      SegmentSettings settings,
+      NavigableMap<Integer, SegmentUsage> segments) {
+    this.disk = disk;
+    this.files = files;
+    this.settings = settings;
+    this.segments = segments;
+    this.codec = codec;
+    activeSegmentId = segments.isEmpty() ? 0 : segments.lastKey();
+    files.setActiveSegmentId(activeSegmentId);
+    if (!segments.isEmpty() && getUsage(activeSegmentId).movedBytes() > 0) {
+      startNextSegment();
+    }
+  }
+
+  /** Makes {@code rows} durable, so that the index may persist their locations at any time. */
+  void appendRows(List<Mutation.Put> rows, List<Mutation> indexChanges) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    DiskFile file = openActiveFile();
+    int fileOffset = getUsage(activeSegmentId).fileBytes();
+    int startOffset = fileOffset;
+    long rowBytes = 0;
+    int firstIndex = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      BlockCodec.writeRow(rows.get(i), blockRows);
+      // Only compression gains from large blocks, and they make each read larger.
+      if (i + 1 < rows.size()
+          && codec.compressesNextBlock()
+          && blockRows.writerIndex() + BlockCodec.getRowBytes(rows.get(i + 1))
+              <= settings.blockBytes()) {
+        continue;
+      }
+      rowBytes += blockRows.writerIndex();
+      finishBlock(rows.subList(firstIndex, i + 1), fileOffset, indexChanges);
+      firstIndex = i + 1;
+      if (output.writerIndex() >= WRITE_BYTES) {
+        fileOffset +=
+            writeOutput(file, fileOffset, output.writerIndex() / WRITE_BYTES * WRITE_BYTES);
+      }
+    }
+    BlockCodec.encodePadding(output, disk.getBlockBytes());
+    fileOffset += writeOutput(file, fileOffset, output.writerIndex());
+    file.sync();
+    setUsage(
+        getUsage(activeSegmentId).addBytes(fileOffset - startOffset, rowBytes, 0), indexChanges);
+    if (fileOffset >= settings.segmentBytes()) {
+      startNextSegment();
+    }
+  }
+
+  void addDeletedBytes(int segmentId, long bytes, List<Mutation> indexChanges) {
+    setUsage(getUsage(segmentId).addBytes(0, 0, bytes), indexChanges);
+  }
+
+  void setMovedBytes(int segmentId, int bytes, List<Mutation> indexChanges) {
+    setUsage(getUsage(segmentId).withMovedBytes(bytes), indexChanges);
+  }
+
+  void removeSegment(int segmentId, List<Mutation> indexChanges) {
+    segments.remove(segmentId);
+    indexChanges.add(SegmentUsage.createDeletion(segmentId));
+  }
+
+  Collection<SegmentUsage> getSegments() {
+    return segments.values();
+  }
+
+  boolean isActive(int segmentId) {
+    return segmentId == activeSegmentId;
+  }
+
+  void startNextSegment() {
+    closeActiveFile();
+    files.setActiveSegmentId(++activeSegmentId);
+  }
+
+  @Override
+  public void close() {
+    closeActiveFile();
+  }
+
+  private void finishBlock(List<Mutation.Put> rows, int fileOffset, List<Mutation> indexChanges) {
+    int start = output.writerIndex();
+    codec.encodeBlock(blockRows, output);
+    blockRows.clear();
+    BlockAddress address =
+        new BlockAddress(activeSegmentId, fileOffset + start, output.writerIndex() - start);
+    int rowOffset = 0;
+    for (Mutation.Put row : rows) {
+      int rowBytes = BlockCodec.getRowBytes(row);
+      indexChanges.add(
+          IndexSpace.LOCATIONS.createPut(
+              row.key(), new RowLocation(address, rowOffset, rowBytes).encode()));
+      SizeSample.addRow(row.key(), rowBytes, indexChanges);
+      rowOffset += rowBytes;
+    }
+  }
+
+  private int writeOutput(DiskFile file, int fileOffset, int length) {
+    file.write(fileOffset, output.nioBuffer(0, length));
+    output.skipBytes(length).discardReadBytes();
+    return length;
+  }
+
+  private DiskFile openActiveFile() {
+    if (activeFile == null) {
+      String name = SegmentFiles.getFileName(activeSegmentId);
+      if (!segments.containsKey(activeSegmentId)) {
+        disk.createFile(name).close();
+        disk.syncDirectory();
+        segments.put(activeSegmentId, new SegmentUsage(activeSegmentId, 0, 0, 0, 0));
+      }
+      activeFile = disk.openDirectFile(name);
+    }
+    return activeFile;
+  }
+
+  private void closeActiveFile() {
+    if (activeFile != null) {
+      activeFile.close();
+      activeFile = null;
+    }
+  }
+
+  private SegmentUsage getUsage(int segmentId) {
+    return requireNonNull(segments.get(segmentId));
+  }
+
+  private void setUsage(SegmentUsage usage, List<Mutation> indexChanges) {
+    segments.put(usage.segmentId(), usage);
+    indexChanges.add(usage.toMutation());
+  }
+}

@@ -1,0 +1,202 @@
+package io.epochstream.storage.segment;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.storage.CorruptionMarker;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store that appends the rows of {@link Table#CHUNKS} to flat, compressed segment files. Another
+ * store, the <em>index</em>, holds their locations and all other tables, so its compactions never
+ * copy a record. See journal/chunk-storage.md.
+ *
+ * <p>A write first makes its rows durable in a segment, and then changes the index atomically.
+ * After a crash the index therefore decides what exists, and bytes that it does not know are
+ * removed.
+ *
+ * <p>Chunk rows are immutable. A key must be deleted before it is put again, and in an earlier
+ * write.
+ */
+public final class SegmentedStore implements KeyValueStore {
+  private final KeyValueStore index;
+  private final BlockCodec codec;
+  private final SegmentFiles files;
+
+  /** Its lock orders all changes of chunk rows. */
+  private final SegmentWriter writer;
+
+  private final SegmentCompactor compactor;
+
+  private SegmentedStore(KeyValueStore index, Disk disk, SegmentSettings settings) {
+    CorruptionMarker.checkAbsent(disk);
+    this.index = index;
+    // Recovery deletes what the index does not refer to, so the index must not go back afterwards.
+    index.flush();
+    NavigableMap<Integer, SegmentUsage> segments = SegmentUsage.readAll(index);
+    codec = new BlockCodec(settings.compression());
+    files = new SegmentFiles(disk, codec);
+    files.recoverFiles(segments.values());
+    writer = new SegmentWriter(disk, files, codec, settings, segments);
+    compactor = new SegmentCompactor(disk, index, files, writer, settings);
+  }
+
+  /**
+   * Opens the store, which takes ownership of {@code index}. Unrelated files are ignored.
+   *
+   * @throws CorruptStorageException if a segment is missing, is short, or was found damaged
+   */
+  public static SegmentedStore open(KeyValueStore index, Disk disk, SegmentSettings settings) {
+    try {
+      return new SegmentedStore(index, disk, settings);
+    } catch (RuntimeException e) {
+      index.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void write(List<Mutation> mutations) {
+    List<Mutation> indexChanges = new ArrayList<>(mutations.size() + 16);
+    List<Mutation.Put> rows = new ArrayList<>();
+    List<Mutation.DeleteRange> deletions = new ArrayList<>();
+    for (Mutation mutation : mutations) {
+      if (mutation.table() != Table.CHUNKS) {
+        indexChanges.add(mutation);
+      } else if (mutation instanceof Mutation.Put put) {
+        rows.add(put);
+      } else if (mutation instanceof Mutation.Delete delete) {
+        byte[] key = delete.key();
+        deletions.add(
+            new Mutation.DeleteRange(Table.CHUNKS, key, Arrays.copyOf(key, key.length + 1)));
+      } else if (mutation instanceof Mutation.DeleteRange range) {
+        deletions.add(range);
+      }
+    }
+    checkArgument(
+        rows.isEmpty() || deletions.isEmpty(), "one write must not both put and delete chunk rows");
+    synchronized (writer) {
+      writer.appendRows(rows, indexChanges);
+      RowDeletion.deleteRanges(index, deletions, indexChanges)
+          .forEach((segmentId, bytes) -> writer.addDeletedBytes(segmentId, bytes, indexChanges));
+      index.write(indexChanges);
+      if (!deletions.isEmpty()) {
+        compactor.recordDeletion();
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    if (table != Table.CHUNKS) {
+      return index.get(table, key);
+    }
+    try (Snapshot view = new View(files.acquirePin(), index, () -> {})) {
+      return view.get(table, key);
+    }
+  }
+
+  @Override
+  public void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    try (Snapshot view = new View(files.acquirePin(), index, () -> {})) {
+      view.scan(table, fromKey, toKey, visitor);
+    }
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    long pin = files.acquirePin();
+    Snapshot snapshot = index.openSnapshot();
+    return new View(pin, snapshot, snapshot::close);
+  }
+
+  @Override
+  public long estimateBytes(Table table, byte[] fromKey, byte[] toKey) {
+    if (table != Table.CHUNKS) {
+      return index.estimateBytes(table, fromKey, toKey);
+    }
+    double fileBytes = 0;
+    double rowBytes = 1;
+    synchronized (writer) {
+      for (SegmentUsage segment : writer.getSegments()) {
+        fileBytes += segment.fileBytes();
+        rowBytes += (double) segment.rowBytes();
+      }
+    }
+    return (long) ((double) SizeSample.estimateBytes(index, fromKey, toKey) * fileBytes / rowBytes);
+  }
+
+  @Override
+  public boolean reclaimSpace() {
+    synchronized (compactor) {
+      return compactor.runStep();
+    }
+  }
+
+  @Override
+  public void flush() {
+    index.flush();
+  }
+
+  @Override
+  public void close() {
+    synchronized (writer) {
+      writer.close();
+      codec.close();
+    }
+    index.close();
+  }
+
+  /** Reads through a view of the index, and holds a pin that is at least as old as that view. */
+  private final class View implements Snapshot {
+    private final long pin;
+    private final KeyValueReader indexView;
+    private final Runnable closeAction;
+    private boolean closed;
+
+    View(long pin, KeyValueReader indexView, Runnable closeAction) {
+      this.pin = pin;
+      this.indexView = indexView;
+      this.closeAction = closeAction;
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      if (table != Table.CHUNKS) {
+        return indexView.get(table, key);
+      }
+      byte[] location = IndexSpace.LOCATIONS.get(indexView, key);
+      return location == null ? null : files.readValue(RowLocation.decode(location));
+    }
+
+    @Override
+    public void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+      if (table != Table.CHUNKS) {
+        indexView.scan(table, fromKey, toKey, visitor);
+        return;
+      }
+      IndexSpace.LOCATIONS.scan(
+          indexView,
+          fromKey,
+          toKey,
+          (key, location) -> visitor.visitRow(key, files.readValue(RowLocation.decode(location))));
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        closeAction.run();
+        files.releasePin(pin);
+      }
+    }
+  }
+}

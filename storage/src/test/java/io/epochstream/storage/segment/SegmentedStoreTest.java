@@ -1,0 +1,247 @@
+package io.epochstream.storage.segment;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.MemoryDisk;
+import io.epochstream.storage.MemoryKeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentedStoreTest {
+  private static final SegmentSettings SMALL = new SegmentSettings(2000, 100, true);
+
+  private MemoryKeyValueStore index = new MemoryKeyValueStore();
+  private MemoryDisk disk = new MemoryDisk();
+  private SegmentedStore store = SegmentedStore.open(index, disk, SMALL);
+
+  private static byte[] toKey(int number) {
+    return "%05d".formatted(number).getBytes(ISO_8859_1);
+  }
+
+  private static Mutation createPut(int number, String value) {
+    return new Mutation.Put(Table.CHUNKS, toKey(number), value.getBytes(ISO_8859_1));
+  }
+
+  private static Mutation createDeletion(int fromNumber, int toNumber) {
+    return new Mutation.DeleteRange(Table.CHUNKS, toKey(fromNumber), toKey(toNumber));
+  }
+
+  private static String createRandomValue(long seed, int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return new String(bytes, ISO_8859_1);
+  }
+
+  private static NavigableMap<Integer, String> readRows(KeyValueReader reader) {
+    NavigableMap<Integer, String> rows = new TreeMap<>();
+    reader.scan(
+        Table.CHUNKS,
+        toKey(0),
+        toKey(99_999),
+        (key, value) ->
+            rows.put(Integer.valueOf(new String(key, ISO_8859_1)), new String(value, ISO_8859_1))
+                == null);
+    return rows;
+  }
+
+  /** Writes the rows 0 to 999 so that each segment has some of every key range. */
+  private void writeInterleavedRows() {
+    for (int first = 0; first < 100; first++) {
+      List<Mutation> rows = new ArrayList<>();
+      for (int number = first; number < 1000; number += 100) {
+        rows.add(createPut(number, createRandomValue(number, 200)));
+      }
+      store.write(rows);
+    }
+  }
+
+  private void reclaimAllSpace() {
+    boolean hasMoreWork = true;
+    while (hasMoreWork) {
+      hasMoreWork = store.reclaimSpace();
+    }
+  }
+
+  private int getDiskBytes() {
+    return disk.listFiles().stream().mapToInt(name -> disk.readFile(name).length).sum();
+  }
+
+  @Test
+  void freesDeletedRowsOnceNoSnapshotNeedsThem() {
+    writeInterleavedRows();
+    NavigableMap<Integer, String> allRows =
+        readRows(SegmentedStore.open(index.copy(), disk.copy(), SMALL));
+    int fullBytes = getDiskBytes();
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      store.write(List.of(createDeletion(0, 900)));
+      reclaimAllSpace();
+      assertThat(readRows(snapshot)).isEqualTo(allRows);
+    }
+    reclaimAllSpace();
+    assertThat(getDiskBytes()).isLessThan(fullBytes / 8);
+    assertThat(readRows(store)).isEqualTo(allRows.tailMap(900));
+  }
+
+  @Test
+  void countsOverlappingDeletionsOnce() {
+    writeInterleavedRows();
+    store.write(List.of(createDeletion(100, 400), createDeletion(0, 300)));
+    assertThat(readRows(store)).hasSize(600);
+    assertThat(store.reclaimSpace()).isFalse();
+  }
+
+  @Test
+  void rowDeletedDuringItsCompactionStaysDeleted() {
+    store.write(List.of(createPut(1, "kept"), createPut(2, createRandomValue(2, 3000))));
+    store.write(List.of(createDeletion(2, 3)));
+    Disk interceptedDisk =
+        Reflection.newProxy(
+            Disk.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("openDirectFile")) {
+                store.write(List.of(createDeletion(1, 2)));
+              }
+              return method.invoke(disk, arguments);
+            });
+    store = SegmentedStore.open(index, interceptedDisk, SMALL);
+    reclaimAllSpace();
+    assertThat(readRows(store)).isEmpty();
+    assertThat(disk.listFiles()).isEmpty();
+  }
+
+  @Test
+  void estimatesTheSizeOfARange() {
+    store = SegmentedStore.open(index, disk, SegmentSettings.DEFAULT.withCompression(false));
+    for (int number = 0; number < 400; number++) {
+      store.write(List.of(createPut(number, "x".repeat(number < 200 ? 200_000 : 100))));
+    }
+    assertThat(store.estimateBytes(Table.CHUNKS, toKey(0), toKey(200)))
+        .isBetween(25_000_000L, 55_000_000L);
+    assertThat(store.estimateBytes(Table.CHUNKS, toKey(200), toKey(400))).isLessThan(2_000_000);
+    store.write(List.of(createDeletion(0, 200)));
+    assertThat(store.estimateBytes(Table.CHUNKS, toKey(0), toKey(200))).isZero();
+  }
+
+  @Test
+  void storesRowsVerbatimOnlyWithCompressionOff(@TempDir Path directory) {
+    String value = "payload ".repeat(100_000);
+    for (boolean compression : List.of(true, false)) {
+      Disk realDisk = new FileDisk(directory.resolve("compression-" + compression));
+      try (KeyValueStore realStore =
+          SegmentedStore.open(
+              new MemoryKeyValueStore(),
+              realDisk,
+              SegmentSettings.DEFAULT.withCompression(compression))) {
+        realStore.write(List.of(createPut(1, "first"), createPut(2, value)));
+        assertThat(readRows(realStore)).isEqualTo(Map.of(1, "first", 2, value));
+      }
+      String contents = new String(realDisk.readFile(SegmentFiles.getFileName(0)), ISO_8859_1);
+      assertThat(contents.contains(value)).isEqualTo(!compression);
+    }
+  }
+
+  @Test
+  void missingShortOrDamagedSegmentIsCorruption() {
+    writeInterleavedRows();
+    String name = SegmentFiles.getFileName(0);
+    MemoryDisk missing = disk.copy();
+    missing.deleteFile(name);
+    MemoryDisk truncated = disk.copy();
+    truncated.openFile(name).truncate(100);
+    disk.openFile(name).write(50, ByteBuffer.allocate(8));
+    assertThatThrownBy(() -> readRows(store)).isInstanceOf(CorruptStorageException.class);
+    for (Disk damaged : List.of(missing, truncated, disk)) {
+      assertThatThrownBy(() -> SegmentedStore.open(index, damaged, SMALL))
+          .isInstanceOf(CorruptStorageException.class)
+          .hasMessageContaining(name);
+    }
+  }
+
+  @Test
+  void crashRetainsTheRowsAfterSomeWriteSinceTheLastFlush() {
+    for (int seed = 0; seed < 60; seed++) {
+      RandomGenerator random = new SplittableRandom(seed);
+      index = new MemoryKeyValueStore();
+      disk = new MemoryDisk();
+      List<Map<Integer, String>> expectedStates = new ArrayList<>(List.of(Map.of()));
+      for (int crash = 0; crash < 10; crash++) {
+        store =
+            SegmentedStore.open(
+                index, disk, new SegmentSettings(2000, 1 + random.nextInt(300), true));
+        NavigableMap<Integer, String> rows = readRows(store);
+        assertThat(rows).as("seed %d", seed).isIn(expectedStates);
+        expectedStates = new ArrayList<>(List.of(Map.copyOf(rows)));
+        runUntilPowerLoss(random, rows, expectedStates);
+        store.close();
+        disk.crash(random);
+        index.crash(random);
+      }
+    }
+  }
+
+  private void runUntilPowerLoss(
+      RandomGenerator random,
+      NavigableMap<Integer, String> rows,
+      List<Map<Integer, String>> states) {
+    RuntimeException powerLoss = new IllegalStateException("power loss");
+    disk.setSyncListener(
+        () -> {
+          if (random.nextInt(30) == 0) {
+            throw powerLoss;
+          }
+        });
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                if (random.nextInt(10) == 0) {
+                  store.flush();
+                  states.subList(0, states.size() - 1).clear();
+                }
+                runRandomOperation(random, rows);
+                states.add(Map.copyOf(rows));
+              }
+            })
+        .isSameAs(powerLoss);
+    disk.setSyncListener(() -> {});
+  }
+
+  private void runRandomOperation(RandomGenerator random, NavigableMap<Integer, String> rows) {
+    int number = random.nextInt(100);
+    switch (random.nextInt(3)) {
+      case 0 -> store.reclaimSpace();
+      case 1 -> {
+        store.write(List.of(createDeletion(number, number + 20)));
+        rows.subMap(number, number + 20).clear();
+      }
+      default -> {
+        List<Mutation> puts = new ArrayList<>();
+        for (int i = number % 20; i < 100; i += 20) {
+          String value = createRandomValue(random.nextLong(), 30).repeat(random.nextInt(8));
+          if (rows.putIfAbsent(i, value) == null) {
+            puts.add(createPut(i, value));
+          }
+        }
+        store.write(puts);
+      }
+    }
+  }
+}
