@@ -9,6 +9,9 @@ import java.time.Duration;
  * loop has not read its sockets either, so its own delay is no evidence against the peer. The
  * timeout grows with the round-trip time, and for a few seconds after the peer or the local loop
  * was late: load that starves one node usually starves its peers too.
+ *
+ * <p>A peer that has announced slow heartbeats may be silent for longer, until this node sends it a
+ * message.
  */
 final class FailureDetector {
   static final long TICK_NANOS = 25_000_000;
@@ -23,6 +26,10 @@ final class FailureDetector {
 
   private final long baseTimeoutNanos;
   private long silenceNanos;
+
+  /** The part of the current silence that the peer has announced. */
+  private long expectedSilenceNanos;
+
   private long roundTripNanos;
   private long delayAllowanceNanos;
 
@@ -38,12 +45,23 @@ final class FailureDetector {
   }
 
   void recordFrame() {
-    recordDelay(silenceNanos - PeerLink.HEARTBEAT_NANOS - TICK_NANOS);
+    recordDelay(silenceNanos - expectedSilenceNanos - PeerLink.HEARTBEAT_NANOS - TICK_NANOS);
     silenceNanos = 0;
+  }
+
+  /** Sets the interval within which the peer has promised its next frame. */
+  void setHeartbeatInterval(long intervalNanos) {
+    expectedSilenceNanos = intervalNanos - PeerLink.HEARTBEAT_NANOS;
+  }
+
+  /** Ends the announced silence, because the peer must answer a message that is being sent. */
+  void expectReply() {
+    expectedSilenceNanos = Math.min(expectedSilenceNanos, silenceNanos);
   }
 
   /** Restarts the silence without a lateness sample, for a new connection. */
   void resetSilence() {
+    expectedSilenceNanos = 0;
     silenceNanos = 0;
   }
 
@@ -64,7 +82,7 @@ final class FailureDetector {
   /** The limit on the allowance keeps a failover below 500 ms with the default timeout. */
   boolean isTimedOut() {
     long allowanceNanos = Math.min(delayAllowanceNanos, baseTimeoutNanos * 3 / 2);
-    return silenceNanos > baseTimeoutNanos + roundTripNanos + allowanceNanos;
+    return silenceNanos - expectedSilenceNanos > baseTimeoutNanos + roundTripNanos + allowanceNanos;
   }
 
   /** Records up to twice the limit, so that the allowance stays at the limit between two delays. */

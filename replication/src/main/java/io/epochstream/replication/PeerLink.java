@@ -13,12 +13,21 @@ import org.jspecify.annotations.Nullable;
  * order and without loss within a session, and are dropped outside one. No session outlives a boot
  * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
  *
- * <p>A frame is the sender's clock, the echo of the recipient's clock plus the time it was held (0
- * if none), the sender's wall clock, and any number of (group id, message) pairs. A heartbeat is a
- * frame without messages.
+ * <p>A frame is whether the sender leads the recipient in some group, the sender's clock, the echo
+ * of the recipient's clock plus the time it was held (0 if none), the sender's wall clock, and any
+ * number of (group id, message) pairs. A heartbeat is a frame without messages.
+ *
+ * <p>Only the loss of a leader must be noticed without a request. Other nodes send slow heartbeats,
+ * and one fast heartbeat after each message that they receive.
  */
 final class PeerLink {
   static final long HEARTBEAT_NANOS = 2 * FailureDetector.TICK_NANOS;
+  private static final long SLOW_HEARTBEAT_NANOS = 1_000_000_000;
+
+  /**
+   * A node counts as a leader for this long after an append, which covers the keepalive interval.
+   */
+  private static final long LEADING_NANOS = 2 * FollowerProgress.KEEPALIVE_NANOS;
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
@@ -34,6 +43,8 @@ final class PeerLink {
   private final FailureDetector detector;
   private @Nullable ByteBuf frame;
   private long lastFrameNanos;
+  private long remainingLeadingNanos;
+  private boolean fastHeartbeatDue = true;
 
   /** The peer's clock in its latest frame minus the local clock on arrival, or 0 before that. */
   private long clockOffsetNanos;
@@ -63,6 +74,11 @@ final class PeerLink {
       frame = startFrame();
       loop.execute(this::flush);
     }
+    if (message instanceof PeerMessage.Append) {
+      remainingLeadingNanos = LEADING_NANOS;
+      frame.setBoolean(frame.readerIndex(), true);
+    }
+    detector.expectReply();
     Fields.writeVarLong(frame, groupId);
     MessageCodec.write(frame, message);
     if (frame.readableBytes() >= MAX_BATCH_BYTES) {
@@ -73,13 +89,17 @@ final class PeerLink {
   /** Consumes the header of a frame, and returns the wall clock of its sender. */
   long readFrameHeader(ByteBuf input) {
     long now = loop.nanoTime();
+    boolean peerLeads = input.readBoolean();
     clockOffsetNanos = input.readLong() - now;
     long echoNanos = input.readLong();
     if (echoNanos != 0) {
       roundTripSampleNanos = now - echoNanos;
     }
     detector.recordFrame();
-    return input.readLong();
+    detector.setHeartbeatInterval(peerLeads ? HEARTBEAT_NANOS : SLOW_HEARTBEAT_NANOS);
+    long wallClockMs = input.readLong();
+    fastHeartbeatDue |= input.isReadable();
+    return wallClockMs;
   }
 
   void tick() {
@@ -87,7 +107,12 @@ final class PeerLink {
       detector.recordRoundTrip(roundTripSampleNanos);
       roundTripSampleNanos = -1;
     }
-    if (loop.nanoTime() - lastFrameNanos >= HEARTBEAT_NANOS - FailureDetector.TICK_NANOS / 2
+    if (remainingLeadingNanos > 0) {
+      remainingLeadingNanos -= FailureDetector.TICK_NANOS;
+      fastHeartbeatDue = true;
+    }
+    long intervalNanos = fastHeartbeatDue ? HEARTBEAT_NANOS : SLOW_HEARTBEAT_NANOS;
+    if (loop.nanoTime() - lastFrameNanos >= intervalNanos - FailureDetector.TICK_NANOS / 2
         && frame == null) {
       connection.send(startFrame());
     }
@@ -101,8 +126,10 @@ final class PeerLink {
   private ByteBuf startFrame() {
     long now = loop.nanoTime();
     lastFrameNanos = now;
+    fastHeartbeatDue = false;
     return connection
         .allocateFrame()
+        .writeBoolean(remainingLeadingNanos > 0)
         .writeLong(now)
         .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
         .writeLong(loop.currentTimeMillis());
