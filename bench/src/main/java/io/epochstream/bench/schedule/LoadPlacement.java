@@ -11,8 +11,8 @@ public final class LoadPlacement {
 
   private static final double SECONDS_PER_APPEND = 3e-6;
   private static final double SECONDS_PER_STEP = 30e-6;
-  private static final double SECONDS_PER_ROUND_TRIP = 20e-6;
-  private static final double CORES_PER_READER = 30e-6;
+  private static final double SECONDS_PER_ROUND_TRIP = 25e-6;
+  private static final double CORES_PER_READER = 50e-6;
 
   /** A client's linger limits how often its busy connections send. */
   private static final double MAX_ROUND_TRIPS_PER_WORKER_SECOND = 300;
