@@ -51,52 +51,36 @@ final class RocksDbOptions implements AutoCloseable {
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
     Cache cache = addNativeObject(new LRUCache(settings.memoryBytes() / 2, -1, false, 0.5));
+    // The rows of the chunk table are short locations, and are only scanned.
+    long memtableBytes = settings.memoryBytes() / 2 / MEMTABLES_PER_TABLE;
+    ColumnFamilyOptions chunks =
+        createFamilyOptions(memtableBytes / 4).setTableFormatConfig(createTableConfig(cache));
     ColumnFamilyOptions state =
-        createFamilyOptions(settings)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
+        createFamilyOptions(memtableBytes * 3 / 4)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setTableFormatConfig(
-                createTableConfig(cache, 4 << 10)
+                createTableConfig(cache)
                     .setFilterPolicy(addNativeObject(new BloomFilter(10)))
                     .setPartitionFilters(true));
-    ColumnFamilyOptions chunks =
-        createFamilyOptions(settings)
-            .setCompressionType(
-                settings.compressChunks()
-                    ? CompressionType.LZ4_COMPRESSION
-                    : CompressionType.NO_COMPRESSION)
-            .setTableFormatConfig(createTableConfig(cache, 32 << 10));
-    String layout = System.getProperty("epochstream.chunkLayout", "segments");
-    if (!layout.equals("inline")) {
-      chunks
-          .setCompressionType(CompressionType.NO_COMPRESSION)
-          .setTableFormatConfig(
-              createTableConfig(cache, 4 << 10)
-                  .setFilterPolicy(addNativeObject(new BloomFilter(10)))
-                  .setPartitionFilters(true))
-          .setEnableBlobFiles(layout.equals("blob"))
-          .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setEnableBlobGarbageCollection(layout.equals("blob"));
-    }
     columnFamilies =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, state),
             new ColumnFamilyDescriptor("chunks".getBytes(UTF_8), chunks));
   }
 
-  private ColumnFamilyOptions createFamilyOptions(RocksDbStore.Settings settings) {
+  private ColumnFamilyOptions createFamilyOptions(long memtableBytes) {
     return addNativeObject(new ColumnFamilyOptions())
-        .setWriteBufferSize(
-            settings.memoryBytes() / 2 / Table.values().length / MEMTABLES_PER_TABLE)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(MEMTABLES_PER_TABLE)
         .setLevelCompactionDynamicLevelBytes(true);
   }
 
-  private static BlockBasedTableConfig createTableConfig(Cache cache, int blockBytes) {
+  private static BlockBasedTableConfig createTableConfig(Cache cache) {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
-        .setBlockSize(blockBytes)
+        .setBlockSize(4 << 10)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)

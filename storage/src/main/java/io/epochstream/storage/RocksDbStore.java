@@ -54,10 +54,9 @@ public final class RocksDbStore implements KeyValueStore {
    * The tunable properties of a store.
    *
    * @param memoryBytes the budget for memtables and the block cache together
-   * @param compressChunks whether {@link Table#CHUNKS} is compressed
    */
-  public record Settings(long memoryBytes, boolean compressChunks) {
-    public static final Settings DEFAULT = new Settings(256 << 20, true);
+  public record Settings(long memoryBytes) {
+    public static final Settings DEFAULT = new Settings(256 << 20);
 
     public Settings {
       checkArgument(memoryBytes >= 1 << 20, "memoryBytes must be at least 1 MiB: %s", memoryBytes);

@@ -95,7 +95,7 @@ public final class NodeServer implements AutoCloseable {
             .loadIdentity();
     KeyValueStore store =
         dataDirectory.openStore(
-            new RocksDbStore.Settings(options.storeMemoryBytes, false),
+            new RocksDbStore.Settings(options.storeMemoryBytes),
             SegmentSettings.DEFAULT.withCompression(options.compression));
     resources.register(store::close);
     resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));

@@ -106,7 +106,7 @@ public final class ReclaimPass {
 
   private void deleteRange(KeyRange range) {
     scanCount++;
-    if (range.table() == Table.CHUNKS && System.getProperty("epochstream.chunkLayout") == null) {
+    if (range.table() == Table.CHUNKS) {
       // The store finds these rows in its index, without reading their values.
       mutations.add(range.toDeletion());
       return;

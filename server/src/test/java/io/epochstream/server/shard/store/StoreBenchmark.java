@@ -70,9 +70,7 @@ public final class StoreBenchmark {
 
   private static KeyValueStore openStore(Path directory) {
     KeyValueStore index = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT);
-    return System.getProperty("epochstream.chunkLayout") != null
-        ? index
-        : SegmentedStore.open(index, new FileDisk(directory), SegmentSettings.DEFAULT);
+    return SegmentedStore.open(index, new FileDisk(directory), SegmentSettings.DEFAULT);
   }
 
   private void runWritePhase(String name, int batchCount, int deletionsPerBatch)
