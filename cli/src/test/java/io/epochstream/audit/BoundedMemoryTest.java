@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.math.Quantiles;
@@ -25,23 +26,27 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The memory of real nodes at sizes that take minutes. Each test prints its measurements. */
 @EnabledIfSystemProperty(named = "audit.large", matches = "true")
+@Timeout(value = 30, unit = TimeUnit.MINUTES)
 class BoundedMemoryTest {
   private static final int STREAM_COUNT = 100;
   private static final int STALLED_READER_COUNT = 1000;
   private static final int TASK_COUNT = 200;
   private static final int RECORDS_PER_TASK = 10;
   private static final String PADDING = "x".repeat(5000);
-  private static final int ATTEMPTS_PER_REQUEST = 100;
+  private static final int ATTEMPTS_PER_REQUEST = 500;
+  private static final int LARGE_ATTEMPTS_PER_REQUEST = 5;
 
   /** Longer than a node keeps applied changes unwritten. */
   private static final Duration SETTLING_TIME =
@@ -120,62 +125,93 @@ class BoundedMemoryTest {
   }
 
   private void assertFlatMemory(int attemptCount, IntFunction<Attempt> attempts) throws Exception {
-    commitSmallAttempts(0, attemptCount / 10, attempts);
-    Memory start = measureMemory(attemptCount / 10 + " attempts");
-    commitSmallAttempts(attemptCount / 10, attemptCount, attempts);
-    Memory end = measureMemory(attemptCount + " attempts");
-    assertThat(end.liveHeapBytes() - start.liveHeapBytes()).isLessThan(4 << 20);
+    List<String> expectedRecords = new ArrayList<>();
+    int nextIndex = 0;
+    List<Memory> samples = new ArrayList<>();
+    for (int targetCount : List.of(attemptCount / 10, attemptCount)) {
+      for (; expectedRecords.size() < targetCount; nextIndex += ATTEMPTS_PER_REQUEST) {
+        commitAttempts(
+                listRange(nextIndex, ATTEMPTS_PER_REQUEST),
+                attempts,
+                index -> List.of("record-" + index))
+            .forEach(index -> expectedRecords.add("record-" + index));
+      }
+      samples.add(measureMemory(targetCount + " attempts"));
+    }
+    assertThat(samples.get(1).liveHeapBytes() - samples.get(0).liveHeapBytes()).isLessThan(4 << 20);
 
     Attempt first = attempts.apply(0);
-    assertThat(api.readRecords(first.stream()))
-        .isEqualTo(IntStream.range(0, attemptCount).mapToObj(Integer::toString).toList());
+    assertThat(api.readRecords(first.stream())).isEqualTo(expectedRecords);
     Attempt zombie =
         new Attempt(first.stream(), first.producer(), first.run(), first.task(), 2, "zombie");
     assertThat(new AttemptClient(api, new Transcript(), zombie).open().getResult())
         .isEqualTo("409 FENCED");
   }
 
-  private void commitSmallAttempts(int startIndex, int endIndex, IntFunction<Attempt> attempts) {
-    for (int index = startIndex; index < endIndex; index += ATTEMPTS_PER_REQUEST) {
-      commitAttempts(
-          IntStream.range(index, index + ATTEMPTS_PER_REQUEST),
-          attempts,
-          number -> List.of(Integer.toString(number)));
+  private void writeTasks(int startTask, int endTask) {
+    for (int nextIndex = startTask * STREAM_COUNT;
+        nextIndex < endTask * STREAM_COUNT;
+        nextIndex += LARGE_ATTEMPTS_PER_REQUEST) {
+      List<Integer> remaining = new ArrayList<>(listRange(nextIndex, LARGE_ATTEMPTS_PER_REQUEST));
+      while (!remaining.isEmpty()) {
+        remaining.removeAll(
+            commitAttempts(
+                remaining,
+                index ->
+                    new Attempt(
+                        "large/" + index % STREAM_COUNT,
+                        "workflow",
+                        0,
+                        index / STREAM_COUNT,
+                        1,
+                        "writer"),
+                index -> createLargeRecords(index / STREAM_COUNT)));
+      }
     }
   }
 
   /** Each record holds its offset, its creation time and {@link #PADDING}. */
-  private void writeTasks(int startTask, int endTask) {
-    for (int index = startTask * STREAM_COUNT; index < endTask * STREAM_COUNT; index++) {
-      String stream = "large/" + index % STREAM_COUNT;
-      commitAttempts(
-          IntStream.of(index / STREAM_COUNT),
-          task -> new Attempt(stream, "workflow", 0, task, 1, "writer"),
-          task ->
-              IntStream.range(task * RECORDS_PER_TASK, (task + 1) * RECORDS_PER_TASK)
-                  .mapToObj(offset -> offset + " " + System.currentTimeMillis() + " " + PADDING)
-                  .toList());
-    }
+  private static List<String> createLargeRecords(int task) {
+    return listRange(task * RECORDS_PER_TASK, RECORDS_PER_TASK).stream()
+        .map(offset -> offset + " " + System.currentTimeMillis() + " " + PADDING)
+        .toList();
   }
 
-  /** Sends whole attempts in one request. The callers verify the result by reading. */
-  private void commitAttempts(
-      IntStream indexes, IntFunction<Attempt> attempts, IntFunction<List<String>> records) {
+  private static List<Integer> listRange(int start, int count) {
+    return IntStream.range(start, start + count).boxed().toList();
+  }
+
+  /**
+   * Sends whole attempts in one request, and returns the indexes of those that committed. Only
+   * overload may refuse the others.
+   */
+  private List<Integer> commitAttempts(
+      List<Integer> indexes, IntFunction<Attempt> attempts, IntFunction<List<String>> records) {
     List<Map<String, Object>> operations = new ArrayList<>();
-    indexes.forEach(
-        index -> {
-          Attempt attempt = attempts.apply(index);
-          List<String> payloads = records.apply(index);
-          operations.add(
-              attempt.createBody(Map.of("op", "open", "startedAtMs", System.currentTimeMillis())));
-          operations.add(
-              attempt.createBody(Map.of("op", "append", "sequence", 0, "records", payloads)));
-          operations.add(
-              attempt.createBody(Map.of("op", "prepare", "recordCount", payloads.size())));
-          operations.add(attempt.createBody(Map.of("op", "commit")));
-        });
-    api.send("POST", "/v1/attempts/batch", Json.toTree(Map.of("operations", operations)).toString())
-        .requireSuccess();
+    for (int index : indexes) {
+      Attempt attempt = attempts.apply(index);
+      List<String> payloads = records.apply(index);
+      operations.add(
+          attempt.createBody(Map.of("op", "open", "startedAtMs", System.currentTimeMillis())));
+      operations.add(
+          attempt.createBody(Map.of("op", "append", "sequence", 0, "records", payloads)));
+      operations.add(attempt.createBody(Map.of("op", "prepare", "recordCount", payloads.size())));
+      operations.add(attempt.createBody(Map.of("op", "commit")));
+    }
+    String body = Json.toTree(Map.of("operations", operations)).toString();
+    JsonNode results =
+        api.send(HttpApi.TIMEOUT, "POST", "/v1/attempts/batch", body)
+            .requireSuccess()
+            .getField("results");
+    List<Integer> committed = new ArrayList<>();
+    for (int i = 0; i < indexes.size(); i++) {
+      if (results.get(4 * i + 3).has("offset")) {
+        committed.add(indexes.get(i));
+      } else {
+        assertThat(results.get(4 * i).toString()).contains("OVERLOADED");
+      }
+    }
+    return committed;
   }
 
   private BufferedReader openTail(int streamIndex, String view) throws IOException {

@@ -52,9 +52,12 @@ final class HttpApi {
 
   /** Returns the first definite reply. {@code headers} alternates names and values. */
   Reply send(String method, String path, String body, String... headers) {
-    long deadline = System.nanoTime() + TIMEOUT.toNanos();
     // An abandoned DELETE could take effect after the name has been used again.
-    Duration requestTimeout = method.equals("DELETE") ? TIMEOUT : REQUEST_TIMEOUT;
+    return send(method.equals("DELETE") ? TIMEOUT : REQUEST_TIMEOUT, method, path, body, headers);
+  }
+
+  Reply send(Duration requestTimeout, String method, String path, String body, String... headers) {
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
     String lastFailure = "";
     while (System.nanoTime() - deadline < 0) {
       URI url = chooseUrl(path);
