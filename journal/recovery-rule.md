@@ -24,7 +24,7 @@ The simulation did not find these. They came from reasoning about the protocol.
 - **Five voters ask all four others.** The one left out may be a candidate that holds the forgotten vote.
 - **Learners, and voters whose removal is uncommitted, are asked too.** The first version asked only the voters
   of the latest membership. But a node may campaign under a promotion that only the forgetful replica shared
-  with it, or before it learns of its removal. A dead learner therefore delays a voter's restart.
+  with it, or before it learns of its removal. See below for the exception.
 - **That rule would make a cold start wait for a dead node that was removed long ago,** because a restarted
   replica knows only its checkpoint to be committed. So a committed membership change triggers a checkpoint,
   and probe replies carry the commit index.
@@ -40,5 +40,29 @@ The simulation did not find these. They came from reasoning about the protocol.
   sends it a Raft message.
 - **Messages of earlier boots** need no nonce of their own. A connection carries messages only after a handshake,
   a new session ends the old one, and a leader forgets a follower's acknowledgements when the session changes.
+
+## Not waiting for a dead learner
+
+A learner that died during a move kept every restarted voter out of its group. Worse, a replica asked each member only
+once, so it kept waiting after the group had removed the dead one. It now repeats all probes.
+
+| Option | Result |
+| --- | --- |
+| Never ask learners | Unsafe. Leader B sends a promotion to L alone, votes for L and loses its disk. L and A can then both win the same term |
+| Adopt the highest term plus one | Unsafe. L may already lead, and count an acknowledgement that B has forgotten |
+| Campaign only after the own promotion is known to be committed | Can stall a group whose only complete log is the new voter's |
+| Skip learners if another node leads the highest term, and a majority without this node holds an entry of that term | Chosen |
+
+That leader would know of a promotion in its own term, and that majority refuses any log that ends in an earlier term.
+The leader must still be running, because it sends entries before its own fsync. A cold start therefore still waits.
+
+## Why the simulation missed "no term adoption"
+
+Two other rules nearly hide the bug. Copying a log adopts the term of its last entry, and a new session discards the votes
+in flight on the old one. What remains needs four things at once: a candidate has counted the vote but waits for its own
+fsync, the voter loses its disk, the old leader has not noticed the election, and the candidate is cut off right after it
+answers the probe. `OldDiskTest` arranges exactly that, and loses an acknowledged commit without term adoption.
+
+## Not covered
 
 Restoring a virtual machine's memory bypasses the start, and is not covered.

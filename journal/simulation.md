@@ -44,7 +44,7 @@ Few failures prove little, so bugs were planted.
 - **Removing the recovery rule fails 194 of 300 seeds, but only 7 with a wrong answer.** The rest stall or hit an
   assertion. The test therefore counts violations only, and `OldDiskTest` scripts the data loss.
 - **A recovering replica that does not adopt the highest term passes 300 seeds.** It needs a rollback in the middle of an
-  election. Faults aimed at candidates and fresh votes are the next thing to try.
+  election. `OldDiskTest` now [scripts it](recovery-rule.md).
 
 ## A removed node and the controller waited for each other
 
@@ -70,8 +70,29 @@ version. The request thus survives a crash and does not undo a later removal. Wi
 One limit remains. If all replicas crash between a removal and its checkpoint, and the removed node never returns, they
 need a forced recovery, as they would have just before the removal.
 
-## An unexplained stall
+## A transfer that stalled for 30 s
 
-At commit `ebd6eea`, 29,000 seeds gave no wrong answer and one failure. In seed 26312 a shard's move stalls for about
-30 s and then completes, after the workflows have timed out. The cause is unknown. The copy slot timeout and the idle
-peer disconnect are both 30 s.
+In seed 26312 at commit `ebd6eea`, a shard's move stalled for 30 s. Both suspects, the copy slot timeout and the idle peer
+disconnect, were wrong: a third timeout has the same value. A trace of the peer messages showed a recovering voter that
+chose a former member as its source, because that node's tombstone was the best log that it had heard of. A node without
+a replica answered probes and log requests but dropped the snapshot request, and the voter waited for its reply timeout.
+Every transfer request now gets an answer, also when the replica stops while it serves one.
+
+## Later findings
+
+| Seed and commit | Finding | Cause |
+| --- | --- | --- |
+| 204110 at `e53febe` | No group ever recovered | A node became a learner before it had its id and before any saved map had its address, and then all power failed. A learner must now answer a ping and be in the leader's saved map |
+| 254045 at `40ca1a3` | The final audit crashed | It opened one log twice, and both instances deleted the same unused segment |
+
+## Coverage
+
+Line coverage of 400 seeds showed that no attempt ever timed out, no tombstone was purged, and no seed wrote fast enough for
+paced group commits. Some seeds now draw short deadlines, 40 KB records or 24 workflows. The first version gave large
+records to any seed, and two of 400 missed the progress deadline: their nodes had a memory budget of 11 and 18 KB, took one
+record per store write, and were still committing steadily at the deadline. Large records now need a budget of 1 MB.
+
+## Cost
+
+A warm seed's profile is flat. The event queue was the largest item at 12%, and now keeps near events apart from
+timeouts. In a run of 600 seeds the JIT compiler takes 44% of the CPU, so one long run is much cheaper than many short ones.

@@ -12,7 +12,6 @@ import io.epochstream.replication.GroupStatus;
 import io.epochstream.storage.MemoryDisk;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,19 +53,33 @@ class OverloadTest {
 
   @Test
   void starvedLeadersStayLeaders() {
+    assertThat(countElectionsUnderStarvation()).isZero();
+  }
+
+  @Test
+  void starvedLeadersAreReplacedWithoutTheWatchdog() throws Exception {
+    new PlantedBug(
+            "no watchdog",
+            "replication.PeerTransport",
+            "updateWatchdogPeers",
+            PlantedBug.removeCalls("setPeerAddresses"))
+        .runPlanted(() -> assertThat(countElectionsUnderStarvation()).isPositive());
+  }
+
+  private long countElectionsUnderStarvation() {
     ScriptedClient client = new ScriptedClient(cluster);
     cluster.runFor(Duration.ofSeconds(3));
-    List<Long> terms = listTerms();
+    long initialTerms = sumTerms();
     cluster.nodes.stream()
         .filter(node -> node.hasRole(GroupStatus.Role.LEADER))
         .forEach(node -> node.getProcess().setCpuDelayNanos(400_000_000));
     for (int task = 1; task <= 10; task++) {
       client.commitRecord(task);
     }
-    assertThat(listTerms()).isEqualTo(terms);
+    return sumTerms() - initialTerms;
   }
 
-  private List<Long> listTerms() {
-    return cluster.getNode(1).getGroupStatuses().stream().map(GroupStatus::term).toList();
+  private long sumTerms() {
+    return cluster.getNode(1).getGroupStatuses().stream().mapToLong(GroupStatus::term).sum();
   }
 }

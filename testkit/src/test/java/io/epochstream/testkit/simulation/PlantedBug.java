@@ -55,7 +55,7 @@ record PlantedBug(
             Advice.to(ConfirmAlone.class)));
   }
 
-  private static MethodVisitorWrapper removeCalls(String calledMethodName) {
+  static MethodVisitorWrapper removeCalls(String calledMethodName) {
     return MemberSubstitution.strict().method(named(calledMethodName)).stub();
   }
 
