@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.testkit.cluster.NodeProcess;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -192,6 +193,28 @@ class AttemptFaultsTest {
           .as(path)
           .isEqualTo("410 STREAM_REPLACED");
     }
+  }
+
+  @Test
+  void servesNoDamagedRecordAndRebuildsItsReplica() throws IOException {
+    String stream = "damaged";
+    cluster.createAttempt(stream, 1, 1).prepareRecords("original-text").commit().requireSuccess();
+    NodeProcess node = cluster.findPreferredLeader(stream);
+    node.stop();
+    assertThat(AuditCluster.replaceInChunkFiles(node, "original-text", "modified-text")).isTrue();
+    cluster.startDeadNodes();
+
+    // The node stops once it leads again and reads the record.
+    await()
+        .atMost(HttpApi.TIMEOUT)
+        .until(
+            () -> {
+              assertThat(api.readRecords(stream)).containsExactly("original-text");
+              return !node.isAlive();
+            });
+    cluster.startDeadNodes();
+    assertThat(cluster.searchDisks(Pattern.compile("original-text"))).hasSize(3);
+    assertThat(cluster.searchDisks(Pattern.compile("modified-text"))).isEmpty();
   }
 
   private static void restartCluster() {

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
 import io.epochstream.testkit.cluster.NodeProcess;
@@ -78,6 +79,24 @@ final class AuditCluster implements AutoCloseable {
         .orElseThrow();
   }
 
+  /** Returns the node to which the leadership of the shard of {@code stream} always returns. */
+  NodeProcess findPreferredLeader(String stream) {
+    int nodeId =
+        api.get("/v1/cluster")
+            .getField("shards")
+            .valueStream()
+            .filter(shard -> StreamHash.hashName(stream) < shard.path("endHash").asLong())
+            .findFirst()
+            .orElseThrow()
+            .path("voters")
+            .path(0)
+            .asInt();
+    return getNodes().stream()
+        .filter(node -> node.getInfo().id() == nodeId)
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Starts the dead nodes, and waits until all nodes are ready. */
   void startDeadNodes() {
     getNodes().stream().filter(node -> !node.isAlive()).forEach(NodeProcess::start);
@@ -121,6 +140,20 @@ final class AuditCluster implements AutoCloseable {
     wipeDisk(node);
     Files.delete(node.getDataDirectory());
     Files.move(getBackupDirectory(node), node.getDataDirectory());
+  }
+
+  /** Damages the records of a stopped node, and returns whether any file had {@code text}. */
+  static boolean replaceInChunkFiles(NodeProcess node, String text, String replacement)
+      throws IOException {
+    boolean found = false;
+    for (Path path : listPaths(node.getDataDirectory())) {
+      if (path.toString().endsWith(".chunks")) {
+        String contents = Files.readString(path, ISO_8859_1);
+        found |= contents.contains(text);
+        Files.writeString(path, contents.replace(text, replacement), ISO_8859_1);
+      }
+    }
+    return found;
   }
 
   private static Path getBackupDirectory(NodeProcess node) {
