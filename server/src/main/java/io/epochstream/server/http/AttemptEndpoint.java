@@ -16,13 +16,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/attempts/*}. A single operation runs as a batch of one. */
 final class AttemptEndpoint {
+  private static final Response UNANSWERED =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "the operation has no response");
+
   private final ContentKindCache kindCache;
 
   AttemptEndpoint(ContentKindCache kindCache) {
@@ -78,11 +80,11 @@ final class AttemptEndpoint {
     private final HttpExchange exchange;
     private final Consumer<List<Response>> onResults;
     private final List<Step> steps = new ArrayList<>();
-    private final TreeMap<Integer, Response> results = new TreeMap<>();
+    private final List<Response> results = new ArrayList<>();
     private final Map<AttemptId, ContentKind> openedKinds = new HashMap<>();
     private final Set<String> unknownStreams = new LinkedHashSet<>();
     private final Map<String, Response> descriptions = new HashMap<>();
-    private int commandCount;
+    private int answeredStepCount;
 
     Batch(HttpExchange exchange, Consumer<List<Response>> onResults) {
       this.exchange = exchange;
@@ -90,14 +92,15 @@ final class AttemptEndpoint {
     }
 
     void addCommand(Supplier<Command.AttemptCommand> parser) {
-      int index = commandCount++;
+
       try {
         Command.AttemptCommand command = parser.get();
         TextValues.checkStreamName(command.stream(), exchange.getSettings().limits());
         exchange.checkAccess(Access.of(command));
-        steps.add(new Step(index, command, findKind(command)));
+        steps.add(new Step(results.size(), command, findKind(command)));
+        results.add(UNANSWERED);
       } catch (RefusalException e) {
-        results.put(index, e.getRefusal());
+        results.add(e.getRefusal());
       }
     }
 
@@ -168,13 +171,14 @@ final class AttemptEndpoint {
       if (kind != null && !(response instanceof Response.Refused)) {
         kindCache.putKind(step.command().attempt(), kind);
       }
-      results.put(step.index(), response);
+      results.set(step.index(), response);
+      answeredStepCount++;
       reportIfComplete();
     }
 
     private void reportIfComplete() {
-      if (results.size() == commandCount) {
-        onResults.accept(List.copyOf(results.values()));
+      if (answeredStepCount == steps.size()) {
+        onResults.accept(results);
       }
     }
   }

@@ -8,18 +8,15 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.EventLoop;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the {@code event} and {@code data} lines of {@code /v1/events}, once for all readers on a
- * loop. It writes JSON directly, since Jackson cannot embed raw UTF-8 without decoding it.
+ * loop.
  */
 final class EventEncoder {
-  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int MAX_RETAINED_BYTES = 256 << 10;
   private static final int MIN_LARGE_ENCODING_BYTES = 4 << 10;
   private static final int MANY_READERS = 16;
 
@@ -35,7 +32,7 @@ final class EventEncoder {
   private static final byte[] DEFAULT_PRODUCER = JsonReplies.serialize(AttemptId.DEFAULT_PRODUCER);
 
   private final EventLoop loop;
-  private final ByteBuf output = Unpooled.buffer();
+  private JsonOutput output = new JsonOutput(0);
 
   /**
    * Those made since the loop last ran its tasks. Readers that share a page each get all of its
@@ -74,9 +71,12 @@ final class EventEncoder {
   }
 
   private byte[] encodeEvent(TailEvent event, byte[] quotedName, ContentKind kind) {
-    output.clear();
+
     writeFields(event, quotedName, kind);
-    byte[] encoding = ByteBufUtil.getBytes(output.writeByte('}').writeByte('\n'));
+    byte[] encoding = output.writeAscii('}').writeAscii('\n').removeBytes();
+    if (encoding.length > MAX_RETAINED_BYTES) {
+      output = new JsonOutput(0);
+    }
     if (encoding.length >= MIN_LARGE_ENCODING_BYTES) {
       if (largeEncodings.isEmpty()) {
         loop.execute(this::releaseLargeEncodings);
@@ -90,68 +90,56 @@ final class EventEncoder {
     largeEncodings.clear();
     lastEvent = null;
     lastEncoding = new byte[0];
-    output.clear().capacity(Math.min(output.capacity(), BUFFER_BYTES));
   }
 
   private void writeFields(TailEvent event, byte[] quotedName, ContentKind kind) {
     if (event instanceof TailEvent.Provisional staged) {
-      output.writeBytes(PROVISIONAL_EVENT).writeBytes(quotedName);
+      output.writeRaw(PROVISIONAL_EVENT).writeRaw(quotedName);
       writeAttempt(staged.producer(), staged.epoch());
       writeNumber(SEQUENCE, staged.sequence());
       writeRecords(staged.records(), kind);
     } else if (event instanceof TailEvent.Records records) {
-      output.writeBytes(RECORDS_EVENT).writeBytes(quotedName);
+      output.writeRaw(RECORDS_EVENT).writeRaw(quotedName);
       writeNumber(OFFSET, records.offset());
       writeAttempt(records.producer(), records.epoch());
       writeRecords(records.records(), kind);
     } else if (event instanceof TailEvent.Commit commit) {
-      output.writeBytes(COMMIT_EVENT).writeBytes(quotedName);
+      output.writeRaw(COMMIT_EVENT).writeRaw(quotedName);
       writeAttempt(commit.producer(), commit.epoch());
       writeNumber(OFFSET, commit.offset());
       writeNumber(RECORD_COUNT, commit.recordCount());
     } else if (event instanceof TailEvent.Withdraw withdraw) {
-      output.writeBytes(encodeEventStart("withdraw")).writeBytes(quotedName);
+      output.writeRaw(encodeEventStart("withdraw")).writeRaw(quotedName);
       writeAttempt(withdraw.producer(), withdraw.epoch());
     } else if (event instanceof TailEvent.End end) {
-      output.writeBytes(encodeEventStart("end")).writeBytes(quotedName);
+      output.writeRaw(encodeEventStart("end")).writeRaw(quotedName);
       writeNumber(OFFSET, end.offset());
-      RecordFormats.writeJsonString(output.writeBytes(encodeFieldStart("reason")), end.reason());
+      output.writeRaw(encodeFieldStart("reason")).writeString(end.reason());
     } else if (event instanceof TailEvent.CaughtUp caughtUp) {
-      output.writeBytes(encodeEventStart("caught-up")).writeBytes(quotedName);
+      output.writeRaw(encodeEventStart("caught-up")).writeRaw(quotedName);
       writeNumber(OFFSET, caughtUp.offset());
     } else {
-      output.writeBytes(encodeEventStart("reset")).writeBytes(quotedName);
+      output.writeRaw(encodeEventStart("reset")).writeRaw(quotedName);
     }
   }
 
   private void writeAttempt(String producer, Epoch epoch) {
-    output.writeBytes(PRODUCER);
+    output.writeRaw(PRODUCER);
     if (producer.equals(AttemptId.DEFAULT_PRODUCER)) {
-      output.writeBytes(DEFAULT_PRODUCER);
+      output.writeRaw(DEFAULT_PRODUCER);
     } else {
-      RecordFormats.writeJsonString(output, producer);
+      output.writeString(producer);
     }
-    writeDigits(output.writeBytes(EPOCH).writeByte('['), epoch.run());
-    writeDigits(output.writeByte(','), epoch.task());
-    writeDigits(output.writeByte(','), epoch.attempt());
-    output.writeByte(']');
+    output.writeRaw(EPOCH).writeAscii('[').writeNumber(epoch.run()).writeAscii(',');
+    output.writeNumber(epoch.task()).writeAscii(',').writeNumber(epoch.attempt()).writeAscii(']');
   }
 
   private void writeNumber(byte[] fieldStart, long value) {
-    writeDigits(output.writeBytes(fieldStart), value);
+    output.writeRaw(fieldStart).writeNumber(value);
   }
 
   private void writeRecords(RecordBatch records, ContentKind kind) {
-    output.writeBytes(RECORDS).ensureWritable(records.getSizeBytes() + 4);
-    RecordFormats.writeSingleLineArray(output, records, kind);
-  }
-
-  /** Writes {@code value}, which must not be negative, in decimal. */
-  private static void writeDigits(ByteBuf output, long value) {
-    if (value >= 10) {
-      writeDigits(output, value / 10);
-    }
-    output.writeByte((int) ('0' + value % 10));
+    RecordFormats.writeSingleLineArray(output.writeRaw(RECORDS), records, kind);
   }
 
   private static byte[] encodeEventStart(String name) {

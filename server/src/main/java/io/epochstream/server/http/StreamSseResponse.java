@@ -16,9 +16,6 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.server.http.FlushScheduler.Priority;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -109,9 +106,9 @@ final class StreamSseResponse implements TailListener {
     writer.writeText("event: data\ndata:");
     switch (kind) {
       case JSON -> {
-        ByteBuf array = Unpooled.buffer(records.getSizeBytes() + 2);
+        JsonOutput array = new JsonOutput(records.getSizeBytes() + 2);
         RecordFormats.writeSingleLineArray(array, records, kind);
-        writer.writeBytes(ByteBufUtil.getBytes(array));
+        writer.writeBytes(array.removeBytes());
       }
       case TEXT -> writeLines(RecordFormats.concatenate(aligner.alignRecords(records)));
       case BINARY ->
