@@ -38,7 +38,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 3;
+  static final int WIRE_VERSION = 4;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -108,9 +108,9 @@ final class MessageCodec {
           header.marker().index());
       header.membership().write(output);
     } else if (message instanceof FetchPage fetch) {
-      writeNumbers(output, FETCH_PAGE, fetch.nonce());
+      writeNumbers(output, FETCH_PAGE, fetch.nonce(), fetch.pageIndex());
     } else if (message instanceof SnapshotPage page) {
-      writeNumbers(output, SNAPSHOT_PAGE, page.nonce());
+      writeNumbers(output, SNAPSHOT_PAGE, page.nonce(), page.pageIndex());
       writeBytes(output, page.page());
     } else {
       throw new IllegalArgumentException("no encoding for " + message.getClass());
@@ -159,8 +159,9 @@ final class MessageCodec {
       case SNAPSHOT_HEADER ->
           new SnapshotHeader(
               readVarLong(input), readVarLong(input), readPosition(input), Membership.read(input));
-      case FETCH_PAGE -> new FetchPage(readVarLong(input));
-      case SNAPSHOT_PAGE -> new SnapshotPage(readVarLong(input), readBytes(input));
+      case FETCH_PAGE -> new FetchPage(readVarLong(input), readVarLong(input));
+      case SNAPSHOT_PAGE ->
+          new SnapshotPage(readVarLong(input), readVarLong(input), readBytes(input));
       default -> throw new MalformedDataException("unknown peer message type " + type);
     };
   }

@@ -80,8 +80,8 @@ sealed interface PeerMessage {
       implements TransferReply {}
 
   /** Asks for the next page of the snapshot that was opened with {@code nonce}. */
-  record FetchPage(long nonce) implements TransferRequest {}
+  record FetchPage(long nonce, long pageIndex) implements TransferRequest {}
 
   /** One page of a snapshot. An empty page follows the last. */
-  record SnapshotPage(long nonce, byte[] page) implements TransferReply {}
+  record SnapshotPage(long nonce, long pageIndex, byte[] page) implements TransferReply {}
 }

@@ -173,7 +173,6 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   void onSessionChange(int peerId) {
-    source.closeSnapshot(peerId);
     if (recovery != null) {
       recovery.onSessionChange(peerId);
     } else if (consensus != null) {

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
@@ -12,7 +13,6 @@ import io.epochstream.replication.PeerMessage.SnapshotHeader;
 import io.epochstream.replication.PeerMessage.SnapshotPage;
 import io.epochstream.replication.PeerMessage.TransferReply;
 import io.epochstream.replication.PeerMessage.TransferRequest;
-import io.epochstream.replication.ReplicatedStateMachine.SnapshotInstaller;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +30,10 @@ final class StateTransfer {
   private static final Logger logger = LoggerFactory.getLogger(StateTransfer.class);
   private static final long REPLY_TIMEOUT_NANOS = 30_000_000_000L;
 
-  /** Long enough that a brief pause of the source does not discard a partial snapshot. */
+  /**
+   * The shortest wait for a source that has failed. A partial snapshot extends it to the time that
+   * starting again would lose.
+   */
   private static final long SOURCE_FAILURE_TIMEOUT_NANOS = 1_000_000_000L;
 
   /** How a transfer ended. */
@@ -49,8 +52,12 @@ final class StateTransfer {
   private final Consumer<Outcome> callback;
   private final long nonce;
   private @Nullable TransferRequest request;
-  private @Nullable SnapshotHeader header;
-  private @Nullable SnapshotInstaller installer;
+  private @Nullable PageDownload download;
+  private long downloadNanos;
+
+  /** Whether the session has changed since the latest page. */
+  private boolean sourceMayHaveRestarted;
+
   private long waitNanos;
   private boolean finished;
 
@@ -80,21 +87,38 @@ final class StateTransfer {
 
   void cancel() {
     finished = true;
+    if (download != null) {
+      download.cancel();
+    }
   }
 
   void tick() {
     waitNanos += FailureDetector.TICK_NANOS;
-    long timeoutNanos =
-        node.transport().isAlive(sourceId) ? REPLY_TIMEOUT_NANOS : SOURCE_FAILURE_TIMEOUT_NANOS;
+    long timeoutNanos = REPLY_TIMEOUT_NANOS;
+    if (!node.transport().isAlive(sourceId)) {
+      timeoutNanos =
+          Longs.constrainToRange(downloadNanos, SOURCE_FAILURE_TIMEOUT_NANOS, REPLY_TIMEOUT_NANOS);
+    } else if (download != null) {
+      downloadNanos += FailureDetector.TICK_NANOS;
+    }
     if (request != null && waitNanos > timeoutNanos) {
       finish(Outcome.FAILED);
     }
   }
 
-  /** Fails the transfer if the source may have restarted, because its log may now be older. */
+  /**
+   * Fails the transfer if the source may have restarted, because its log may now be older. A
+   * download continues: only the boot that pinned the snapshot can answer with a page.
+   */
   void onSessionChange(int peerId) {
-    if (peerId == sourceId) {
+    if (peerId != sourceId || finished) {
+      return;
+    }
+    sourceMayHaveRestarted = true;
+    if (download == null) {
       finish(Outcome.FAILED);
+    } else if (request != null) {
+      sendRequest(request);
     }
   }
 
@@ -103,13 +127,19 @@ final class StateTransfer {
     if (finished || answered == null || reply.nonce() != nonce) {
       return;
     }
+    if (reply instanceof SnapshotPage page
+        && !answered.equals(new FetchPage(nonce, page.pageIndex()))) {
+      // A repeated request was answered twice.
+      return;
+    }
     request = null;
     if (answered instanceof FetchLog fetch) {
       handleLogReply(fetch.previous(), reply);
     } else if (reply instanceof SnapshotHeader received) {
       startInstallation(received);
     } else if (reply instanceof SnapshotPage page) {
-      installPage(page.page());
+      sourceMayHaveRestarted = false;
+      requireNonNull(download).addPage(page.page());
     } else {
       finish(Outcome.FAILED);
     }
@@ -166,7 +196,6 @@ final class StateTransfer {
         log.getGroupId(),
         received.stateIndex(),
         sourceId);
-    header = received;
     driver.invalidateState();
     log.saveMarker(log.getMarkerIndex(), State.INSTALLING);
     log.whenDurable(
@@ -177,23 +206,19 @@ final class StateTransfer {
                 finish(Outcome.FAILED);
                 return;
               }
-              installer = driver.installSnapshot();
-              sendRequest(new FetchPage(nonce));
+              download =
+                  new PageDownload(
+                      driver.installSnapshot(),
+                      received.stateIndex(),
+                      pageIndex -> sendRequest(new FetchPage(nonce, pageIndex)),
+                      unlessFinished(() -> completeInstallation(received)));
+              download.start();
             }));
   }
 
-  private void installPage(byte[] page) {
-    SnapshotHeader installed = requireNonNull(header);
-    if (page.length > 0) {
-      requireNonNull(installer)
-          .writePage(page, unlessFinished(() -> sendRequest(new FetchPage(nonce))));
-    } else {
-      requireNonNull(installer)
-          .finish(installed.stateIndex(), unlessFinished(() -> completeInstallation(installed)));
-    }
-  }
-
   private void completeInstallation(SnapshotHeader installed) {
+    download = null;
+    downloadNanos = 0;
     LogPosition marker = installed.marker();
     boolean continuesSnapshot = log.contains(marker) || marker.index() < log.getMarkerIndex();
     if (continuesSnapshot && !log.getMembership().equals(Membership.NONE)) {
@@ -205,7 +230,11 @@ final class StateTransfer {
     }
     driver.start();
     driver.applyCommitted();
-    fetchAfter(log.getLastPosition());
+    if (sourceMayHaveRestarted) {
+      finish(Outcome.FAILED);
+    } else {
+      fetchAfter(log.getLastPosition());
+    }
   }
 
   /** Keeps the current term at or above the term of every entry, with its vote spent. */
@@ -232,7 +261,7 @@ final class StateTransfer {
 
   private void finish(Outcome outcome) {
     if (!finished) {
-      finished = true;
+      cancel();
       callback.accept(outcome);
     }
   }

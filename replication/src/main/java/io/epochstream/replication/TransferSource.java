@@ -81,8 +81,8 @@ final class TransferSource {
       openSnapshot(peerId, open.nonce());
     } else if (request instanceof FetchPage fetch) {
       PinnedSnapshot snapshot = snapshotsByPeer.get(peerId);
-      if (snapshot != null && snapshot.nonce == fetch.nonce() && snapshot.idleReader != null) {
-        snapshot.servePage(snapshot.idleReader);
+      if (snapshot != null && snapshot.nonce == fetch.nonce()) {
+        snapshot.servePage(fetch.pageIndex());
       } else {
         send(peerId, new Unavailable(fetch.nonce()));
       }
@@ -105,7 +105,7 @@ final class TransferSource {
     }
   }
 
-  void closeSnapshot(int peerId) {
+  private void closeSnapshot(int peerId) {
     PinnedSnapshot snapshot = snapshotsByPeer.remove(peerId);
     if (snapshot == null) {
       return;
@@ -168,6 +168,7 @@ final class TransferSource {
     node.transport().send(peerId, log.getGroupId(), message);
   }
 
+  /** Outlives a session, so that its receiver can continue after an interruption. */
   private final class PinnedSnapshot {
     final int peerId;
     final long nonce;
@@ -179,24 +180,42 @@ final class TransferSource {
 
     boolean exhausted;
 
+    /** The latest page, which a receiver requests again if a session ended without it. */
+    @Nullable SnapshotPage latestPage;
+
     PinnedSnapshot(int peerId, long nonce) {
       this.peerId = peerId;
       this.nonce = nonce;
     }
 
-    void servePage(SnapshotReader reader) {
-      idleReader = null;
+    void servePage(long pageIndex) {
       lastUseNanos = node.loop().nanoTime();
+      if (latestPage != null && latestPage.pageIndex() == pageIndex) {
+        send(peerId, latestPage);
+      } else if (idleReader != null) {
+        readPage(idleReader, pageIndex);
+      }
+    }
+
+    private void readPage(SnapshotReader reader, long pageIndex) {
+      idleReader = null;
       reader.readPage(
           page -> {
-            SnapshotPage reply = new SnapshotPage(nonce, page);
+            SnapshotPage reply = new SnapshotPage(nonce, pageIndex, page);
             if (page.length == 0) {
               // The log stays pinned until the idle timeout, while the peer flushes its store.
               exhausted = true;
+              latestPage = reply;
               reader.close();
               send(peerId, reply);
             } else {
-              node.throttle().submit(page.length, () -> sendReply(reader, reply));
+              node.throttle()
+                  .submit(
+                      page.length,
+                      () -> {
+                        latestPage = reply;
+                        sendReply(reader, reply);
+                      });
             }
           });
     }

@@ -167,6 +167,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
       @Override
       public void writePage(byte[] page, Runnable callback) {
         state = new State(0, (state.digest() << Byte.SIZE) | Byte.toUnsignedLong(page[0]));
+        checker.writtenPageCount++;
         runAfterIo(callback);
       }
 

@@ -16,6 +16,7 @@ final class GroupChecker {
   final List<Long> commitLatenciesNanos = new ArrayList<>();
   final Set<Long> discardedEntries = new HashSet<>();
   int installedSnapshotCount;
+  int writtenPageCount;
   int confirmationCount;
   int abandonedProposalCount;
   private final Map<Long, Long> digestsByIndex = new HashMap<>();

@@ -52,8 +52,8 @@ class PeerInputTest {
           new Unavailable(-1),
           new OpenSnapshot(-1),
           new SnapshotHeader(-1, 305, POSITION, MEMBERS),
-          new FetchPage(-1),
-          new SnapshotPage(-1, new byte[] {4, 5}));
+          new FetchPage(-1, 7),
+          new SnapshotPage(-1, 7, new byte[] {4, 5}));
 
   @Test
   void decodesEveryMessageAndRefusesEveryTruncation() {

@@ -84,7 +84,7 @@ class RaftRuleTest {
     second.send(new OpenSnapshot(1));
     node.deleteReplica(0);
     second.send(new OpenSnapshot(2));
-    second.send(new FetchPage(3));
+    second.send(new FetchPage(3, 0));
     assertThat(second.getReceived(Unavailable.class))
         .extracting(Unavailable::nonce)
         .containsExactly(1L, 2L, 3L);

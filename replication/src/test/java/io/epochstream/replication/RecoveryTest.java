@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus.Role;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,24 @@ class RecoveryTest {
     assertThat(cluster.getChecker(0).installedSnapshotCount)
         .isEqualTo(outageMillis == 1000 ? 0 : 1);
     assertThat(cluster.getChecker(0).getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void snapshotContinuesAfterItsConnectionsClose() {
+    TestCluster cluster = new TestCluster(3, 3, 1).start();
+    GroupChecker checker = cluster.getChecker(0);
+    cluster.getNode(3).crash();
+    cluster.runMillis(20_000);
+    cluster.network.latencyNanos = 2_000_000;
+    cluster.restartNode(3);
+    for (int pageCount : List.of(2, 4, 6)) {
+      cluster.waitUntil("page " + pageCount, () -> checker.writtenPageCount >= pageCount);
+      assertThat(checker.installedSnapshotCount).isZero();
+      cluster.network.closeConnections(3);
+    }
+    cluster.awaitProgress();
+    assertThat(checker.installedSnapshotCount).isOne();
+    assertThat(checker.writtenPageCount).isEqualTo(Long.BYTES);
   }
 
   /** Plain Raft would let nodes 2 and 3 elect a leader that lacks the entries of nodes 1 and 2. */

@@ -1,7 +1,9 @@
 package io.epochstream.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted, thread-safe map of byte strings, shared by the shards of one node. Every method may
@@ -35,6 +37,15 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
    */
   default boolean reclaimSpace() {
     return false;
+  }
+
+  /**
+   * Returns the key in {@code [fromKey, toKey)} that follows {@code skippedCount} others, or null.
+   */
+  default byte @Nullable [] findKey(Table table, byte[] fromKey, byte[] toKey, int skippedCount) {
+    List<byte[]> keys = new ArrayList<>();
+    scan(table, fromKey, toKey, (key, value) -> keys.add(key) && keys.size() <= skippedCount);
+    return keys.size() > skippedCount ? keys.get(skippedCount) : null;
   }
 
   /** Pins the current contents until the snapshot is closed. */

@@ -9,6 +9,8 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.session.ShardDirectory;
 import io.epochstream.server.shard.Admission;
 import io.epochstream.server.shard.ShardContext;
+import io.epochstream.server.shard.store.ShardDeletion;
+import io.epochstream.server.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
@@ -101,6 +103,9 @@ public final class Node {
       }
       LOG.error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
       // The log goes last, so that a crash in between finds the corruption again.
+      for (ShardRow row : ShardRow.recoverAll(environment.store())) {
+        new ShardDeletion(environment.store(), row, /* keepsRange= */ false).runToCompletion();
+      }
       byte[] endKey = new byte[32];
       Arrays.fill(endKey, (byte) 0xFF);
       environment

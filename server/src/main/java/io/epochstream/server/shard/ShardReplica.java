@@ -12,6 +12,7 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.server.shard.store.ShardDeletion;
 import io.epochstream.server.shard.store.ShardRow;
 import io.epochstream.server.shard.store.SnapshotPageReader;
 import io.epochstream.server.shard.store.SnapshotPageWriter;
@@ -43,6 +44,9 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   /** Holds installations and deletions until the rows of an announced split are submitted. */
   private final TaskGate storeGate = new TaskGate();
+
+  /** Holds them also while a deletion runs its steps. */
+  private final TaskGate deletionGate = new TaskGate();
 
   /** The row from which {@link #state} started. */
   private ShardRow row;
@@ -114,10 +118,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Closes the replica, and runs {@code callback} once all its rows are durably deleted. */
   public void delete(Runnable callback) {
     close();
-    ShardRow deletedRow = row;
-    submitWrite(
-        Executors.callable(() -> deletedRow.deleteShard(context.store), true),
-        result -> callback.run());
+    deleteRows(/* keepsRange= */ false, callback);
   }
 
   /** Returns the shard's id and current range. The node ids are not maintained. */
@@ -381,22 +382,46 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Runs {@code callback} once the shard is empty in the store. */
   private void discardState(Runnable callback) {
     resetState();
-    ShardRow emptyRow = row;
-    submitWrite(
-        Executors.callable(() -> emptyRow.discardShard(context.store), true),
-        result -> callback.run());
+    deleteRows(/* keepsRange= */ true, callback);
   }
 
-  /** Drops {@code callback} if the state is replaced before {@code operation} completes. */
-  private <T> void submitWrite(Callable<T> operation, Consumer<T> callback) {
-    AppliedState submittingState = state;
-    Consumer<T> guardedCallback =
-        result -> {
-          if (state == submittingState) {
-            callback.accept(result);
+  private void deleteRows(boolean keepsRange, Runnable callback) {
+    ShardDeletion deletion = new ShardDeletion(context.store, row, keepsRange);
+    Consumer<Boolean> guardedCallback = guardCallback(unused -> callback.run());
+    runStoreTask(() -> runDeletionStep(deletion, guardedCallback));
+  }
+
+  private void runDeletionStep(ShardDeletion deletion, Consumer<Boolean> callback) {
+    deletionGate.close();
+    context.writeExecutor.submit(
+        deletion::runStep,
+        hasMoreSteps -> {
+          if (hasMoreSteps) {
+            runDeletionStep(deletion, callback);
+          } else {
+            deletionGate.open();
+            callback.accept(true);
           }
-        };
-    storeGate.runTask(() -> context.writeExecutor.submit(operation, guardedCallback));
+        });
+  }
+
+  private <T> void submitWrite(Callable<T> operation, Consumer<T> callback) {
+    Consumer<T> guardedCallback = guardCallback(callback);
+    runStoreTask(() -> context.writeExecutor.submit(operation, guardedCallback));
+  }
+
+  private void runStoreTask(Runnable task) {
+    storeGate.runTask(() -> deletionGate.runTask(task));
+  }
+
+  /** Returns a callback that does nothing once the current state is replaced. */
+  private <T> Consumer<T> guardCallback(Consumer<T> callback) {
+    AppliedState submittingState = state;
+    return result -> {
+      if (state == submittingState) {
+        callback.accept(result);
+      }
+    };
   }
 
   private void startState() {

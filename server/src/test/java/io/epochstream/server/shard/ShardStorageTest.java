@@ -84,6 +84,24 @@ class ShardStorageTest {
   }
 
   @Test
+  void largeShardIsDiscardedInStepsBeforeTheFirstPageIsWritten() {
+    for (int i = 0; i < 5_000; i++) {
+      shard.execute(new TestAttempt("chat" + i, 1, 1).writeAll("record"));
+    }
+    shard.writeCheckpoints();
+    TestReplica follower = shard.nodes.get(1);
+
+    assertThat(shard.transferSnapshot(follower, 10)).isTrue();
+    shard.runUntilIdle();
+    assertThat(follower.dumpRows(Table.CHUNKS)).hasSize(5_000);
+
+    follower.replica.delete(() -> {});
+    shard.runUntilIdle();
+    assertThat(follower.dumpRows(Table.CHUNKS)).isEmpty();
+    assertThat(follower.dumpRows(Table.STATE)).isEmpty();
+  }
+
+  @Test
   void childProducersLeaveMemoryAndKeepTheirFences() {
     for (int round = 0; round < 1_000; round++) {
       List<Command> commands = new ArrayList<>();

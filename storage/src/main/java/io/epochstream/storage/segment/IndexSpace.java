@@ -1,6 +1,7 @@
 package io.epochstream.storage.segment;
 
 import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import java.util.Arrays;
@@ -44,7 +45,16 @@ enum IndexSpace {
         Table.CHUNKS,
         addPrefix(fromKey),
         addPrefix(toKey),
-        (key, value) -> visitor.visitRow(Arrays.copyOfRange(key, 1, key.length), value));
+        (key, value) -> visitor.visitRow(removePrefix(key), value));
+  }
+
+  byte @Nullable [] findKey(KeyValueStore index, byte[] fromKey, byte[] toKey, int skippedCount) {
+    byte[] key = index.findKey(Table.CHUNKS, addPrefix(fromKey), addPrefix(toKey), skippedCount);
+    return key == null ? null : removePrefix(key);
+  }
+
+  private static byte[] removePrefix(byte[] key) {
+    return Arrays.copyOfRange(key, 1, key.length);
   }
 
   private byte[] addPrefix(byte[] key) {

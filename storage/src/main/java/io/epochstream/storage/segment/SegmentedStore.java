@@ -135,6 +135,13 @@ public final class SegmentedStore implements KeyValueStore {
   }
 
   @Override
+  public byte @Nullable [] findKey(Table table, byte[] fromKey, byte[] toKey, int skippedCount) {
+    return table == Table.CHUNKS
+        ? IndexSpace.LOCATIONS.findKey(index, fromKey, toKey, skippedCount)
+        : index.findKey(table, fromKey, toKey, skippedCount);
+  }
+
+  @Override
   public boolean reclaimSpace() {
     synchronized (compactor) {
       return compactor.runStep();

@@ -37,6 +37,11 @@ record FaultInjectingStore(KeyValueStore delegate, Supplier<NodeFaults> faults)
   }
 
   @Override
+  public byte @Nullable [] findKey(Table table, byte[] fromKey, byte[] toKey, int skippedCount) {
+    return delegate.findKey(table, fromKey, toKey, skippedCount);
+  }
+
+  @Override
   public boolean reclaimSpace() {
     return delegate.reclaimSpace();
   }

@@ -35,6 +35,11 @@ record InspectedStore(KeyValueStore delegate, Consumer<byte[]> inspector) implem
   }
 
   @Override
+  public byte @Nullable [] findKey(Table table, byte[] fromKey, byte[] toKey, int skippedCount) {
+    return delegate.findKey(table, fromKey, toKey, skippedCount);
+  }
+
+  @Override
   public boolean reclaimSpace() {
     return delegate.reclaimSpace();
   }

@@ -63,16 +63,6 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
                 .toMutation()));
   }
 
-  /** Durably empties the shard, and keeps its range. Blocks. */
-  public void discardShard(KeyValueStore store) {
-    replaceRows(store, List.of(createInitial(route, rangeIndex).toMutation()));
-  }
-
-  /** Durably deletes all rows of the shard. Blocks. */
-  public void deleteShard(KeyValueStore store) {
-    replaceRows(store, List.of());
-  }
-
   /** Returns the approximate disk usage of the shard's rows. Blocks. */
   public long estimateShardBytes(KeyValueStore store) {
     long bytes = 0;
@@ -85,18 +75,8 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
 
   private void discardIfIncomplete(KeyValueStore store) {
     if (appliedIndex == 0) {
-      discardShard(store);
+      new ShardDeletion(store, this, /* keepsRange= */ true).runToCompletion();
     }
-  }
-
-  private void replaceRows(KeyValueStore store, List<Mutation> replacements) {
-    List<Mutation> mutations = new ArrayList<>();
-    for (RowKind kind : RowKind.values()) {
-      mutations.add(kind.getShardRange(route).toDeletion());
-    }
-    mutations.addAll(replacements);
-    store.write(mutations);
-    store.flush();
   }
 
   static @Nullable ShardRow read(KeyValueReader reader, ShardRoute route) {

@@ -2,8 +2,10 @@ package io.epochstream.server.shard.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.ShardRoute;
@@ -63,6 +65,7 @@ public final class StoreBenchmark {
       benchmark.runWritePhase("first deletions", batchCount, STREAM_COUNT / batchCount);
       benchmark.runWritePhase("steady state", batchCount, STREAM_COUNT / batchCount);
       benchmark.runReadPhase();
+      benchmark.runSnapshotPhase();
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -161,6 +164,28 @@ public final class StoreBenchmark {
         nanos[READ_COUNT / 2] / 1e6,
         nanos[READ_COUNT * 99 / 100] / 1e6,
         cpuNanos / 1e3 * RECORDS_PER_ATTEMPT / (double) recordCount);
+  }
+
+  private void runSnapshotPhase() throws IOException {
+    ShardRow row = new ShardRow(ROUTE, 0, 1, new ShardState());
+    store.write(List.of(row.toMutation()));
+    evictPageCache();
+    long startCpuNanos = getProcessCpuNanos();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    long bytes = 0;
+    try (SnapshotPageReader pages = new SnapshotPageReader(store, ROUTE)) {
+      for (byte[] page = pages.readPage(); page.length > 0; page = pages.readPage()) {
+        bytes += page.length;
+      }
+    }
+    System.out.printf(
+        "cold snapshot: %d MiB in %s, %d ms of CPU%n",
+        bytes >> 20,
+        stopwatch,
+        TimeUnit.NANOSECONDS.toMillis(getProcessCpuNanos() - startCpuNanos));
+    stopwatch.reset().start();
+    new ShardDeletion(store, row, /* keepsRange= */ false).runToCompletion();
+    System.out.printf("shard deletion: %s%n", stopwatch);
   }
 
   private int drawStreamIndex() {
