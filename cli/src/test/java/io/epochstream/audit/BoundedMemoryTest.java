@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -182,8 +183,8 @@ class BoundedMemoryTest {
   }
 
   /**
-   * Sends whole attempts in one request, and returns the indexes of those that committed. Only
-   * overload may refuse the others.
+   * Sends whole attempts in one request, and returns the indexes of the committed ones by offset.
+   * An open that is refused as overloaded may be fenced by a later task before it is resent.
    */
   private List<Integer> commitAttempts(
       List<Integer> indexes, IntFunction<Attempt> attempts, IntFunction<List<String>> records) {
@@ -203,15 +204,15 @@ class BoundedMemoryTest {
         api.send(HttpApi.TIMEOUT, "POST", "/v1/attempts/batch", body)
             .requireSuccess()
             .getField("results");
-    List<Integer> committed = new ArrayList<>();
+    Map<Long, Integer> indexesByOffset = new TreeMap<>();
     for (int i = 0; i < indexes.size(); i++) {
       if (results.get(4 * i + 3).has("offset")) {
-        committed.add(indexes.get(i));
+        indexesByOffset.put(results.get(4 * i + 3).get("offset").asLong(), indexes.get(i));
       } else {
-        assertThat(results.get(4 * i).toString()).contains("OVERLOADED");
+        assertThat(results.get(4 * i).path("code").asText()).isIn("OVERLOADED", "FENCED");
       }
     }
-    return committed;
+    return List.copyOf(indexesByOffset.values());
   }
 
   private BufferedReader openTail(int streamIndex, String view) throws IOException {
