@@ -90,7 +90,8 @@ Every transfer request now gets an answer, also when the replica stops while it 
 Line coverage of 400 seeds showed that no attempt ever timed out, no tombstone was purged, and no seed wrote fast enough for
 paced group commits. Some seeds now draw short deadlines, 40 KB records or 24 workflows. The first version gave large
 records to any seed, and two of 400 missed the progress deadline: their nodes had a memory budget of 11 and 18 KB, took one
-record per store write, and were still committing steadily at the deadline. Large records now need a budget of 1 MB.
+record per store write, and were still committing steadily at the deadline. Seed 400174 at `b52297e` did the same with 24
+workflows on 8 KB. Both loads now need a budget of 1 MB; the deadline is unchanged.
 
 ## Cost
 

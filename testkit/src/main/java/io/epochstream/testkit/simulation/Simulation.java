@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(6);
   private static final int MAX_AGENT_COUNT = 4;
   private static final int BUSY_AGENT_COUNT = 24;
-  private static final int LARGE_RECORD_PERCENT = 15;
+  private static final long MIN_HIGH_LOAD_BUDGET_BYTES = 1_000_000;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
   private Simulation() {}
@@ -97,22 +98,7 @@ public final class Simulation {
     SimulatedClient workers = cluster.addClient("workers");
     SimulatedClient writer = cluster.addClient("writer");
     SimulatedClient reader = cluster.addClient("reader");
-    // A few seeds reach the paths that only a high request or byte rate enables.
-    int loadDraw = cluster.scheduler.getRandom().nextInt(100);
-    int agentCount =
-        loadDraw == 0
-            ? BUSY_AGENT_COUNT
-            : cluster.scheduler.getRandom().nextInt(MAX_AGENT_COUNT) + 1;
-    // A node whose budget holds only a few records would be overloaded without any fault.
-    boolean holdsLargeRecords =
-        cluster.settings.node().replica().memoryBudgetBytes() > 25L * LARGE_RECORD_BYTES;
-    int maxRecordBytes =
-        holdsLargeRecords && loadDraw >= 100 - LARGE_RECORD_PERCENT
-            ? LARGE_RECORD_BYTES
-            : AgentScenario.DEFAULT_MAX_RECORD_BYTES;
-    AgentScenario scenario =
-        AgentScenario.start(
-            workers.loop, workers::openChannel, cluster.history, seed, agentCount, maxRecordBytes);
+    AgentScenario scenario = startAgents(cluster, workers, seed);
     PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader, cluster.nodes);
     FaultInjector injector = new FaultInjector(cluster);
     injector.scheduleFaults();
@@ -140,5 +126,25 @@ public final class Simulation {
       cluster.trace.countEvent(
           "engine: " + counter, Math.toIntExact(result.counters().get(counter)));
     }
+  }
+
+  /**
+   * A few seeds reach the paths that only a high request or byte rate enables. Nodes with a budget
+   * of a few kilobytes get no such load, because it would exceed their capacity without any fault.
+   */
+  private static AgentScenario startAgents(
+      SimulatedCluster cluster, SimulatedClient workers, long seed) {
+    RandomGenerator random = cluster.scheduler.getRandom();
+    int agentCount = random.nextInt(MAX_AGENT_COUNT) + 1;
+    int maxRecordBytes = AgentScenario.DEFAULT_MAX_RECORD_BYTES;
+    if (cluster.settings.node().replica().memoryBudgetBytes() > MIN_HIGH_LOAD_BUDGET_BYTES) {
+      switch (random.nextInt(20)) {
+        case 0 -> agentCount = BUSY_AGENT_COUNT;
+        case 1, 2, 3 -> maxRecordBytes = LARGE_RECORD_BYTES;
+        default -> {}
+      }
+    }
+    return AgentScenario.start(
+        workers.loop, workers::openChannel, cluster.history, seed, agentCount, maxRecordBytes);
   }
 }
