@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the heap state of a log from its segments, holding one block in memory at a time.
@@ -19,6 +21,8 @@ import java.util.TreeMap;
  * a torn tail; it leaves an old log, against which replica recovery guards on every start.
  */
 final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
   /** A larger last segment gets no more blocks, so that replay reads it through the page cache. */
   private static final long MAX_RESUMED_BYTES = 1 << 20;
 
@@ -82,6 +86,9 @@ final class LogRecovery {
     }
     if (offset == Segment.HEADER_BYTES || segment.hasBlockAfter(offset, fileSize)) {
       throw createException(fileName, "the block at offset " + offset + " is damaged");
+    }
+    if (segment.readBlockHeader(offset, fileSize) != null) {
+      LOGGER.info("Removing a torn tail at offset {} of log segment {}", offset, fileName);
     }
     file.truncate(offset);
     // After a process crash, the last block may be readable but not yet durable.
