@@ -289,6 +289,9 @@ final class RequestPipeline {
 
   /** Applies the timeouts, and returns whether the oldest request is late. */
   boolean checkProgress(long nowNanos) {
+    if (requests.isEmpty()) {
+      return false;
+    }
     long waitNanos = nowNanos - requests.element().startNanos;
     if (waitNanos < RoutingChannel.TICK_NANOS
         || (awaitsWindow && nowNanos - requests.element().deadlineNanos < 0)) {

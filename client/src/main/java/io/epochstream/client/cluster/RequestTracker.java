@@ -9,7 +9,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,11 @@ final class RequestTracker {
   private static final long MAX_PENDING_BYTES = 512L << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 192;
 
+  // Many late pipelines are checked over several ticks, so that the checks do not add much to an
+  // overload.
+  private static final int MIN_CHECKS_PER_TICK = 128;
+  private static final int MAX_TICKS_PER_PASS = 10;
+
   final EventLoop loop;
   final Topology topology;
   final ChannelOptions options;
@@ -31,6 +35,11 @@ final class RequestTracker {
 
   /** The non-empty pipelines, by stream name for commands and by a unique key for queries. */
   private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();
+
+  /** The pipelines that the current pass of {@link #checkProgress} has yet to visit. */
+  private final ArrayDeque<RequestPipeline> uncheckedPipelines = new ArrayDeque<>(0);
+
+  private int checksPerTick;
 
   /** Callbacks may send again, so they run only once the pipelines are consistent. */
   private final ArrayDeque<PendingRequest> completedRequests = new ArrayDeque<>(4);
@@ -109,6 +118,9 @@ final class RequestTracker {
 
   void removePipeline(Object key) {
     pipelines.remove(key);
+    if (pipelines.isEmpty()) {
+      uncheckedPipelines.clear();
+    }
   }
 
   void rerouteRequests() {
@@ -117,12 +129,16 @@ final class RequestTracker {
 
   /** Applies the timeouts, and returns whether any request is late. */
   boolean checkProgress(long nowNanos) {
-    boolean stalled = false;
-    for (RequestPipeline pipeline : new ArrayList<>(pipelines.values())) {
-      stalled |= pipeline.checkProgress(nowNanos);
+    int lateCount = 0;
+    if (uncheckedPipelines.isEmpty()) {
+      uncheckedPipelines.addAll(pipelines.values());
+      checksPerTick = Math.max(MIN_CHECKS_PER_TICK, pipelines.size() / MAX_TICKS_PER_PASS + 1);
+    }
+    while (lateCount < checksPerTick && !uncheckedPipelines.isEmpty()) {
+      lateCount += uncheckedPipelines.remove().checkProgress(nowNanos) ? 1 : 0;
     }
     runCallbacks();
-    return stalled;
+    return lateCount > 0;
   }
 
   void failRequests(Response.Refused refusal) {

@@ -27,6 +27,8 @@ final class RouteCache {
     /** Whether {@link #leader} has answered that it does not lead. */
     boolean leaderRefused;
 
+    long nextRouteCheckTick;
+
     private long endHash;
     private long version = Long.MIN_VALUE;
 

@@ -35,6 +35,7 @@ final class Topology {
   private static final long SEED_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int RANDOM_NODE_INTERVAL_TICKS = 10;
+  private static final int ROUTE_CHECK_INTERVAL_TICKS = 20;
 
   interface Listener {
     /** {@link #findLeaderConnection} may now give another result. Must not call back inline. */
@@ -109,7 +110,11 @@ final class Topology {
     if (shard != null) {
       shard.replicas.forEach(this::openConnection);
     }
-    if (shard == null || !shard.hasUsableLeader() || waitNanos > SEED_FALLBACK_NANOS) {
+    if (shard == null || !shard.hasUsableLeader()) {
+      requestRoutes(hash);
+    } else if (waitNanos > SEED_FALLBACK_NANOS && tickCount >= shard.nextRouteCheckTick) {
+      // The leader is probably just slow, and a request on each tick would add to its load.
+      shard.nextRouteCheckTick = tickCount + ROUTE_CHECK_INTERVAL_TICKS;
       requestRoutes(hash);
     }
     if (waitNanos > SEED_FALLBACK_NANOS || (shard == null && drawReadyConnection() == null)) {

@@ -31,6 +31,7 @@ final class BatchingAdvisor {
   private long urgentFrameCount;
   private long responseCount;
   private long totalResponseNanos;
+  private long responseMs;
 
   BatchingAdvisor(long nowNanos) {
     windowStartNanos = nowNanos;
@@ -42,6 +43,14 @@ final class BatchingAdvisor {
 
   BatchingAdvice getAdvice() {
     return advice;
+  }
+
+  /**
+   * Returns how long an acknowledgement waits for the others of its frame, which a slow node
+   * spreads out.
+   */
+  long getAckDelayMs() {
+    return advice.lingerMs() == 0 ? 0 : Math.max(advice.lingerMs() / 2, responseMs);
   }
 
   /** Counts a received frame. It is {@code urgent} if it has a command that does not linger. */
@@ -65,8 +74,7 @@ final class BatchingAdvisor {
             advice.lingerMs() + LINGER_STEP_MS * computeSteps(frameCount, elapsedNanos),
             0,
             MAX_LINGER_MS);
-    long responseMs =
-        TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
+    responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
     long intervalMs =
         Longs.constrainToRange(
             advice.frameIntervalMs() + computeSteps(urgentFrameCount, elapsedNanos),

@@ -26,6 +26,10 @@ final class SessionOutput extends FlushScheduler.Target {
     return maxDelayMs > 0;
   }
 
+  int getAckDelayMs() {
+    return (int) Math.min(group.advisor.getAckDelayMs(), 2L * maxDelayMs / 3);
+  }
+
   BatchingAdvice getAdvice() {
     return group.advisor.getAdvice().limitDelay(maxDelayMs);
   }

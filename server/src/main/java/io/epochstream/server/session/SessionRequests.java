@@ -121,7 +121,7 @@ final class SessionRequests {
     BatchingAdvice advice = output.getAdvice();
     int delayMs =
         isAck
-            ? Math.max(advice.lingerMs() / 2, advice.frameIntervalMs())
+            ? Math.max(output.getAckDelayMs(), advice.frameIntervalMs())
             : advice.frameIntervalMs();
     delayedBytes += call.costBytes;
     // A response waits only for other responses, so the last one ends the delay.
