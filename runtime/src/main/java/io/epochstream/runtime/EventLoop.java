@@ -18,6 +18,12 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   Cancellable schedule(long delayNanos, Runnable task);
 
+  /**
+   * Allows the loop to delay input, timers and other threads' tasks by up to {@code nanos}, so that
+   * they share a wake-up.
+   */
+  default void setMinPollInterval(long nanos) {}
+
   /** Returns the monotonic clock. */
   long nanoTime();
 

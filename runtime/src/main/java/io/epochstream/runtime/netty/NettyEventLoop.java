@@ -2,9 +2,6 @@ package io.epochstream.runtime.netty;
 
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -20,10 +17,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-  /** How long tasks may run before sockets and timers are polled. Netty's default is one second. */
-  private static final long TASK_QUANTUM_MS = 2;
-
-  private final io.netty.channel.EventLoop delegate;
+  private final PacedIoEventLoop delegate;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
@@ -35,14 +29,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Creates a loop that passes the exceptions of its tasks to {@code failureHandler}. */
   public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    delegate =
-        new SingleThreadIoEventLoop(
-            /* parent= */ null,
-            new DefaultThreadFactory(threadName, true),
-            NettyTransport.createIoHandlerFactory(),
-            /* maxPendingTasks= */ Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MS);
+    delegate = new PacedIoEventLoop(threadName);
   }
 
   /** Returns the Netty loop, with which channels register. */
@@ -68,6 +55,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public Cancellable schedule(long delayNanos, Runnable task) {
     Future<?> future = delegate.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public void setMinPollInterval(long nanos) {
+    delegate.setMinPollInterval(nanos);
   }
 
   private void runGuarded(Runnable task) {

@@ -64,10 +64,11 @@ final class BatchingAdvisor {
     totalResponseNanos += nanos;
   }
 
-  void updateAdvice(long nowNanos) {
+  /** Returns whether the linger has changed. */
+  boolean updateAdvice(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos < WINDOW_NANOS) {
-      return;
+      return false;
     }
     long lingerMs =
         Longs.constrainToRange(
@@ -80,12 +81,14 @@ final class BatchingAdvisor {
             advice.frameIntervalMs() + computeSteps(urgentFrameCount, elapsedNanos),
             0,
             Math.min(lingerMs, responseMs));
+    boolean lingerChanged = lingerMs != advice.lingerMs();
     advice = new BatchingAdvice((int) lingerMs, (int) intervalMs);
     windowStartNanos = nowNanos;
     frameCount = 0;
     urgentFrameCount = 0;
     responseCount = 0;
     totalResponseNanos = 0;
+    return lingerChanged;
   }
 
   /** Returns one step up at a high rate, and one step down for each window at a low rate. */

@@ -89,7 +89,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     }
     frameReceivedNanos = group.ioLoop.nanoTime();
     frameUrgent = false;
-    group.advisor.updateAdvice(frameReceivedNanos);
+    group.adaptToLoad(frameReceivedNanos);
     try {
       decoder.decodeFrame(frame);
       if (output.acceptsDelay()) {

@@ -43,6 +43,9 @@ public final class SessionGroup {
           .withRequestTimeout(Duration.ofMillis(500))
           .withOverloadTimeout(Duration.ZERO);
 
+  /** 0.5 ms at the longest linger. See journal/node-threads.md. */
+  private static final long POLL_NANOS_PER_LINGER_MS = 20_000;
+
   final EventLoop ioLoop;
   final ShardDirectory directory;
   final Limits limits;
@@ -113,6 +116,13 @@ public final class SessionGroup {
   /** Returns whether the I/O loop has time for one more attempt. */
   boolean tryAdmitAttempt(long nowNanos) {
     return rateLimiter.tryAdmit(loopDelayProbe.isCongested(nowNanos), nowNanos);
+  }
+
+  /** Updates the advice, and paces the I/O loop in proportion to the linger. */
+  void adaptToLoad(long nowNanos) {
+    if (advisor.updateAdvice(nowNanos)) {
+      ioLoop.setMinPollInterval(advisor.getAdvice().lingerMs() * POLL_NANOS_PER_LINGER_MS);
+    }
   }
 
   void removeSession(ClientSession session) {

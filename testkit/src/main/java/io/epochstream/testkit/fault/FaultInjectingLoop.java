@@ -23,6 +23,11 @@ record FaultInjectingLoop(EventLoop delegate, Supplier<NodeFaults> faults) imple
   }
 
   @Override
+  public void setMinPollInterval(long nanos) {
+    delegate.setMinPollInterval(nanos);
+  }
+
+  @Override
   public long nanoTime() {
     return delegate.nanoTime();
   }

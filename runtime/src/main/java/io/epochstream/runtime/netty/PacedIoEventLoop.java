@@ -1,0 +1,48 @@
+package io.epochstream.runtime.netty;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A Netty loop that can keep a minimum interval between its polls, as interrupt moderation does on
+ * a network card. It waits outside the poll, so neither a packet nor another thread pays to wake
+ * it.
+ */
+final class PacedIoEventLoop extends SingleThreadIoEventLoop {
+  /** How long tasks may run before sockets and timers are polled. Netty's default is one second. */
+  private static final long TASK_QUANTUM_MS = 2;
+
+  /** A shorter wait costs more than the wake-ups that it saves. */
+  private static final long MIN_WAIT_NANOS = 100_000;
+
+  private long minPollIntervalNanos;
+  private long lastPollNanos = System.nanoTime();
+
+  PacedIoEventLoop(String threadName) {
+    super(
+        /* parent= */ null,
+        new DefaultThreadFactory(threadName, true),
+        NettyTransport.createIoHandlerFactory(),
+        /* maxPendingTasks= */ Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MS);
+  }
+
+  void setMinPollInterval(long nanos) {
+    minPollIntervalNanos = nanos;
+  }
+
+  @Override
+  protected int runIo() {
+    if (minPollIntervalNanos > 0 && !hasTasks() && !hasScheduledTasks()) {
+      long waitNanos = lastPollNanos + minPollIntervalNanos - System.nanoTime();
+      if (waitNanos >= MIN_WAIT_NANOS) {
+        LockSupport.parkNanos(waitNanos);
+      }
+      lastPollNanos = System.nanoTime();
+    }
+    return super.runIo();
+  }
+}
