@@ -15,20 +15,24 @@ import java.util.function.Supplier;
  * @param overloadTimeout how long a request is resent after {@code OVERLOADED}
  * @param subscriptionTimeout how long a subscription may be without a responsive leader
  * @param token supplies the credential for each handshake, or ""
+ * @param softConnectionLimit the number of connections from which attempts go through a relay, if
+ *     there is one, instead of connecting to another leader
  */
 public record ChannelOptions(
     Duration linger,
     Duration requestTimeout,
     Duration overloadTimeout,
     Duration subscriptionTimeout,
-    Supplier<String> token) {
+    Supplier<String> token,
+    int softConnectionLimit) {
   public static final ChannelOptions DEFAULT =
       new ChannelOptions(
           Duration.ofMillis(25),
           Duration.ofSeconds(30),
           Duration.ofSeconds(30),
           Duration.ofSeconds(5),
-          () -> "");
+          () -> "",
+          16);
 
   public ChannelOptions {
     checkArgument(
@@ -49,19 +53,23 @@ public record ChannelOptions(
   }
 
   public ChannelOptions withLinger(Duration value) {
-    return new ChannelOptions(value, requestTimeout, overloadTimeout, subscriptionTimeout, token);
+    return new ChannelOptions(
+        value, requestTimeout, overloadTimeout, subscriptionTimeout, token, softConnectionLimit);
   }
 
   public ChannelOptions withRequestTimeout(Duration value) {
-    return new ChannelOptions(linger, value, overloadTimeout, subscriptionTimeout, token);
+    return new ChannelOptions(
+        linger, value, overloadTimeout, subscriptionTimeout, token, softConnectionLimit);
   }
 
   public ChannelOptions withOverloadTimeout(Duration value) {
-    return new ChannelOptions(linger, requestTimeout, value, subscriptionTimeout, token);
+    return new ChannelOptions(
+        linger, requestTimeout, value, subscriptionTimeout, token, softConnectionLimit);
   }
 
   public ChannelOptions withSubscriptionTimeout(Duration value) {
-    return new ChannelOptions(linger, requestTimeout, overloadTimeout, value, token);
+    return new ChannelOptions(
+        linger, requestTimeout, overloadTimeout, value, token, softConnectionLimit);
   }
 
   public ChannelOptions withToken(String value) {
@@ -70,7 +78,13 @@ public record ChannelOptions(
   }
 
   public ChannelOptions withTokenSupplier(Supplier<String> value) {
-    return new ChannelOptions(linger, requestTimeout, overloadTimeout, subscriptionTimeout, value);
+    return new ChannelOptions(
+        linger, requestTimeout, overloadTimeout, subscriptionTimeout, value, softConnectionLimit);
+  }
+
+  public ChannelOptions withSoftConnectionLimit(int value) {
+    return new ChannelOptions(
+        linger, requestTimeout, overloadTimeout, subscriptionTimeout, token, value);
   }
 
   /** Omits the token, so that it cannot reach a log. */

@@ -150,7 +150,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   private void flushMessages() {
-    long nowNanos = flushTimer.startFlush();
+    encoder.setTime(flushTimer.startFlush());
     for (; nextUnsentId < nextRequestId && isReady(); nextUnsentId++) {
       windowFull =
           inFlightCount >= WireProtocol.WINDOW_REQUESTS
@@ -160,11 +160,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       }
       PendingRequest request = requests.get(nextUnsentId);
       if (request != null) {
-        boolean written =
-            request.pipeline.isRelayed()
-                ? encoder.writeRelayedRequest(request.id, request.buildRequest(), nowNanos)
-                : encoder.writeRequest(request.id, request.buildRequest(), nowNanos);
-        if (!written) {
+        RequestPipeline pipeline = request.pipeline;
+        if (!encoder.writeRequest(
+            request.id, request.buildRequest(), pipeline.getRoutingHash(), pipeline.isRelayed())) {
           refuseOversizedRequest(request.id);
           continue;
         }

@@ -11,27 +11,32 @@ import org.jspecify.annotations.Nullable;
  * <p>The relay is only an optimization. Whatever it does not acknowledge is resent to the leader.
  */
 final class RelaySelector {
-  /** How long a relay may take. A prepare does not wait for this, because it bypasses the relay. */
-  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  /** How long a relay may take, which includes following a change of leader. */
+  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** Above this rate, forwarding costs the nodes more than the packets that it saves. */
   private static final int MAX_APPENDS_PER_WINDOW = 500;
 
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** With less linger, few appends share a packet. This also keeps a relay from using a relay. */
+  /**
+   * With less linger, the cluster is not short of CPU. This also keeps a relay from using a relay.
+   */
   private static final long MIN_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Choosing again spreads the workers over nodes that have joined or restarted. */
   private static final int MEAN_WINDOWS_PER_RELAY = 30;
 
   private final EventLoop loop;
+  private final Topology topology;
   private @Nullable NodeConnection relay;
   private long windowStartNanos;
   private int appendCount;
-  private boolean suspended;
+  private boolean suspended = true;
+  private boolean replacementDue;
 
-  RelaySelector(EventLoop loop) {
+  RelaySelector(EventLoop loop, Topology topology) {
+    this.topology = topology;
     this.loop = loop;
     this.windowStartNanos = loop.nanoTime();
   }
@@ -39,8 +44,11 @@ final class RelaySelector {
   void countAppend(long nowNanos) {
     appendCount++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      suspended = appendCount > MAX_APPENDS_PER_WINDOW;
-      if (suspended || loop.getRandom().nextInt(MEAN_WINDOWS_PER_RELAY) == 0) {
+      // Any node's linger counts, because a node without linger is the best relay of all.
+      suspended =
+          appendCount > MAX_APPENDS_PER_WINDOW || topology.getMaxLingerNanos() < MIN_LINGER_NANOS;
+      replacementDue |= loop.getRandom().nextInt(MEAN_WINDOWS_PER_RELAY) == 0;
+      if (suspended) {
         relay = null;
       }
       windowStartNanos = nowNanos;
@@ -50,7 +58,7 @@ final class RelaySelector {
 
   /** Returns the relay, or null if appends go to their leaders. */
   @Nullable NodeConnection findRelay() {
-    if (relay != null && !(relay.isReady() && relay.getLingerNanos() >= MIN_LINGER_NANOS)) {
+    if (relay != null && !relay.isReady()) {
       relay = null;
     }
     return relay;
@@ -60,8 +68,11 @@ final class RelaySelector {
    * Offers a leader that has acknowledged an append. A prompt one is neither paused nor isolated.
    */
   void offerLeader(NodeConnection leader, long appendStartNanos) {
-    if (relay == null && !suspended && loop.nanoTime() - appendStartNanos < TIMEOUT_NANOS / 4) {
+    if ((relay == null || replacementDue)
+        && !suspended
+        && loop.nanoTime() - appendStartNanos < TIMEOUT_NANOS / 4) {
       relay = leader;
+      replacementDue = false;
     }
   }
 

@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * sending, collects the outstanding responses, and resends in order everything that did not
  * succeed. That is safe because a refused request stores nothing.
  *
- * <p>A pipeline of appends only may go through the {@link RelaySelector relay}. Any other command,
- * and any failure, moves it to the leader, where the unacknowledged appends are resent. The copies
- * at the relay are then harmless duplicates.
+ * <p>Appends may go through the {@link RelaySelector relay}, and so may the other attempt commands
+ * if that saves a connection. Any other command, and any failure, moves the pipeline to the leader,
+ * where the unanswered requests are resent. All of them are idempotent, so the copies at the relay
+ * are harmless.
  */
 final class RequestPipeline {
   /** How long a deposed leader may take to answer a request that cannot be resent. */
@@ -63,7 +64,10 @@ final class RequestPipeline {
     this.tracker = tracker;
     this.key = key;
     this.hash = hash;
-    this.target = tracker.topology.findLeaderConnection(hash);
+  }
+
+  long getRoutingHash() {
+    return hash;
   }
 
   boolean isRelayed() {
@@ -91,9 +95,9 @@ final class RequestPipeline {
     boolean isAppend = request instanceof Command.Append;
     if (isAppend) {
       tracker.relays.countAppend(pending.startNanos);
-      if (last == null) {
-        tryUseRelay();
-      }
+    }
+    if (last == null) {
+      chooseTarget(request);
     }
     requests.add(pending);
     if (pacer != null && !pending.dependsOn(requests.element())) {
@@ -105,7 +109,7 @@ final class RequestPipeline {
         && target.getOpenPacer().isActive()) {
       startPacing(target.getOpenPacer());
       updateRoute();
-    } else if (relayed && !isAppend) {
+    } else if (relayed && !mayRelay(request)) {
       leaveRelay();
     } else if (target != null && !resendNeeded) {
       attachedCount++;
@@ -114,13 +118,23 @@ final class RequestPipeline {
     return true;
   }
 
-  private void tryUseRelay() {
-    NodeConnection relay = tracker.relays.findRelay();
-    if (relay != null && target != null && relay != target) {
+  private void chooseTarget(Request first) {
+    NodeConnection relay = mayRelay(first) ? tracker.relays.findRelay() : null;
+    if (relay == null || !tracker.topology.exceedsConnectionLimit(hash)) {
+      // With a relay, this keeps the connection ready for the prepare.
+      target = tracker.topology.findLeaderConnection(hash);
+    }
+    if (relay != null && relay != target) {
       target = relay;
       relayed = true;
       relay.markUsed();
     }
+  }
+
+  private boolean mayRelay(Request request) {
+    return request instanceof Command.Append
+        || (request instanceof Command.AttemptCommand
+            && tracker.topology.exceedsConnectionLimit(hash));
   }
 
   private void leaveRelay() {
@@ -132,7 +146,8 @@ final class RequestPipeline {
 
   void onResponse(PendingRequest request, Response response) {
     NodeConnection source = detachRequest(request);
-    if (relayed && !(response instanceof Response.Appended)) {
+    if (relayed
+        && (response instanceof Response.Refused || response instanceof Response.NotLeader)) {
       if (!(response instanceof Response.Refused refusal) || refusal.code().isRetryable()) {
         tracker.relays.onRelayFailed();
       }
@@ -297,8 +312,9 @@ final class RequestPipeline {
         || (awaitsWindow && nowNanos - requests.element().deadlineNanos < 0)) {
       return false;
     }
-    tracker.topology.searchLeader(hash, waitNanos);
-    if (relayed && waitNanos >= RelaySelector.TIMEOUT_NANOS) {
+    if (!relayed) {
+      tracker.topology.searchLeader(hash, waitNanos);
+    } else if (waitNanos >= RelaySelector.TIMEOUT_NANOS) {
       tracker.relays.onRelayFailed();
       leaveRelay();
     }

@@ -50,7 +50,7 @@ final class RequestTracker {
     this.loop = loop;
     this.topology = topology;
     this.options = options;
-    this.relays = new RelaySelector(loop);
+    this.relays = new RelaySelector(loop, topology);
   }
 
   boolean isEmpty() {

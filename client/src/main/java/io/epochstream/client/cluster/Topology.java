@@ -233,6 +233,21 @@ final class Topology {
     listener.onRoutesChanged();
   }
 
+  /**
+   * Returns whether reaching the leader for {@code hash} takes a connection beyond the soft limit.
+   */
+  boolean exceedsConnectionLimit(long hash) {
+    if (connections.size() < options.softConnectionLimit()) {
+      return false;
+    }
+    CachedShard shard = routes.findShardByHash(hash);
+    return shard == null || shard.leader == null || shard.leader.getConnection() == null;
+  }
+
+  long getMaxLingerNanos() {
+    return connections.stream().mapToLong(NodeConnection::getLingerNanos).max().orElse(0);
+  }
+
   void flushRequests() {
     connections.forEach(NodeConnection::flushRequests);
   }

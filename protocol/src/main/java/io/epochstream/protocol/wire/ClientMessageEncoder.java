@@ -13,6 +13,7 @@ public final class ClientMessageEncoder {
   private final FrameWriter frames;
   private final AttemptHandles handles = new AttemptHandles();
   private long maxMessageBytes = Long.MAX_VALUE;
+  private long nowNanos;
 
   public ClientMessageEncoder(FrameWriter frames) {
     this.frames = frames;
@@ -34,31 +35,32 @@ public final class ClientMessageEncoder {
   }
 
   /**
-   * Writes {@code request}. {@code nowNanos} decides when an attempt handle may be reused.
+   * Sets the time of the following requests, which decides when an attempt handle may be reused.
+   */
+  public void setTime(long nowNanos) {
+    this.nowNanos = nowNanos;
+  }
+
+  /**
+   * Writes {@code request}.
    *
+   * @param routingHash the value of {@link Request#getRoutingHash}, which only speeds up a lookup
+   * @param relayed whether the node is to forward the request to its shard's leader
    * @return false if the request exceeds the message limit and was not written
    */
-  public boolean writeRequest(long requestId, Request request, long nowNanos) {
-    return writeRequestMessage(WireProtocol.REQUEST, requestId, request, nowNanos);
-  }
-
-  /** Like {@link #writeRequest}, for a request that the node forwards to its shard's leader. */
-  public boolean writeRelayedRequest(long requestId, Request request, long nowNanos) {
-    return writeRequestMessage(WireProtocol.RELAYED_REQUEST, requestId, request, nowNanos);
-  }
-
-  private boolean writeRequestMessage(int type, long requestId, Request request, long nowNanos) {
+  public boolean writeRequest(long requestId, Request request, long routingHash, boolean relayed) {
     int handle = WireProtocol.NO_HANDLE;
     if (request instanceof Command.AttemptCommand command) {
-      handle = resolveHandle(command.attempt(), nowNanos);
+      handle = resolveHandle(command.attempt(), routingHash);
       if (handle == WireProtocol.NO_HANDLE) {
         return false;
       }
       if (command instanceof Command.Commit || command instanceof Command.Abort) {
-        handles.releaseHandle(command.attempt());
+        handles.releaseHandle(handle);
       }
     }
-    ByteBuf output = frames.startMessage(type);
+    ByteBuf output =
+        frames.startMessage(relayed ? WireProtocol.RELAYED_REQUEST : WireProtocol.REQUEST);
     writeVarLong(output, requestId);
     int boundHandle = handle;
     RequestCodec.writeRequest(
@@ -67,8 +69,8 @@ public final class ClientMessageEncoder {
   }
 
   /** Finds or binds the handle of {@code attempt}. It has none if its names are oversized. */
-  private int resolveHandle(AttemptId attempt, long nowNanos) {
-    int handle = handles.findHandle(attempt, nowNanos);
+  private int resolveHandle(AttemptId attempt, long routingHash) {
+    int handle = handles.findHandle(attempt, routingHash, nowNanos);
     // A binding cannot be discarded: both ends must agree on the handle's attempt.
     if (handle == WireProtocol.NO_HANDLE && getMaxBindingBytes(attempt) <= maxMessageBytes) {
       handle = handles.bindHandle(attempt, nowNanos);

@@ -70,8 +70,8 @@ class WireFormatTest {
   void versionOneBytesAreStable() {
     client.writeHello(new Hello("t", 1));
     AttemptId attempt = new AttemptId("s", "p", new Epoch(1, 2, 3), "w");
-    client.writeRequest(0, new Command.Append(attempt, 0, RecordBatch.ofStrings("1")), 0);
-    client.writeRequest(1, new Command.Append(attempt, 1, RecordBatch.ofStrings("2")), 0);
+    client.writeRequest(0, new Command.Append(attempt, 0, RecordBatch.ofStrings("1")), 0, false);
+    client.writeRequest(1, new Command.Append(attempt, 1, RecordBatch.ofStrings("2")), 0, false);
     client.flush();
     for (int requestId = 0; requestId < 100; requestId++) {
       server.writeAppendAck(requestId);
@@ -114,7 +114,7 @@ class WireFormatTest {
 
   @Test
   void requestBeforeHelloIsMalformed() {
-    client.writeRequest(0, new Query.Describe("s"), 0);
+    client.writeRequest(0, new Query.Describe("s"), 0, false);
     client.flush();
     assertThatThrownBy(this::decodeClientFrames)
         .isInstanceOf(MalformedDataException.class)
@@ -173,11 +173,8 @@ class WireFormatTest {
 
   private void encodeRequest(long requestId, Request request, long nowNanos) {
     boolean relayed = requestId % 3 == 0;
-    if (relayed) {
-      client.writeRelayedRequest(requestId, request, nowNanos);
-    } else {
-      client.writeRequest(requestId, request, nowNanos);
-    }
+    client.setTime(nowNanos);
+    client.writeRequest(requestId, request, request.getRoutingHash(), relayed);
     expectedCalls.add(List.of("onRequest", requestId, request, relayed));
   }
 

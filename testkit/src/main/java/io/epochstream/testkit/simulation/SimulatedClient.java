@@ -25,7 +25,8 @@ final class SimulatedClient {
 
   /** Opens a production channel. Some get timeouts that are shorter than a fault. */
   ClusterChannel openChannel() {
-    ChannelOptions options = ChannelOptions.DEFAULT;
+    ChannelOptions options =
+        ChannelOptions.DEFAULT.withSoftConnectionLimit(loop.getRandom().nextInt(1, 6));
     if (loop.getRandom().nextBoolean()) {
       options = options.withLinger(Duration.ZERO);
     }

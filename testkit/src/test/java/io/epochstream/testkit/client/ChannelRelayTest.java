@@ -2,6 +2,7 @@ package io.epochstream.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
@@ -23,6 +24,7 @@ class ChannelRelayTest extends ChannelFixture {
 
   @BeforeEach
   void chooseRelay() {
+    cluster.electLeader(0, 0, 1, 2);
     cluster.nodes.forEach(node -> node.sessions.setTargetFrameRate(0));
     openAttempt();
     appendRecords(30);
@@ -36,6 +38,23 @@ class ChannelRelayTest extends ChannelFixture {
     cluster.network.getLink("client", "node2").setConditions(1, 0);
     appendRecords(3);
     assertThat(responses).hasSize(3).endsWith(new Response.Appended(sequence));
+  }
+
+  @Test
+  void atTheConnectionLimitAWholeAttemptGoesThroughTheRelay() {
+    client.close();
+    client = cluster.createClient(ChannelOptions.DEFAULT.withSoftConnectionLimit(1));
+    chooseRelay();
+    // Node 2 may have been the seed.
+    cluster.network.resetConnections("node2", 1);
+    appendRecords(5);
+    responses.clear();
+    cluster.network.getLink("client", "node2").setConditions(1, 0);
+
+    sendRequests(OPEN, new Command.Prepare(ATTEMPT, sequence, false), new Command.Commit(ATTEMPT));
+    cluster.runForMillis(3);
+    assertThat(responses)
+        .containsExactly(OPENED, new Response.Done(), new Response.Committed(0, 0));
   }
 
   @Test

@@ -76,8 +76,8 @@ class SessionGuardTest implements Connection {
     group.setSharedPayloadBudget(budget);
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
-    encoder.writeRequest(0, large, 0);
-    encoder.writeRequest(1, large, 0);
+    encoder.writeRequest(0, large, 0, false);
+    encoder.writeRequest(1, large, 0, false);
     encoder.flush();
     cluster.runForMillis(100);
 
@@ -95,7 +95,7 @@ class SessionGuardTest implements Connection {
             ChannelFixture.ATTEMPT, 0, RecordBatch.of(List.of(new byte[(16 << 10) - 2])));
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 1000; id++) {
-      encoder.writeRequest(id, small, 0);
+      encoder.writeRequest(id, small, 0, false);
     }
     encoder.flush();
     cluster.runForMillis(100);
@@ -118,8 +118,8 @@ class SessionGuardTest implements Connection {
     ConnectionHandler restricted = group.acceptConnection(this, credential -> onlyCommits);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, restricted::onFrame));
     encoder.writeHello(new Hello("", 0));
-    encoder.writeRelayedRequest(0, ChannelFixture.createAppend(0), 0);
-    encoder.writeRelayedRequest(1, new Command.Commit(ChannelFixture.ATTEMPT), 0);
+    encoder.writeRequest(0, ChannelFixture.createAppend(0), 0, true);
+    encoder.writeRequest(1, new Command.Commit(ChannelFixture.ATTEMPT), 0, true);
     encoder.flush();
     cluster.runForMillis(100);
 
