@@ -23,13 +23,31 @@ sometimes for 300 ms, leader changes fell from 19 to 0. The same workload then r
 at a load average of about 30, so the two real runs are not comparable. The cost: under such load, a silent
 leader is detected after up to 400 ms instead of 175 ms.
 
-Elections under overload are reduced, not gone. At scale 0.12 on six contended cores (load average 43, commit
+That reduced the elections under overload, and did not end them. At scale 0.12 on six contended cores (load average 43, commit
 visibility p99 815 ms), one run had 12 leader changes after the first elections, and no violation.
+
+## A watchdog thread
+
+The cause was that the busiest thread sent the heartbeats. A longer timeout would slow every real failover, so the
+heartbeats had to come from elsewhere.
+
+| Option | Result |
+| --- | --- |
+| Move all peer connections to their own loop | Not built: two more thread hand-offs per commit |
+| A permanent second connection per peer | Not built: doubles the idle connections and heartbeats |
+| A thread that connects and sends only while the shard loop is over 60 ms late | Chosen |
+
+It stops after 1 s, so a blocked loop is still replaced. A paused or partitioned process silences both threads. The cost: a
+leader whose loop alone stalls for under a second is now waited for instead of replaced.
+
+In `OverloadTest` the leader's loops wait up to 400 ms for the CPU. Without the watchdog it loses both of its groups within
+3 s; with it, none in 90 s. On real processes, bursts of four to six times the capacity of six cores caused no election.
+Those runs also had the event loops poll their sockets and timers every 2 ms, which was not measured by itself.
 
 ## Measured on real processes
 
 Three nodes and six shards on that shared machine, with ten HTTP writers that append through a surviving
-node. The figures are the slowest append in each of three faults, before the change above. All 109,916
+node. The figures are the slowest append in each of three faults, before the changes above. All 109,916
 acknowledged appends were read back in order.
 
 | Fault | Slowest append, ms |
