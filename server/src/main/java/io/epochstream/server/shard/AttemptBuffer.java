@@ -56,7 +56,9 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     return fragments != null;
   }
 
-  /** Adds records by reference. The fragments in any other table must have been captured. */
+  /**
+   * Copies records into {@code table}. The fragments in any other table must have been captured.
+   */
   void addFragment(FragmentTable table, RecordBatch records) {
     if (fragments != table) {
       checkState(
@@ -129,7 +131,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     firstSequence = capturedEndSequence;
   }
 
-  /** Copies the captured records out of their log entries, and returns their size. */
+  /** Copies the captured records out of their table, and returns their size. */
   long retainCapturedRecords() {
     RecordBatch captured = gatherRuns(runs.subList(0, capturedCount));
     runs =

@@ -1,104 +1,145 @@
 package io.epochstream.server.shard;
 
+import static com.google.common.base.Preconditions.checkState;
+import static io.epochstream.server.shard.SlabPool.SLAB_BYTES;
+
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.server.shard.store.RecordRun;
 import java.util.Arrays;
 
 /**
- * Locates the records that one write batch has staged. They stay in the arrays of their log
- * entries. A <em>fragment</em> is the range of one append, and links to the previous fragment of
- * its attempt. An append thus writes four consecutive ints, and leaves no object for the collector.
+ * The records that one write batch has staged, in the order of their arrival. A <em>fragment</em>
+ * is the range of one append, and links to the previous fragment of its attempt. An append thus
+ * writes only to consecutive addresses, and leaves no object for the collector.
  *
- * <p>Only the shard loop adds fragments. They never change, so any thread may gather them.
+ * <p>Only the shard loop adds fragments. Any thread may gather them while the table is pinned. Its
+ * creator holds the first pin.
  */
 final class FragmentTable {
   static final int NO_FRAGMENT = -1;
 
-  private static final int ARRAY_INDEX = 0;
-  private static final int OFFSET = 1;
-  private static final int LENGTH = 2;
-  private static final int PREVIOUS = 3;
-  private static final int FRAGMENT_INTS = 4;
-  private static final int PAGE_INTS = 1024;
+  /** A fragment is one long: the distance to its predecessor, then its end position. */
+  private static final int POSITION_BITS = 36;
 
-  private byte[][] arrays = new byte[4][];
-  private int arrayCount;
-  private int[][] pages = new int[4][];
+  private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
+  private static final int MAX_FRAGMENTS = 1 << (Long.SIZE - POSITION_BITS);
+  private static final int PAGE_FRAGMENTS = 512;
 
-  /** A fragment is identified by the index of its first int, counted across all pages. */
-  private int nextFragment;
-
+  private final SlabPool pool;
   private final MemoryAccount memory;
+  private byte[][] slabs = new byte[4][];
+  private int slabCount;
+  private long sizeBytes;
+  private long[][] pages = new long[4][];
+  private int fragmentCount;
+  private int pinCount = 1;
 
-  /** Charges {@code memory} for the table and for each array that it keeps reachable. */
-  FragmentTable(MemoryAccount memory) {
+  /** Charges {@code memory} for each added fragment. */
+  FragmentTable(SlabPool pool, MemoryAccount memory) {
+    this.pool = pool;
     this.memory = memory;
   }
 
   /** Returns the new fragment, which follows {@code previous} or {@link #NO_FRAGMENT}. */
   int addFragment(RecordBatch records, int previous) {
-    if (arrayCount == 0 || arrays[arrayCount - 1] != records.getArray()) {
-      addArray(records.getArray());
+    appendBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes());
+    int fragment = fragmentCount++;
+    checkState(
+        fragmentCount < MAX_FRAGMENTS && sizeBytes <= POSITION_MASK,
+        "a write batch has %s appends of %s bytes",
+        fragmentCount,
+        sizeBytes);
+    if (fragment % PAGE_FRAGMENTS == 0) {
+      pages = setElement(pages, fragment / PAGE_FRAGMENTS, new long[PAGE_FRAGMENTS]);
     }
-    int fragment = nextFragment;
-    int index = fragment % PAGE_INTS;
-    if (index == 0) {
-      addPage(fragment / PAGE_INTS);
-    }
-    int[] page = pages[fragment / PAGE_INTS];
-    page[index + ARRAY_INDEX] = arrayCount - 1;
-    page[index + OFFSET] = records.getArrayOffset();
-    page[index + LENGTH] = records.getSizeBytes();
-    page[index + PREVIOUS] = previous;
-    nextFragment = Math.addExact(fragment, FRAGMENT_INTS);
+    long distance = (long) fragment - previous;
+    pages[fragment / PAGE_FRAGMENTS][fragment % PAGE_FRAGMENTS] =
+        (distance << POSITION_BITS) | sizeBytes;
+    memory.addBytes((long) Long.BYTES + records.getSizeBytes());
     return fragment;
   }
 
   /** Returns the records of the chain that ends with {@code lastFragment}. */
-  RecordRun createRun(int lastFragment, int sizeBytes, int recordCount) {
-    return new Chain(this, lastFragment, sizeBytes, recordCount);
+  RecordRun createRun(int lastFragment, int runBytes, int recordCount) {
+    checkState(pinCount > 0, "the table's slabs are recycled");
+    return new Chain(this, lastFragment, runBytes, recordCount);
   }
 
-  private void addArray(byte[] array) {
-    if (arrayCount == arrays.length) {
-      arrays = Arrays.copyOf(arrays, 2 * arrayCount);
-    }
-    arrays[arrayCount++] = array;
-    memory.addBytes(array.length);
+  void addPin() {
+    pinCount++;
   }
 
-  private void addPage(int pageIndex) {
-    if (pageIndex == pages.length) {
-      pages = Arrays.copyOf(pages, 2 * pageIndex);
+  /** Removing the last pin recycles the slabs, which invalidates all runs. */
+  void removePin() {
+    if (--pinCount == 0) {
+      for (int i = 0; i < slabCount; i++) {
+        pool.releaseSlab(slabs[i]);
+      }
     }
-    pages[pageIndex] = new int[PAGE_INTS];
-    memory.addBytes((long) PAGE_INTS * Integer.BYTES);
+  }
+
+  private void appendBytes(byte[] source, int sourceOffset, int length) {
+    for (int copiedBytes = 0; copiedBytes < length; ) {
+      int slabOffset = (int) (sizeBytes % SLAB_BYTES);
+      if (slabOffset == 0) {
+        slabs = setElement(slabs, slabCount++, pool.acquireSlab());
+      }
+      int partBytes = Math.min(length - copiedBytes, SLAB_BYTES - slabOffset);
+      System.arraycopy(
+          source, sourceOffset + copiedBytes, slabs[slabCount - 1], slabOffset, partBytes);
+      copiedBytes += partBytes;
+      sizeBytes += partBytes;
+    }
+  }
+
+  /** Returns {@code array}, or a larger copy if {@code index} is its length. */
+  private static <T> T[] setElement(T[] array, int index, T element) {
+    T[] result = index < array.length ? array : Arrays.copyOf(array, 2 * index);
+    result[index] = element;
+    return result;
   }
 
   /** Holds the table's arrays as of its creation, because the shard loop replaces them to grow. */
   private static final class Chain extends RecordRun {
-    private final byte[][] arrays;
-    private final int[][] pages;
+    private final byte[][] slabs;
+    private final long[][] pages;
     private final int lastFragment;
 
     Chain(FragmentTable table, int lastFragment, int sizeBytes, int recordCount) {
       super(sizeBytes, recordCount);
-      arrays = table.arrays;
+      slabs = table.slabs;
       pages = table.pages;
       this.lastFragment = lastFragment;
     }
 
     @Override
     public void copyTo(byte[] target, int targetOffset) {
-      int position = targetOffset + getSizeBytes();
+      int targetEnd = targetOffset + getSizeBytes();
       for (int fragment = lastFragment; fragment != NO_FRAGMENT; ) {
-        int[] page = pages[fragment / PAGE_INTS];
-        int index = fragment % PAGE_INTS;
-        int length = page[index + LENGTH];
-        position -= length;
+        long start = fragment == 0 ? 0 : getFragment(fragment - 1) & POSITION_MASK;
+        int length = (int) ((getFragment(fragment) & POSITION_MASK) - start);
+        targetEnd -= length;
+        copyBytes(start, target, targetEnd, length);
+        fragment -= (int) (getFragment(fragment) >>> POSITION_BITS);
+      }
+    }
+
+    private long getFragment(int fragment) {
+      return pages[fragment / PAGE_FRAGMENTS][fragment % PAGE_FRAGMENTS];
+    }
+
+    private void copyBytes(long start, byte[] target, int targetOffset, int length) {
+      for (int copiedBytes = 0; copiedBytes < length; ) {
+        long position = start + copiedBytes;
+        int slabOffset = (int) (position % SLAB_BYTES);
+        int partBytes = Math.min(length - copiedBytes, SLAB_BYTES - slabOffset);
         System.arraycopy(
-            arrays[page[index + ARRAY_INDEX]], page[index + OFFSET], target, position, length);
-        fragment = page[index + PREVIOUS];
+            slabs[(int) (position / SLAB_BYTES)],
+            slabOffset,
+            target,
+            targetOffset + copiedBytes,
+            partBytes);
+        copiedBytes += partBytes;
       }
     }
   }

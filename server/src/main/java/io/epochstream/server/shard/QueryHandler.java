@@ -224,9 +224,11 @@ final class QueryHandler {
 
   private <T> void submitRead(Callable<T> operation, Consumer<T> callback) {
     runningReadCount++;
+    Runnable unpinRecords = state.writer.pinRecords();
     readExecutor.submit(
         operation,
         result -> {
+          unpinRecords.run();
           runningReadCount--;
           callback.accept(result);
           startReads();

@@ -27,6 +27,7 @@ public final class ShardContext {
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
   final CachePrefetcher prefetcher = new CachePrefetcher();
+  final SlabPool slabPool = new SlabPool();
   final ShardCounters counters = new ShardCounters();
 
   /** Memory that eviction can free. */
@@ -140,6 +141,7 @@ public final class ShardContext {
             diskFull = bytes < settings.minFreeDiskBytes();
           });
     }
+    slabPool.runTick();
     List.copyOf(replicas).forEach(ShardReplica::runTick);
   }
 }

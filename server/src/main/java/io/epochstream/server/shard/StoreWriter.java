@@ -64,8 +64,8 @@ final class StoreWriter {
     boolean hasGarbage;
     boolean writeRequested;
 
-    Batch(ShardRoute route, MemoryAccount memory) {
-      fragments = new FragmentTable(memory);
+    Batch(ShardRoute route, FragmentTable fragments) {
+      this.fragments = fragments;
       rows = new WriteBatch(route);
     }
   }
@@ -83,7 +83,7 @@ final class StoreWriter {
         new Reclaimer(context.store, route, writeExecutor, () -> earliestWrittenDeadlineMs = 0);
     openMemory = new MemoryAccount(context.unwrittenMemory);
     sealedMemory = new MemoryAccount(context.pendingMemory);
-    openBatch = new Batch(route, openMemory);
+    openBatch = createBatch();
     appliedIndex = row.appliedIndex();
     sealedIndex = appliedIndex;
   }
@@ -135,6 +135,16 @@ final class StoreWriter {
   /** Returns the table for the records that the open batch stages. */
   FragmentTable getFragments() {
     return openBatch.fragments;
+  }
+
+  /** Keeps all buffered records readable on other threads until the returned action runs. */
+  Runnable pinRecords() {
+    List<FragmentTable> tables =
+        sealedBatch == null
+            ? List.of(openBatch.fragments)
+            : List.of(openBatch.fragments, sealedBatch.fragments);
+    tables.forEach(FragmentTable::addPin);
+    return () -> tables.forEach(FragmentTable::removePin);
   }
 
   void addUnwrittenBytes(long bytes) {
@@ -208,6 +218,10 @@ final class StoreWriter {
     }
   }
 
+  private Batch createBatch() {
+    return new Batch(route, new FragmentTable(context.slabPool, openMemory));
+  }
+
   private void sealIfDue() {
     Batch batch = openBatch;
     if (insideEntry
@@ -215,7 +229,7 @@ final class StoreWriter {
         || !(batch.writeRequested || context.isWriteDue(openMemory.getBytes()))) {
       return;
     }
-    openBatch = new Batch(route, openMemory);
+    openBatch = createBatch();
     sealedBatch = batch;
     sealedMemory.addBytes(openMemory.getBytes());
     openMemory.releaseAll();
@@ -259,6 +273,7 @@ final class StoreWriter {
 
   private void finishBatch(Batch batch) {
     sealedBatch = null;
+    batch.fragments.removePin();
     sealedMemory.releaseAll();
     earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);
     if (batch.hasGarbage) {

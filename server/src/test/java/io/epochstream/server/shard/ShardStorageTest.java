@@ -49,6 +49,22 @@ class ShardStorageTest {
   }
 
   @Test
+  void readOfBufferedRecordsOutlastsTheirWriteBatch() {
+    shard.execute(attempt.writeAll("first"));
+    shard.getLeader().loop.readsStalled = true;
+    List<Response> responses = shard.submit(new Query.Read("chat", 0, 0, 100));
+    shard.runUntilIdle();
+
+    shard.writeCheckpoints();
+    shard.execute(new TestAttempt("chat", 2, 1).writeAll("other"));
+    shard.getLeader().loop.readsStalled = false;
+    shard.runUntilIdle();
+
+    assertThat(((Response.Records) responses.get(0)).ranges().get(0).records())
+        .isEqualTo(RecordBatch.ofStrings("first"));
+  }
+
+  @Test
   void withdrawnChunksAreReclaimedEvenIfTheNodeCrashesFirst() {
     shard.execute(attempt.open(), attempt.append(0, createRecords(100, 10_000)));
     shard.writeCheckpoints();
