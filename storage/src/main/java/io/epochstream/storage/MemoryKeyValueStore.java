@@ -40,7 +40,7 @@ public final class MemoryKeyValueStore implements KeyValueStore {
     detachSnapshots();
     List<PreviousRow> previousRows = new ArrayList<>();
     for (Mutation mutation : mutations) {
-      if (mutation instanceof Mutation.Put put) {
+      if (mutation.materialize() instanceof Mutation.Put put) {
         previousRows.add(replaceRow(put.table(), put.key().clone(), put.value().clone()));
       } else if (mutation instanceof Mutation.Delete delete) {
         previousRows.add(replaceRow(delete.table(), delete.key().clone(), null));

@@ -10,6 +10,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -51,10 +52,13 @@ final class RocksDbOptions implements AutoCloseable {
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
     Cache cache = addNativeObject(new LRUCache(settings.memoryBytes() / 2, -1, false, 0.5));
-    // The rows of the chunk table are short locations, and are only scanned.
+    // The rows of the chunk table are short locations, and are only scanned. Few are
+    // overwritten, so universal compaction, which copies them less often, wastes little space.
     long memtableBytes = settings.memoryBytes() / 2 / MEMTABLES_PER_TABLE;
     ColumnFamilyOptions chunks =
-        createFamilyOptions(memtableBytes / 4).setTableFormatConfig(createTableConfig(cache));
+        createFamilyOptions(memtableBytes / 4)
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setTableFormatConfig(createTableConfig(cache));
     ColumnFamilyOptions state =
         createFamilyOptions(memtableBytes * 3 / 4)
             .setMemtableWholeKeyFiltering(true)

@@ -147,7 +147,7 @@ public final class RocksDbStore implements KeyValueStore {
         () -> {
           try (WriteBatch batch = new WriteBatch()) {
             for (Mutation mutation : mutations) {
-              if (mutation instanceof Mutation.Put put) {
+              if (mutation.materialize() instanceof Mutation.Put put) {
                 batch.put(getFamily(put.table()), put.key(), put.value());
               } else if (mutation instanceof Mutation.Delete delete) {
                 batch.delete(getFamily(delete.table()), delete.key());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * ReplicaGroup#whenBatchDue}. While many entries are in flight it waits for a later batch.
  */
 final class Proposer {
-  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
+  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
   private static final int FULL_ENTRY_BYTES = 128 << 10;
 
   private final AppliedState state;

@@ -125,7 +125,7 @@ class LeaderTest {
     shard.commitsStalled = false;
     shard.execute(first.prepare(500));
 
-    assertThat(shard.log.size() - entryCount).isLessThanOrEqualTo(3);
+    assertThat(shard.log.size() - entryCount).isLessThanOrEqualTo(9);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,6 +43,7 @@ final class BlockCodec implements AutoCloseable {
   private static final int MAX_SKIP_FACTOR = 64;
 
   private final boolean compression;
+  private final ByteBuf compressedBody = Unpooled.buffer(0);
   private @Nullable ZstdCompressCtx compressor;
   private int skipFactor;
   private long remainingSkippedBytes;
@@ -53,15 +55,14 @@ final class BlockCodec implements AutoCloseable {
     this.compression = compression;
   }
 
-  static int getRowBytes(Mutation.Put row) {
-    return ROW_HEADER_BYTES + row.key().length + row.value().length;
-  }
-
-  static void writeRow(Mutation.Put row, ByteBuf rows) {
-    rows.writeInt(row.key().length)
-        .writeInt(row.value().length)
-        .writeBytes(row.key())
-        .writeBytes(row.value());
+  /** Appends {@code row} to a block's body, and returns its size. */
+  static int writeRow(Mutation.LazyPut row, ByteBuf output) {
+    int start = output.writerIndex();
+    output.writeInt(row.key().length).writeInt(0).writeBytes(row.key());
+    int valueStart = output.writerIndex();
+    row.encoder().accept(output);
+    output.setInt(start + Integer.BYTES, output.writerIndex() - valueStart);
+    return output.writerIndex() - start;
   }
 
   static byte[] readValue(ByteBuffer rows, RowLocation location) {
@@ -87,14 +88,18 @@ final class BlockCodec implements AutoCloseable {
     return compression && remainingSkippedBytes <= 0;
   }
 
-  /** Appends a block with all of {@code rows} to {@code output}. Both are unpooled heap buffers. */
-  void encodeBlock(ByteBuf rows, ByteBuf output) {
-    int decodedBytes = rows.writerIndex();
-    int start = output.writerIndex();
-    output.writeZero(HEADER_BYTES);
-    if (!compressesNextBlock() || !tryCompress(rows, output)) {
+  /** Reserves a header in {@code output}, an unpooled heap buffer, and returns its index. */
+  static int startBlock(ByteBuf output) {
+    return output.writeZero(HEADER_BYTES).writerIndex() - HEADER_BYTES;
+  }
+
+  /** Compresses the rows of the block at {@code start} in place, and sets its header. */
+  void finishBlock(ByteBuf output, int start) {
+    int decodedBytes = output.writerIndex() - start - HEADER_BYTES;
+    if (compressesNextBlock()) {
+      compressBody(output, start + HEADER_BYTES, decodedBytes);
+    } else {
       remainingSkippedBytes -= decodedBytes;
-      output.writeBytes(rows, 0, decodedBytes);
     }
     setHeader(output, start, decodedBytes);
   }
@@ -141,27 +146,19 @@ final class BlockCodec implements AutoCloseable {
     }
   }
 
-  private boolean tryCompress(ByteBuf rows, ByteBuf output) {
+  private void compressBody(ByteBuf output, int bodyStart, int decodedBytes) {
     if (compressor == null) {
       compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
     }
-    int decodedBytes = rows.writerIndex();
-    output.ensureWritable(Math.toIntExact(Zstd.compressBound(decodedBytes)));
+    byte[] body =
+        compressedBody.ensureWritable(Math.toIntExact(Zstd.compressBound(decodedBytes))).array();
     int bodyBytes =
-        compressor.compressByteArray(
-            output.array(),
-            output.writerIndex(),
-            output.writableBytes(),
-            rows.array(),
-            0,
-            decodedBytes);
+        compressor.compressByteArray(body, 0, body.length, output.array(), bodyStart, decodedBytes);
     skipFactor = bodyBytes > decodedBytes / 2 ? Math.min(2 * skipFactor + 1, MAX_SKIP_FACTOR) : 0;
     remainingSkippedBytes = (long) skipFactor * decodedBytes;
-    if (bodyBytes >= decodedBytes) {
-      return false;
+    if (bodyBytes < decodedBytes) {
+      output.writerIndex(bodyStart).writeBytes(body, 0, bodyBytes);
     }
-    output.writerIndex(output.writerIndex() + bodyBytes);
-    return true;
   }
 
   private static void setHeader(ByteBuf output, int start, int decodedBytes) {

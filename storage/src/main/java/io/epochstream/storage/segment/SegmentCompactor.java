@@ -110,7 +110,7 @@ final class SegmentCompactor {
             return true;
           });
       List<Mutation> indexChanges = new ArrayList<>();
-      writer.appendRows(List.copyOf(rows.values()), indexChanges);
+      writer.appendRows(rows.values().stream().map(Mutation.LazyPut::of).toList(), indexChanges);
       if (isFinished) {
         writer.removeSegment(segmentId, indexChanges);
         indexChanges.add(

@@ -9,7 +9,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param blockBytes the uncompressed size at which a block ends. A read decodes whole blocks
  */
 public record SegmentSettings(int segmentBytes, int blockBytes, boolean compression) {
-  public static final SegmentSettings DEFAULT = new SegmentSettings(64 << 20, 16 << 10, true);
+  public static final SegmentSettings DEFAULT = new SegmentSettings(64 << 20, 12 << 10, true);
 
   public SegmentSettings {
     checkArgument(

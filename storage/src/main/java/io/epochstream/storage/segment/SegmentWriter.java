@@ -7,6 +7,8 @@ import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.Mutation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -25,7 +27,7 @@ final class SegmentWriter implements AutoCloseable {
   private final SegmentSettings settings;
   private final BlockCodec codec;
   private final NavigableMap<Integer, SegmentUsage> segments;
-  private final ByteBuf blockRows = Unpooled.buffer(0);
+  private final IntList rowSizes = new IntArrayList();
   private final ByteBuf output = Unpooled.buffer(0);
   private int activeSegmentId;
   private @Nullable DiskFile activeFile;
@@ -49,7 +51,7 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   /** Makes {@code rows} durable, so that the index may persist their locations at any time. */
-  void appendRows(List<Mutation.Put> rows, List<Mutation> indexChanges) {
+  void appendRows(List<Mutation.LazyPut> rows, List<Mutation> indexChanges) {
     if (rows.isEmpty()) {
       return;
     }
@@ -57,19 +59,8 @@ final class SegmentWriter implements AutoCloseable {
     int fileOffset = getUsage(activeSegmentId).fileBytes();
     int startOffset = fileOffset;
     long rowBytes = 0;
-    int firstIndex = 0;
-    for (int i = 0; i < rows.size(); i++) {
-      BlockCodec.writeRow(rows.get(i), blockRows);
-      // Only compression gains from large blocks, and they make each read larger.
-      if (i + 1 < rows.size()
-          && codec.compressesNextBlock()
-          && blockRows.writerIndex() + BlockCodec.getRowBytes(rows.get(i + 1))
-              <= settings.blockBytes()) {
-        continue;
-      }
-      rowBytes += blockRows.writerIndex();
-      finishBlock(rows.subList(firstIndex, i + 1), fileOffset, indexChanges);
-      firstIndex = i + 1;
+    for (int index = 0; index < rows.size(); index += rowSizes.size()) {
+      rowBytes += encodeBlock(rows.subList(index, rows.size()), fileOffset, indexChanges);
       if (output.writerIndex() >= WRITE_BYTES) {
         fileOffset +=
             writeOutput(file, fileOffset, output.writerIndex() / WRITE_BYTES * WRITE_BYTES);
@@ -116,21 +107,32 @@ final class SegmentWriter implements AutoCloseable {
     closeActiveFile();
   }
 
-  private void finishBlock(List<Mutation.Put> rows, int fileOffset, List<Mutation> indexChanges) {
-    int start = output.writerIndex();
-    codec.encodeBlock(blockRows, output);
-    blockRows.clear();
+  /**
+   * Encodes a prefix of {@code rows}, leaves their sizes in {@link #rowSizes} and returns the sum.
+   */
+  private int encodeBlock(
+      List<Mutation.LazyPut> rows, int fileOffset, List<Mutation> indexChanges) {
+    // Only compression gains from large blocks, and they make each read larger.
+    int targetBytes = codec.compressesNextBlock() ? settings.blockBytes() : 0;
+    int start = BlockCodec.startBlock(output);
+    rowSizes.clear();
+    do {
+      rowSizes.add(BlockCodec.writeRow(rows.get(rowSizes.size()), output));
+    } while (rowSizes.size() < rows.size() && output.writerIndex() - start < targetBytes);
+    codec.finishBlock(output, start);
     BlockAddress address =
         new BlockAddress(activeSegmentId, fileOffset + start, output.writerIndex() - start);
     int rowOffset = 0;
-    for (Mutation.Put row : rows) {
-      int rowBytes = BlockCodec.getRowBytes(row);
+    for (int i = 0; i < rowSizes.size(); i++) {
+      byte[] key = rows.get(i).key();
+      int rowBytes = rowSizes.getInt(i);
       indexChanges.add(
           IndexSpace.LOCATIONS.createPut(
-              row.key(), new RowLocation(address, rowOffset, rowBytes).encode()));
-      SizeSample.addRow(row.key(), rowBytes, indexChanges);
+              key, new RowLocation(address, rowOffset, rowBytes).encode()));
+      SizeSample.addRow(key, rowBytes, indexChanges);
       rowOffset += rowBytes;
     }
+    return rowOffset;
   }
 
   private int writeOutput(DiskFile file, int fileOffset, int length) {

@@ -66,12 +66,14 @@ public final class SegmentedStore implements KeyValueStore {
   @Override
   public void write(List<Mutation> mutations) {
     List<Mutation> indexChanges = new ArrayList<>(mutations.size() + 16);
-    List<Mutation.Put> rows = new ArrayList<>();
+    List<Mutation.LazyPut> rows = new ArrayList<>();
     List<Mutation.DeleteRange> deletions = new ArrayList<>();
     for (Mutation mutation : mutations) {
       if (mutation.table() != Table.CHUNKS) {
         indexChanges.add(mutation);
       } else if (mutation instanceof Mutation.Put put) {
+        rows.add(Mutation.LazyPut.of(put));
+      } else if (mutation instanceof Mutation.LazyPut put) {
         rows.add(put);
       } else if (mutation instanceof Mutation.Delete delete) {
         byte[] key = delete.key();

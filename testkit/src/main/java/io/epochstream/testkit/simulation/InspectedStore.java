@@ -12,7 +12,7 @@ record InspectedStore(KeyValueStore delegate, Consumer<byte[]> inspector) implem
   @Override
   public void write(List<Mutation> mutations) {
     for (Mutation mutation : mutations) {
-      if (mutation instanceof Mutation.Put put) {
+      if (mutation.materialize() instanceof Mutation.Put put) {
         inspector.accept(put.value());
       }
     }

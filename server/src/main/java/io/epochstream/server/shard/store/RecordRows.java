@@ -5,10 +5,9 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +27,15 @@ final class RecordRows {
   /** A row ends once it reaches this size. */
   private static final int ROW_BYTES = 64 << 10;
 
+  /** The typical size of a commit without its producer name and records. */
+  private static final int COMMIT_BYTES = 32;
+
   private final List<Mutation> mutations;
-  private final ByteBuf chunk = Unpooled.buffer(0);
-  private final ByteBuf commits = Unpooled.buffer(0);
+  private final List<InlineCommit> commits = new ArrayList<>();
   private @Nullable StreamId commitStream;
-  private long commitEndOffset;
+  private long commitRowBytes;
+
+  private record InlineCommit(CommitRow commit, List<RecordRun> runs) {}
 
   /** A commit from a commit row, with the records that are stored beside it. */
   static RecordReader.BufferedCommit readCommit(ByteBuf input) {
@@ -73,22 +76,31 @@ final class RecordRows {
     }
     if (!stream.equals(commitStream)
         || chunkedCount > 0
-        || commits.writerIndex() + inlineBytes > ROW_BYTES) {
+        || commitRowBytes + inlineBytes > ROW_BYTES) {
       finishCommitRow();
       commitStream = stream;
-      ValueFormat.startValue(commits);
     }
-    commit.writeTo(commits);
-    writeRecords(runs.subList(chunkedCount, runs.size()), commits);
-    commitEndOffset = commit.getEndOffset();
+    commits.add(new InlineCommit(commit, runs.subList(chunkedCount, runs.size())));
+    commitRowBytes += COMMIT_BYTES + commit.producer().length() + inlineBytes;
   }
 
   /** Must follow the last commit. */
   void finishCommitRow() {
-    if (commitStream != null) {
-      addRow(commitStream.getCommitKey(commitEndOffset), commits);
-      commitStream = null;
+    if (commitStream == null) {
+      return;
     }
+    List<InlineCommit> row = List.copyOf(commits);
+    addRow(
+        commitStream.getCommitKey(row.get(row.size() - 1).commit().getEndOffset()),
+        output -> {
+          for (InlineCommit inline : row) {
+            inline.commit().writeTo(output);
+            writeRecords(inline.runs(), output);
+          }
+        });
+    commits.clear();
+    commitStream = null;
+    commitRowBytes = 0;
   }
 
   void addChunks(StreamId stream, long attemptNumber, BufferedRecords records) {
@@ -108,18 +120,19 @@ final class RecordRows {
       sizeBytes += runs.get(i).getSizeBytes();
       endSequence += runs.get(i).getRecordCount();
       if (sizeBytes >= ROW_BYTES || i == runs.size() - 1) {
-        writeRecords(runs.subList(firstIndex, i + 1), ValueFormat.startValue(chunk));
-        addRow(stream.getChunkKey(attemptNumber, endSequence), chunk);
+        List<RecordRun> chunk = runs.subList(firstIndex, i + 1);
+        addRow(
+            stream.getChunkKey(attemptNumber, endSequence), output -> writeRecords(chunk, output));
         firstIndex = i + 1;
         sizeBytes = 0;
       }
     }
   }
 
-  private void addRow(byte[] key, ByteBuf value) {
+  private void addRow(byte[] key, Consumer<ByteBuf> encoder) {
     mutations.add(
-        new Mutation.Put(Table.CHUNKS, key, Arrays.copyOf(value.array(), value.writerIndex())));
-    value.clear();
+        new Mutation.LazyPut(
+            Table.CHUNKS, key, output -> encoder.accept(ValueFormat.startValue(output))));
   }
 
   private static void writeRecords(List<RecordRun> runs, ByteBuf output) {

@@ -1,5 +1,7 @@
 package io.epochstream.server.shard.store;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ShardRoute;
@@ -8,7 +10,6 @@ import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteBatch {
 
-  private static final Comparator<Mutation> KEY_ORDER =
-      (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
+  private static final int INDEX_BITS = Long.SIZE - RowKind.PREFIX_BYTES * Byte.SIZE;
 
   private static final byte[] EMPTY_VALUE = new byte[0];
 
@@ -87,10 +87,28 @@ public final class WriteBatch {
   public int writeTo(KeyValueStore store) {
     deferredEncodings.forEach(Runnable::run);
     recordRows.finishCommitRow();
-    // Sorted rows are cheaper to insert, and keep a snapshot's reads sequential.
-    mutations.sort(KEY_ORDER);
-    store.write(mutations);
+    store.write(sortByKeyPrefix());
     return mutations.size();
+  }
+
+  /**
+   * Returns the mutations by kind and hash, and otherwise in their order. They are then cheaper to
+   * insert, and a snapshot reads each batch sequentially. Sorting numbers avoids a cache miss for
+   * each comparison.
+   */
+  private List<Mutation> sortByKeyPrefix() {
+    checkState(mutations.size() < 1 << INDEX_BITS, "a batch has %s rows", mutations.size());
+    long[] sortKeys = new long[mutations.size()];
+    for (int i = 0; i < sortKeys.length; i++) {
+      byte[] key = mutations.get(i).key();
+      sortKeys[i] = ((((long) key[0] << Integer.SIZE) | RowKind.getHash(key)) << INDEX_BITS) | i;
+    }
+    Arrays.sort(sortKeys);
+    List<Mutation> sorted = new ArrayList<>(sortKeys.length);
+    for (long sortKey : sortKeys) {
+      sorted.add(mutations.get((int) sortKey & ((1 << INDEX_BITS) - 1)));
+    }
+    return sorted;
   }
 
   private void setRow(byte[] key, byte @Nullable [] value) {
