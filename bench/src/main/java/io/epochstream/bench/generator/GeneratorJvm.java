@@ -50,6 +50,10 @@ final class GeneratorJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_OPTIONS);
     command.addAll(createCollectorOptions());
+    // The default follows the machine's cores, and the surplus threads only spin.
+    int collectorThreadCount = (plan.partitionIndexes().size() + 3) / 4;
+    command.add("-XX:ConcGCThreads=" + collectorThreadCount);
+    command.add("-XX:ParallelGCThreads=" + Math.max(2, plan.partitionIndexes().size()));
     command.addAll(createHeapOptions(plan, processCount));
     command.addAll(
         Splitter.on(' ')

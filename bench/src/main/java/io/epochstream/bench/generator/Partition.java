@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * nothing. Every call, also of the constructor, is on the partition's event loop.
  */
 final class Partition implements EngineListener {
+  /** Enough to fill batches, and too few to make a server refuse attempts as overload. */
+  private static final int PRELOAD_STEPS_PER_SERVER = 1024;
+
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STOP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -99,7 +102,8 @@ final class Partition implements EngineListener {
             recorder,
             this::addReaderViolation);
     readers = new Readers(workload, id, plan.urls(), producers, context, random.split());
-    producers.preloadStreams();
+    producers.preloadStreams(
+        Math.max(1, PRELOAD_STEPS_PER_SERVER * plan.urls().size() / partitionCount));
   }
 
   private static EngineOptions createEngineOptions(Workload workload, PartitionId id, long seed) {

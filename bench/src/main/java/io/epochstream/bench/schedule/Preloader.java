@@ -7,11 +7,12 @@ import java.util.ArrayDeque;
 
 /** Commits the initial records of one partition's streams, interleaved across streams. */
 final class Preloader {
-  private static final int MAX_RUNNING_STEPS = 4096;
+
   private static final int MAX_RECORDS_PER_STEP = 200;
   private static final long MAX_RUNNING_BYTES = 4 << 20;
 
   private final WorkflowEngine engine;
+  private int maxRunningStepCount;
   private final ArrayDeque<Remainder> queue = new ArrayDeque<>();
   private int runningStepCount;
   private long runningBytes;
@@ -36,10 +37,15 @@ final class Preloader {
     return remainingRecordCount;
   }
 
+  void startPreload(int maxRunningStepCount) {
+    this.maxRunningStepCount = maxRunningStepCount;
+    startSteps();
+  }
+
   /** Starts as many steps as the bounds allow. Each commit starts further ones. */
-  void startSteps() {
+  private void startSteps() {
     while (!queue.isEmpty()
-        && runningStepCount < MAX_RUNNING_STEPS
+        && runningStepCount < maxRunningStepCount
         && runningBytes < MAX_RUNNING_BYTES) {
       Remainder next = queue.remove();
       int maxRecords =

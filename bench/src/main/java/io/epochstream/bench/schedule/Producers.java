@@ -101,8 +101,8 @@ public final class Producers {
     return requireNonNull(poolsByName.get(name), name);
   }
 
-  public void preloadStreams() {
-    preloader.startSteps();
+  public void preloadStreams(int maxRunningStepCount) {
+    preloader.startPreload(maxRunningStepCount);
   }
 
   public long getPendingPreloadRecordCount() {

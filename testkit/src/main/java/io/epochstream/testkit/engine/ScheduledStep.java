@@ -94,9 +94,11 @@ final class ScheduledStep {
     AttemptScript script = drawScript();
     attemptCount++;
     AttemptSchedule schedule = new AttemptSchedule(workflow, script, timeNanos, random);
-    ScheduledAttempt attempt =
-        new ScheduledAttempt(
-            context.timers, this, script, schedule, context.workers.pickWorker(random));
+    WorkerPool.Worker worker =
+        kind == Kind.PRELOAD
+            ? context.workers.pickPreloadWorker()
+            : context.workers.pickWorker(random);
+    ScheduledAttempt attempt = new ScheduledAttempt(context.timers, this, script, schedule, worker);
     runningAttempt = attempt;
     execution.startAttempt(attempt);
     attempt.scheduleNextAction();

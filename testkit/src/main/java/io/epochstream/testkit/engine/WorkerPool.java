@@ -21,9 +21,13 @@ final class WorkerPool {
     }
   }
 
+  private static final int PRELOADS_PER_WORKER = 256;
+
   private final Supplier<AsyncClient> clientFactory;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Worker> availableWorkers;
+
+  private int preloadCount;
 
   WorkerPool(int workerCount, Supplier<AsyncClient> clientFactory) {
     this.clientFactory = clientFactory;
@@ -41,6 +45,11 @@ final class WorkerPool {
   Worker pickWorker(RandomGenerator random) {
     List<Worker> candidates = hasAvailableWorker() ? availableWorkers : workers;
     return candidates.get(random.nextInt(candidates.size()));
+  }
+
+  /** Gives consecutive preloads to one worker, so that they share packets. */
+  Worker pickPreloadWorker() {
+    return workers.get(preloadCount++ / PRELOADS_PER_WORKER % workers.size());
   }
 
   /** Makes a random {@code share} of the available workers unavailable, and returns them. */

@@ -79,6 +79,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
       throw new IllegalStateException("cannot open a reader socket", registration.cause());
     }
     channel = registration.channel();
+    EphemeralPorts.useWholeRange(channel);
     if (subscription.readBytesPerSecond() > 0) {
       channel.pipeline().addFirst(new ReadThrottle(subscription.readBytesPerSecond()));
     }
