@@ -29,7 +29,7 @@ The guess that a concurrent collector alone would fix the tail was wrong:
 - The C2 compiler still took up to 56% of a CPU 45 s after the start. With the collector and compaction, up to five
   busy threads competed for two CPUs.
 
-## Choice
+## First choice
 
 ZGC with a soft heap limit of 1.5 times the stream memory, and with compiler and collector threads at nice 10. A fixed
 heap was rejected because an idle node would hold 4 GB; with the soft limit a new node holds 204 MB. The limit cannot be
@@ -39,5 +39,26 @@ Together with the linger, at scale 0.05 and in three alternating pairs, the comm
 23, 32 and 34 ms, at the same CPU use. The two versions also differ in unrelated commits. The soft limit and the thread
 priorities were not measured separately, nor was the final choice measured at scale 0.1.
 
-One risk is open. `ingest.toml` at 100,000 appends/s went from a p99 of 92 ms to several seconds with nearly saturated
-CPUs. A collector at low priority may fall behind there and stall allocations. No GC log or G1 run was taken to check.
+## Second comparison
+
+A dependent cache miss costs about 500 ns with 4 KiB pages on this VM, and the in-process shard benchmark ran 2.5 times
+as fast on G1 with huge pages as on ZGC. ZGC's heap is shared memory, which gets no huge pages by default. The guess was
+that a collector with huge pages would save much of a node's CPU. It did not.
+
+Commit `202ed29`, 25 s of warm-up and 20 s measured, six server CPUs. The three variants ran at the same time on
+separate CPUs of an otherwise idle VM, three times. The ingest runs were invalid through generator lag, so only their
+CPU is given. In the first Saltgrove run the VM waited long for its host's CPUs.
+
+| Options | Saltgrove 0.1, µs per append | Its commit p99, ms | Ingest at 200,000/s, µs per append |
+| --- | --- | --- | --- |
+| ZGC, compiler at nice 10 | 108, 98, 98 | 144, 33, 68 | 20.1, 19.9, 18.9 |
+| ZGC, compact headers | 105, 98, 96 | 96, 68, 35 | 19.8, 20.1, 19.4 |
+| Generational Shenandoah, huge pages, compact headers, compiler at nice 10 | timed out in the read-back, 100, 100 | none, 33, 37 | 21.1, 19.8, 19.8 |
+
+G1 with a 32 MB young generation, huge pages and a tenuring threshold of 1 was tried once on a shared machine. A third
+of the young generation survived, so pauses took 12 to 55 ms, several times a second.
+
+## Choice
+
+ZGC with compact headers and a soft limit of twice the stream memory. Thread priorities are gone: they showed no gain,
+and the JVM warns about them at every start without root.

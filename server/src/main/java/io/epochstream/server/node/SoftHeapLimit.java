@@ -15,15 +15,15 @@ final class SoftHeapLimit {
   private SoftHeapLimit() {}
 
   /**
-   * Sets the limit to 1.5 times {@code streamMemoryBytes} and at least 1 GiB, unless the command
-   * line sets it.
+   * Sets the limit to twice {@code streamMemoryBytes} and at least 512 MiB, unless the command line
+   * sets it.
    */
   static void applyDefault(long streamMemoryBytes) {
     HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (vm != null
         && Boolean.parseBoolean(vm.getVMOption("UseZGC").getValue())
         && vm.getVMOption(OPTION_NAME).getOrigin() != VMOption.Origin.VM_CREATION) {
-      long limitBytes = Math.max(1L << 30, streamMemoryBytes / 2 * 3);
+      long limitBytes = Math.max(512L << 20, 2 * streamMemoryBytes);
       vm.setVMOption(
           OPTION_NAME, Long.toString(Math.min(Runtime.getRuntime().maxMemory(), limitBytes)));
     }
