@@ -1,5 +1,6 @@
 package io.epochstream.client.tail;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TailCursor implements Cancellable {
   static final int PAGE_BYTES = 128 << 10;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int BACKLOG_BYTES_PER_PAGE_BYTE = 32;
   private static final int MAX_CONCURRENT_STAGED_READS = 8;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -47,6 +50,9 @@ public final class TailCursor implements Cancellable {
    */
   private boolean outcomesDelivered;
 
+  /** The size of the pages that were delivered since the cursor last had nothing to read. */
+  private long deliveredBacklogBytes;
+
   TailCursor(
       EventLoop loop, StreamFeed feed, TailPosition start, boolean reset, TailListener listener) {
     this.loop = loop;
@@ -71,7 +77,7 @@ public final class TailCursor implements Cancellable {
     return feed.getEnd() != null && position.incarnation() == feed.getIncarnation() && isAtTail();
   }
 
-  /** Stops delivery. Pages that were already requested, of about 128 KiB each, may still arrive. */
+  /** Stops delivery. Pages that were already requested may still arrive. */
   public void pause() {
     paused = true;
   }
@@ -220,7 +226,8 @@ public final class TailCursor implements Cancellable {
         reportCaughtUp();
       }
       readPage(
-          new Query.Read(feed.getStream(), position.incarnation(), position.offset(), PAGE_BYTES));
+          new Query.Read(
+              feed.getStream(), position.incarnation(), position.offset(), getPageBytes()));
     } else if (position.offset() == feed.getNextOffset()) {
       advanceAtTail();
     }
@@ -248,10 +255,11 @@ public final class TailCursor implements Cancellable {
                 key.producer(),
                 key.epoch(),
                 sequence,
-                PAGE_BYTES));
+                getPageBytes()));
       }
     }
     if (pendingRequestCount == 0) {
+      deliveredBacklogBytes = 0;
       reportCaughtUp();
       TailEvent.End end = feed.getEnd();
       if (end != null) {
@@ -259,6 +267,18 @@ public final class TailCursor implements Cancellable {
         cancel();
       }
     }
+  }
+
+  /**
+   * Each page takes a round trip to a majority, so a long backlog needs large pages. A stalled
+   * reader holds one page, so only a reader that has consumed many gets them.
+   */
+  private int getPageBytes() {
+    return (int)
+        Longs.constrainToRange(
+            Long.highestOneBit(deliveredBacklogBytes / BACKLOG_BYTES_PER_PAGE_BYTE),
+            PAGE_BYTES,
+            MAX_PAGE_BYTES);
   }
 
   private void readPage(Query query) {
@@ -281,6 +301,7 @@ public final class TailCursor implements Cancellable {
         scheduleRetry();
       }
     } else if (!paused || page.sizeBytes() <= 2L * PAGE_BYTES) {
+      deliveredBacklogBytes += page.sizeBytes();
       page.events().forEach(this::deliverIfContiguous);
       advance();
     }

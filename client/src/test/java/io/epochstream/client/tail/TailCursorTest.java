@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
+import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,21 @@ class TailCursorTest {
 
     assertThat(stream.requests).hasSize(1);
     assertThat(reader.events).hasExactlyElementsOfTypes(TailEvent.Provisional.class);
+    assertThat(reader.provisional).isEqualTo(stream.visible);
+  }
+
+  @Test
+  void pagesGrowDuringALongBacklogAndStartSmallInTheNext() {
+    CheckingReader reader = openReader(TailPosition.START);
+    for (int backlog = 0; backlog < 2; backlog++) {
+      stream.requests.clear();
+      stream.visible.get(OPEN_EPOCH).addAll(Collections.nCopies(18, "x".repeat(1 << 20)));
+      stream.failOver();
+      stream.runUntilIdle();
+      assertThat(stream.requests)
+          .extracting(request -> ((Query.ReadStaged) request).maxBytes() >> 10)
+          .containsExactly(128, 128, 128, 256, 256, 256);
+    }
     assertThat(reader.provisional).isEqualTo(stream.visible);
   }
 
