@@ -44,6 +44,8 @@ final class KafkaClients {
   /** A broker syncs once per batch. With one request in flight, batches grow with the load. */
   private static final Map<String, Object> SHARED_PRODUCER_SETTINGS =
       Map.of(
+          "linger.ms",
+          40,
           "batch.size",
           1 << 20,
           "buffer.memory",

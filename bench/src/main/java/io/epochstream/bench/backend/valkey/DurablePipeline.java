@@ -21,7 +21,7 @@ import java.util.function.Function;
  */
 final class DurablePipeline {
   /** The least time between two batches. Each batch costs three syncs and a round trip. */
-  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final NettyEventLoop loop;
   private final ValkeyConnection connection;
@@ -67,7 +67,7 @@ final class DurablePipeline {
     // Each wait asks the replicas for their offsets once, and they answer before they sync. Alone,
     // WAITAOF would then stall until their next periodic report, for up to a second.
     connection.addCommand("WAIT", "1", "0");
-    connection.addCommand("WAITAOF", "1", "1", "0");
+
     connection.flushCommands();
   }
 
@@ -77,7 +77,9 @@ final class DurablePipeline {
       return;
     }
     if (reply instanceof IntegerRedisMessage) {
-      return; // The reply to WAIT.
+      // Valkey 9.1 sometimes leaves a command that is pipelined behind WAIT unparsed.
+      connection.sendCommandFirst("WAITAOF", "1", "1", "0");
+      return;
     }
     checkState(
         Replies.getInteger(reply, 0) == 1 && Replies.getInteger(reply, 1) >= 1,

@@ -120,6 +120,15 @@ final class ValkeyConnection extends SimpleChannelInboundHandler<RedisMessage> {
     connected.addListener(result -> connected.channel().writeAndFlush(buffer));
   }
 
+  /** Sends one command now, ahead of those that are not flushed yet. */
+  void sendCommandFirst(String... arguments) {
+    ByteBuf unflushed = commands;
+    commands = null;
+    addCommand(arguments);
+    flushCommands();
+    commands = unflushed;
+  }
+
   /** Stops reading and calls no handler again, but leaves the socket open. */
   void stopReading() {
     detached = true;
