@@ -1,5 +1,6 @@
 package io.epochstream.controller;
 
+import java.util.BitSet;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.runtime.Cancellable;
@@ -30,7 +31,8 @@ public final class FailureReporter {
   /** The tick of the next report, by the id of each suspect. */
   private final Map<Integer, Integer> reportTicks = new TreeMap<>();
 
-  private Cancellable timer;
+  private final BitSet contactedNodeIds = new BitSet();
+private Cancellable timer;
   private int tickCount;
 
   public FailureReporter(ControlContext context) {
@@ -49,8 +51,8 @@ public final class FailureReporter {
     Set<Integer> suspectIds = listSuspects();
     boolean starting = tickCount <= 2 * extraTickCount;
     if (starting) {
-      // The peers may be starting too.
-      suspectIds.retainAll(Set.of(context.nodeId()));
+      // A peer that has never answered may be starting too.
+suspectIds.removeIf(nodeId -> !contactedNodeIds.get(nodeId));
     }
     reportTicks.keySet().retainAll(suspectIds);
     for (int nodeId : suspectIds) {
@@ -105,18 +107,23 @@ public final class FailureReporter {
         .replication()
         .getGroupStatuses()
         .forEach(status -> nodeIds.addAll(status.membership().getMembers()));
-    nodeIds.removeIf(
+    nodeIds.stream().filter(this::isAlive).forEach(contactedNodeIds::set);
+nodeIds.removeIf(
         nodeId -> {
           NodeRecord node = context.map().findNode(nodeId);
           return node == null
               || node.state() == NodeRecord.State.REMOVED
               || node.down()
-                  != (nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId));
+                  != isAlive(nodeId);
         });
     return nodeIds;
   }
 
-  private void reportNode(int nodeId) {
+  private boolean isAlive(int nodeId) {
+return nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId);
+}
+
+private void reportNode(int nodeId) {
     context.sendToController(new ControlMessage.CheckNode(nodeId), reply -> {});
   }
 }
