@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * part of the hash space whose listing fails or is late, so that an unavailable shard does not
  * block the shards behind it. The next pass covers whatever was skipped.
  *
+ * <p>A page never spans two shards. A pass therefore divides the hash space into ranges, by the
+ * number of shards in the previous pass, and walks them concurrently.
+ *
  * <p>An item that fails with a retryable error is processed again even if it is no longer listed,
  * because the part of its processing that succeeded may have removed it from the listing.
  */
@@ -27,24 +30,35 @@ final class PeriodicScan<T> {
   private static final Logger logger = LoggerFactory.getLogger(PeriodicScan.class);
   private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SKIPPED_HASHES = StreamHash.END / 16;
+  private static final int SHARDS_PER_RANGE = 1024;
   private static final int MAX_FAILED_ITEMS = 10_000;
 
-  record Page<T>(List<T> items, @Nullable ScanCursor next) {}
+  record Page<T>(List<T> items, @Nullable ScanCursor next) {
+    boolean endsShard() {
+      return next == null || next.position().isEmpty();
+    }
+  }
 
   private final EventLoop loop;
   private final Function<ScanCursor, CompletableFuture<Page<T>>> lister;
   private final Function<T, CompletableFuture<Boolean>> processor;
-  private final Duration pageInterval;
+  private final Function<Page<T>, Duration> pageInterval;
   private final Duration passInterval;
   private final BooleanSupplier stopCondition;
   private final List<T> failedItems = new ArrayList<>();
+  private int shardCount;
+  private int previousShardCount;
+  private int runningRangeCount;
 
-  /** The futures of {@code lister} and {@code processor} must complete on {@code loop}. */
+  /**
+   * The futures of {@code lister} and {@code processor} must complete on {@code loop}. {@code
+   * pageInterval} returns the pause after a page, which bounds the rate of the whole pass.
+   */
   PeriodicScan(
       EventLoop loop,
       Function<ScanCursor, CompletableFuture<Page<T>>> lister,
       Function<T, CompletableFuture<Boolean>> processor,
-      Duration pageInterval,
+      Function<Page<T>, Duration> pageInterval,
       Duration passInterval,
       BooleanSupplier stopCondition) {
     this.loop = loop;
@@ -56,10 +70,22 @@ final class PeriodicScan<T> {
   }
 
   void start() {
-    loop.execute(() -> scanPage(ScanCursor.START));
+    loop.execute(this::startPass);
   }
 
-  private void scanPage(ScanCursor cursor) {
+  private void startPass() {
+    previousShardCount = shardCount;
+    shardCount = 0;
+    int rangeCount = 1 + previousShardCount / SHARDS_PER_RANGE;
+    runningRangeCount = rangeCount;
+    for (int i = 0; i < rangeCount; i++) {
+      scanPage(
+          new ScanCursor(StreamHash.END * i / rangeCount, ""),
+          StreamHash.END * (i + 1) / rangeCount);
+    }
+  }
+
+  private void scanPage(ScanCursor cursor, long endHash) {
     if (stopCondition.getAsBoolean()) {
       return;
     }
@@ -82,7 +108,7 @@ final class PeriodicScan<T> {
                   timeout.cancel();
                   return processItems(page.items()).thenRun(() -> finished.complete(page));
                 });
-    var unusedContinuation = finished.thenAccept(this::scheduleNextPage);
+    var unusedContinuation = finished.thenAccept(page -> scheduleNextPage(page, endHash));
   }
 
   private void retryFailedItems() {
@@ -100,12 +126,14 @@ final class PeriodicScan<T> {
     }
   }
 
-  private void scheduleNextPage(Page<T> page) {
+  private void scheduleNextPage(Page<T> page, long endHash) {
+    shardCount += page.endsShard() ? 1 : 0;
+    Duration pause = pageInterval.apply(page).multipliedBy(runningRangeCount);
     ScanCursor next = page.next();
-    if (next != null) {
-      loop.schedule(pageInterval.toNanos(), () -> scanPage(next));
-    } else {
-      loop.schedule(pageInterval.plus(passInterval).toNanos(), () -> scanPage(ScanCursor.START));
+    if (next != null && next.hash() < endHash) {
+      loop.schedule(pause.toNanos(), () -> scanPage(next, endHash));
+    } else if (--runningRangeCount == 0) {
+      loop.schedule(pause.plus(passInterval).toNanos(), this::startPass);
     }
   }
 
@@ -126,8 +154,9 @@ final class PeriodicScan<T> {
 
   /** The distance is random, so that successive passes enter the next shard at different hashes. */
   private Page<T> skipHashes(ScanCursor cursor) {
-    long hash =
-        cursor.hash() + loop.getRandom().nextLong(MAX_SKIPPED_HASHES / 4, MAX_SKIPPED_HASHES);
+    long maxDistance =
+        Math.min(MAX_SKIPPED_HASHES, 4 * StreamHash.END / Math.max(1, previousShardCount));
+    long hash = cursor.hash() + loop.getRandom().nextLong(maxDistance / 4, maxDistance);
     return new Page<>(List.of(), hash < StreamHash.END ? new ScanCursor(hash, "") : null);
   }
 

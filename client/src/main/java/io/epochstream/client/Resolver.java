@@ -8,6 +8,7 @@ import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +70,7 @@ public final class Resolver implements AutoCloseable {
                     .listAttempts(options.idleThreshold(), cursor)
                     .thenApply(page -> new PeriodicScan.Page<>(page.attempts(), page.next())),
             this::resolveAttempt,
-            Duration.ZERO,
+            page -> Duration.ZERO,
             options.pollInterval(),
             this::isStopped)
         .start();
@@ -79,8 +80,10 @@ public final class Resolver implements AutoCloseable {
     int rate = options.sweepStreamsPerSecond();
     int pageSize = Math.min(MAX_SWEEP_PAGE_SIZE, rate / 10 + 1);
     long minIdleMs = options.sweepIdleThreshold().toMillis();
-    // A short page costs a full interval too, because the server may have scanned many rows for it.
-    Duration pageInterval = Duration.ofSeconds(pageSize).dividedBy(rate);
+    // A short page inside a shard counts as full, because the server has scanned many rows for it.
+    Function<PeriodicScan.Page<StreamInfo>, Duration> pageInterval =
+        page ->
+            Duration.ofSeconds(page.endsShard() ? page.items().size() : pageSize).dividedBy(rate);
     new PeriodicScan<StreamInfo>(
             loop,
             cursor ->

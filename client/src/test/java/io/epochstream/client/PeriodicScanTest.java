@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +18,41 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class PeriodicScanTest {
+  @Test
+  void secondPassWalksManyShardsInConcurrentRanges() throws Exception {
+    int shardCount = 4096;
+    long shardWidth = StreamHash.END / shardCount;
+    List<Long> visitedShards = new ArrayList<>();
+    CompletableFuture<List<Long>> secondPass = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("test")) {
+      new PeriodicScan<String>(
+              loop,
+              cursor -> {
+                if (cursor.hash() == 0 && visitedShards.size() > shardCount) {
+                  secondPass.complete(
+                      List.copyOf(visitedShards.subList(shardCount, visitedShards.size())));
+                }
+                long shard = cursor.hash() / shardWidth;
+                visitedShards.add(shard);
+                return CompletableFuture.completedFuture(
+                    new PeriodicScan.Page<>(
+                        List.of(),
+                        shard + 1 == shardCount
+                            ? null
+                            : new ScanCursor((shard + 1) * shardWidth, "")));
+              },
+              item -> CompletableFuture.completedFuture(true),
+              page -> Duration.ZERO,
+              Duration.ofMillis(1),
+              secondPass::isDone)
+          .start();
+
+      List<Long> shards = secondPass.get(30, TimeUnit.SECONDS);
+      assertThat(Set.copyOf(shards)).hasSize(shardCount);
+      assertThat(shards).startsWith(0L, 819L, 1638L, 2457L, 3276L);
+    }
+  }
+
   @Test
   void itemWithARetryableFailureIsProcessedAgainAfterItLeavesTheListing()
       throws InterruptedException {
@@ -34,7 +73,7 @@ class PeriodicScanTest {
                         new UnavailableException(
                             new Response.Refused(ErrorCode.UNAVAILABLE, "no leader")));
               },
-              Duration.ZERO,
+              page -> Duration.ZERO,
               Duration.ofMillis(1),
               () -> calls.getCount() == 0)
           .start();
