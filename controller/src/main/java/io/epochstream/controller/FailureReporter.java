@@ -1,9 +1,9 @@
 package io.epochstream.controller;
 
-import java.util.BitSet;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.runtime.Cancellable;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +32,7 @@ public final class FailureReporter {
   private final Map<Integer, Integer> reportTicks = new TreeMap<>();
 
   private final BitSet contactedNodeIds = new BitSet();
-private Cancellable timer;
+  private Cancellable timer;
   private int tickCount;
 
   public FailureReporter(ControlContext context) {
@@ -52,7 +52,7 @@ private Cancellable timer;
     boolean starting = tickCount <= 2 * extraTickCount;
     if (starting) {
       // A peer that has never answered may be starting too.
-suspectIds.removeIf(nodeId -> !contactedNodeIds.get(nodeId));
+      suspectIds.removeIf(nodeId -> !contactedNodeIds.get(nodeId));
     }
     reportTicks.keySet().retainAll(suspectIds);
     for (int nodeId : suspectIds) {
@@ -108,22 +108,21 @@ suspectIds.removeIf(nodeId -> !contactedNodeIds.get(nodeId));
         .getGroupStatuses()
         .forEach(status -> nodeIds.addAll(status.membership().getMembers()));
     nodeIds.stream().filter(this::isAlive).forEach(contactedNodeIds::set);
-nodeIds.removeIf(
+    nodeIds.removeIf(
         nodeId -> {
           NodeRecord node = context.map().findNode(nodeId);
           return node == null
               || node.state() == NodeRecord.State.REMOVED
-              || node.down()
-                  != isAlive(nodeId);
+              || node.down() != isAlive(nodeId);
         });
     return nodeIds;
   }
 
   private boolean isAlive(int nodeId) {
-return nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId);
-}
+    return nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId);
+  }
 
-private void reportNode(int nodeId) {
+  private void reportNode(int nodeId) {
     context.sendToController(new ControlMessage.CheckNode(nodeId), reply -> {});
   }
 }

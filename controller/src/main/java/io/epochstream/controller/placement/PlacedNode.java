@@ -33,6 +33,11 @@ final class PlacedNode {
     return info.id();
   }
 
+  /** Restores {@link #expired}, which no record holds, for a node that was already repaired. */
+  void inferExpiry() {
+    expired = down && shards.isEmpty();
+  }
+
   boolean keepsReplicas() {
     return state == NodeRecord.State.ACTIVE && !expired;
   }

@@ -73,6 +73,7 @@ public final class Planner {
         removedNodes.put(record.info().address(), record);
       }
     }
+    placement.nodes.values().forEach(PlacedNode::inferExpiry);
     placement.nodes.values().forEach(this::trackNode);
     unissuedNodes.clear();
   }

@@ -89,6 +89,11 @@ final class PlannerTest {
     assertThat((long) cluster.copiedReplicaCount).isBetween(lostCount, lostCount * 3 / 2);
     assertThat(cluster.computeImbalance(3)).isLessThan(1.16);
     assertThat(cluster.computeImbalance(1)).isLessThan(1.26);
+
+    cluster.copiedReplicaCount = 0;
+    cluster.planner = cluster.createPlanner();
+    cluster.runForSeconds(100);
+    assertThat(cluster.copiedReplicaCount).as("copies after a controller failover").isZero();
   }
 
   @Test
