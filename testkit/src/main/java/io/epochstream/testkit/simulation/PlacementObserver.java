@@ -81,7 +81,9 @@ final class PlacementObserver {
   }
 
   private List<String> listNodesWithOtherContents() {
+    SimulatedNode first = cluster.nodes.get(0);
     return cluster.nodes.stream()
+        .filter(node -> node.equals(first) || !node.hasSameRecords(first))
         .filter(node -> !node.hasMap(map))
         .map(node -> node.getHost() + " has other records")
         .toList();

@@ -104,6 +104,15 @@ final class SimulatedNode {
         && collectContents(node.getControlPlane().getMap()).equals(collectContents(expected));
   }
 
+  boolean hasSameRecords(SimulatedNode other) {
+    return node != null
+        && other.node != null
+        && node.getControlPlane()
+            .getMap()
+            .listRecords()
+            .equals(other.node.getControlPlane().getMap().listRecords());
+  }
+
   boolean hasSameMapVersions(SimulatedNode other) {
     return node != null
         && other.node != null
