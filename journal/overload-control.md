@@ -24,10 +24,16 @@ its start. Each cell is the share of the capacity used, and the largest delay af
 | --- | --- | --- | --- | --- |
 | 0.7, 1.15 | 97%, 102 ms | 72%, 196 ms | 59%, 138 ms | 99%, 84 ms |
 | 0.85, 1.05 | 99%, 81 ms | 85%, 109 ms | 63%, 162 ms | 97%, 93 ms |
-| 0.8, 1.05, doubling up to half the last congested rate (chosen) | 97%, 78 ms | 90%, 109 ms | 85%, 239 ms | 100%, 68 ms |
+| 0.8, 1.05, doubling up to half the last congested rate (first version) | 97%, 78 ms | 90%, 109 ms | 85%, 239 ms | 100%, 68 ms |
 | 0.8, 1.02, the same doubling | 98%, 65 ms | 85%, 73 ms | 91%, 70 ms | 98%, 64 ms |
 
 The last row is steadier, but takes 2.5 times as long to lift a limit that an unrelated stall has caused.
+
+That model had no pauses, and real nodes showed what it missed: on machines that were 70% busy, a limit that had once started
+stayed far below the capacity. The limit fell to 80% of the attempts admitted in the last interval, and an interval that a
+pause cut short had admitted almost none. Each pause thus reset the limit, and the backlog kept it alive. The limit now
+starts from a smoothed rate and falls from its own value, by 15%, and only after three congested intervals in a row, of which
+a pause of any length is one.
 
 ## The limiter alone made things worse
 

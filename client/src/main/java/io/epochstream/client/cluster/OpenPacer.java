@@ -16,6 +16,12 @@ final class OpenPacer {
   private int sendingCount;
   private double windowSize = 1;
 
+  /** Below this size, each answered open widens the window by one. */
+  private double safeWindowSize = Double.POSITIVE_INFINITY;
+
+  /** Whether the latest response was a refusal. */
+  private boolean refusing = true;
+
   boolean isActive() {
     return sendingCount > 0;
   }
@@ -35,6 +41,10 @@ final class OpenPacer {
 
   void onOpenRefused() {
     windowSize = Math.max(1, windowSize / 2);
+    if (!refusing) {
+      refusing = true;
+      safeWindowSize = windowSize;
+    }
   }
 
   void removePipeline(RequestPipeline pipeline) {
@@ -42,7 +52,8 @@ final class OpenPacer {
       return;
     }
     sendingCount--;
-    windowSize += 1 / windowSize;
+    refusing = false;
+    windowSize += windowSize < safeWindowSize ? 1 : 1 / windowSize;
     while (sendingCount + 1 <= windowSize && !waitingPipelines.isEmpty()) {
       Iterator<RequestPipeline> oldest = waitingPipelines.iterator();
       RequestPipeline next = oldest.next();

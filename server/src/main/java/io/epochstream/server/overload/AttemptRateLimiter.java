@@ -21,26 +21,35 @@ public final class AttemptRateLimiter {
           "requests are queueing, so the rate of new attempts and streams is limited");
 
   private static final long INTERVAL_NANOS = 100_000_000;
-  private static final long TOLERATED_CONGESTION_NANOS = 500_000_000;
+
+  // A pause of any length ends only one interval, so it never reaches these counts.
+  private static final int INTERVALS_BEFORE_LIMITING = 8;
+  private static final int INTERVALS_BEFORE_DECREASING = 3;
+
   private static final long LIMIT_LIFETIME_NANOS = 1_000_000_000L;
-  private static final double DECREASE_FACTOR = 0.8;
+  private static final double DECREASE_FACTOR = 0.85;
   private static final double INCREASE_FACTOR = 1.05;
+  private static final double RATE_SMOOTHING_SECONDS = 1;
+
+  /** Unused permits accumulate for this long. */
+  private static final double BURST_SECONDS = 0.3;
 
   /** Keeps some attempts flowing when they are not the cause of the congestion. */
-  private static final double MIN_LIMIT = 10;
+  private static final double MIN_LIMIT = 100;
 
-  private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
+  // All rates are attempts per second.
+  private boolean limiting;
+  private double limit;
+  private double admittedRate;
 
-  /** The attempts that may start per interval. */
-  private double limit = NO_LIMIT;
-
-  /** Half the rate at which the latest congestion began. Below it, the limit doubles. */
+  /** Half the limit at which the latest congestion began. Below it, the limit doubles. */
   private double safeLimit;
 
-  private boolean decreasing;
+  private double permits;
   private int admittedCount;
+  private boolean congestedThroughout;
+  private int congestedIntervalCount;
   private long intervalStartNanos;
-  private long uncongestedNanos;
   private long lastCallNanos;
 
   /** The latest time at which the limit was lowered or refused a request. */
@@ -48,9 +57,7 @@ public final class AttemptRateLimiter {
 
   public AttemptRateLimiter(long nowNanos) {
     intervalStartNanos = nowNanos;
-    uncongestedNanos = nowNanos;
     lastCallNanos = nowNanos;
-    limitUseNanos = nowNanos;
   }
 
   /** Returns whether {@code request} is subject to the limit. */
@@ -60,36 +67,51 @@ public final class AttemptRateLimiter {
 
   /** Counts one new attempt and returns true, unless it exceeds the limit. */
   public boolean tryAdmit(boolean congested, long nowNanos) {
-    // Nothing is known about the time between two distant calls.
-    if (!congested || nowNanos - lastCallNanos > LIMIT_LIFETIME_NANOS) {
-      uncongestedNanos = nowNanos;
-    }
-    lastCallNanos = nowNanos;
+    congestedThroughout &= congested;
     if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
-      updateLimit(nowNanos);
-      intervalStartNanos = nowNanos;
-      admittedCount = 0;
+      finishInterval(nowNanos);
     }
-    if (admittedCount >= limit) {
-      limitUseNanos = nowNanos;
-      return false;
+    double elapsedSeconds = (nowNanos - lastCallNanos) / 1e9;
+    lastCallNanos = nowNanos;
+    if (limiting) {
+      permits = Math.min(permits + limit * elapsedSeconds, limit * BURST_SECONDS);
+      if (permits < 1) {
+        limitUseNanos = nowNanos;
+        return false;
+      }
+      permits--;
     }
     admittedCount++;
     return true;
   }
 
-  private void updateLimit(long nowNanos) {
-    long toleratedNanos = limit == NO_LIMIT ? TOLERATED_CONGESTION_NANOS : INTERVAL_NANOS;
-    boolean overloaded = nowNanos - uncongestedNanos >= toleratedNanos;
-    if (overloaded) {
-      safeLimit = decreasing ? safeLimit : admittedCount / 2.0;
-      limit = Math.max(MIN_LIMIT, DECREASE_FACTOR * admittedCount);
+  private void finishInterval(long nowNanos) {
+    double seconds = (nowNanos - intervalStartNanos) / 1e9;
+    admittedRate =
+        (admittedRate * RATE_SMOOTHING_SECONDS + admittedCount)
+            / (RATE_SMOOTHING_SECONDS + seconds);
+    congestedIntervalCount = congestedThroughout ? congestedIntervalCount + 1 : 0;
+    if (congestedIntervalCount
+        >= (limiting ? INTERVALS_BEFORE_DECREASING : INTERVALS_BEFORE_LIMITING)) {
+      decreaseLimit();
       limitUseNanos = nowNanos;
-    } else if (admittedCount >= limit) {
+    } else if (limiting && !congestedThroughout) {
       limit = Math.max(INCREASE_FACTOR * limit, Math.min(2 * limit, safeLimit));
-    } else if (nowNanos - limitUseNanos > LIMIT_LIFETIME_NANOS) {
-      limit = NO_LIMIT;
+      limiting = nowNanos - limitUseNanos < LIMIT_LIFETIME_NANOS;
     }
-    decreasing = overloaded;
+    intervalStartNanos = nowNanos;
+    admittedCount = 0;
+    congestedThroughout = true;
+  }
+
+  private void decreaseLimit() {
+    if (!limiting) {
+      limit = admittedRate;
+    }
+    if (!limiting || congestedIntervalCount == INTERVALS_BEFORE_DECREASING) {
+      safeLimit = limit / 2;
+    }
+    limiting = true;
+    limit = Math.max(MIN_LIMIT, DECREASE_FACTOR * limit);
   }
 }

@@ -7,7 +7,7 @@ import io.epochstream.runtime.EventLoop;
  * idle loop pays nothing. Owned by that loop.
  */
 public final class LoopDelayProbe {
-  private static final long CONGESTED_DELAY_NANOS = 50_000_000;
+  private static final long CONGESTED_DELAY_NANOS = 75_000_000;
   private static final long PROBE_INTERVAL_NANOS = 20_000_000;
   private static final long SAMPLE_LIFETIME_NANOS = 500_000_000;
 

@@ -38,6 +38,17 @@ class AttemptRateLimiterTest {
     assertThat(offerLoad(8, 2000)).isEqualTo(8 * 2000);
   }
 
+  @Test
+  void pausesDoNotLowerALimit() {
+    offerLoad(2 * CAPACITY_PER_MS, 10_000);
+    for (int pause = 0; pause < 10; pause++) {
+      nowMs += 700;
+      delayMs = 80;
+      offerLoad(6, 500);
+    }
+    assertThat(offerLoad(6, 500)).isEqualTo(6 * 500);
+  }
+
   /** Returns the number of admitted attempts. */
   private int offerLoad(int attemptsPerMs, int durationMs) {
     int totalCount = 0;
