@@ -39,6 +39,10 @@ public final class AgentScenario {
   private static final long RETRY_BACKOFF_MS = 20;
   private static final double CHILD_WORKFLOW_SHARE = 0.4;
   private static final double CHILD_STEP_SHARE = 0.3;
+
+  /** These parents start a child per step, so that replicas evict and reload idle producers. */
+  private static final double REPLACED_CHILD_SHARE = 0.3;
+
   private static final double LATE_READER_RATE = 0.1;
   private static final Sampler STEP_GAP_MS = Sampler.ofUniform(0, 400);
   private static final Sampler RECONNECT_GAP_MS = Sampler.ofUniform(0, 1000);
@@ -223,12 +227,15 @@ public final class AgentScenario {
 
   private final class Agent {
     private @Nullable Workflow child;
+    private boolean replacesChild;
+    private int childCount;
     private Workflow workflow = startWorkflow();
 
     private Workflow startWorkflow() {
       Workflow started = engine.startWorkflow(streamPrefix + streamCount++);
       child =
           random.nextDouble() < CHILD_WORKFLOW_SHARE ? engine.startChild(started, "child") : null;
+      replacesChild = child != null && random.nextDouble() < REPLACED_CHILD_SHARE;
       addReader(started, TailView.COMMITTED, TailPosition.START);
       addReader(started, TailView.PROVISIONAL, TailPosition.START);
       return started;
@@ -246,8 +253,12 @@ public final class AgentScenario {
       if (!workflow.isAcceptingSteps()) {
         workflow = startWorkflow();
       }
+      if (replacesChild) {
+        child = engine.startChild(workflow, "child-" + childCount++);
+      }
+      double childStepShare = replacesChild ? 1 - CHILD_STEP_SHARE : CHILD_STEP_SHARE;
       engine.runStep(
-          child != null && random.nextDouble() < CHILD_STEP_SHARE ? child : workflow,
+          child != null && random.nextDouble() < childStepShare ? child : workflow,
           profile,
           timeNanos);
       if (readerRandom.nextDouble() < LATE_READER_RATE) {
