@@ -56,7 +56,8 @@ final class ClusterCommandsTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(this::fetchStatus, status -> status.nodes().size() == 4 && status.settled());
-    assertThat(fetchStatus().shards()).hasSize(8);
+    // Two per node, and those that even out the leader load.
+    assertThat(fetchStatus().shards()).hasSizeBetween(8, 12);
     assertThat(fetchStatus().nodes()).allMatch(node -> node.leaderCount() > 0);
 
     assertThat(runCommand(0, "drain", getUrlOption(), "4")).contains("replicas remain", "Complete");
