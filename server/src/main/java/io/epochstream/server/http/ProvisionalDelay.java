@@ -4,10 +4,6 @@ import java.util.concurrent.TimeUnit;
 
 /** How long one loop holds a provisional event, so that later ones share its socket write. */
 final class ProvisionalDelay {
-  /**
-   * Holds every event for the maximum delay, for comparison. See journal/sse-write-coalescing.md.
-   */
-  private static final boolean FIXED = Boolean.getBoolean("epochstream.fixedProvisionalDelay");
 
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -22,7 +18,7 @@ final class ProvisionalDelay {
   private long delayNanos;
 
   ProvisionalDelay(long maxDelayNanos, long nowNanos) {
-    this.maxDelayNanos = Long.getLong("epochstream.provisionalDelayNanos", maxDelayNanos);
+    this.maxDelayNanos = maxDelayNanos;
     this.windowStartNanos = nowNanos;
   }
 
@@ -34,9 +30,7 @@ final class ProvisionalDelay {
    *     is likely to join it, and a delay would save nothing.
    */
   long computeDelayNanos(long nowNanos, long gapNanos) {
-    if (FIXED) {
-      return maxDelayNanos;
-    }
+
     windowEventCount++;
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= RATE_WINDOW_NANOS) {
