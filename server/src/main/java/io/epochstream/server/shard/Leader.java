@@ -40,6 +40,7 @@ final class Leader {
   private final Admission admission;
   private final PendingRequests pendingRequests;
   private final ScopedExecutor readExecutor;
+  private final ScopedExecutor bulkReadExecutor;
   private final QueryHandler queryHandler;
   private final DeadlineScanner deadlineScanner;
 
@@ -67,7 +68,8 @@ final class Leader {
     admission = new Admission(context, group);
     proposer = new Proposer(state, group, this::sendResponses);
     readExecutor = new ScopedExecutor(context.readExecutor);
-    queryHandler = new QueryHandler(state, readExecutor);
+    bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
+    queryHandler = new QueryHandler(state, bulkReadExecutor);
     deadlineScanner = new DeadlineScanner(state, readExecutor, this::maintainStream);
   }
 
@@ -91,6 +93,7 @@ final class Leader {
   void close() {
     closed = true;
     readExecutor.close();
+    bulkReadExecutor.close();
     queryHandler.close();
     state.cache.discardLeaderState();
     proposer.close();

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Its methods must be called on the shard loop.
  */
 public final class ShardContext {
+  /** The read executor needs more threads than this. */
+  public static final int BULK_READ_THREAD_COUNT = 4;
+
   static final long TICK_MS = 100;
   private static final int DISK_POLL_TICKS = 5;
   private static final int RECLAIM_TICKS = 20;
@@ -24,6 +27,10 @@ public final class ShardContext {
   final KeyValueStore store;
   final BlockingExecutor writeExecutor;
   final BlockingExecutor readExecutor;
+
+  /** Reads history and snapshots. It leaves threads free for the rows that commands wait for. */
+  final BlockingExecutor bulkReadExecutor;
+
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
   final CachePrefetcher prefetcher = new CachePrefetcher();
@@ -65,6 +72,7 @@ public final class ShardContext {
     this.store = store;
     this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;
+    bulkReadExecutor = new LimitedExecutor(readExecutor, BULK_READ_THREAD_COUNT);
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
     this.freeDiskBytes = freeDiskBytes;

@@ -290,7 +290,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
         index ->
             context.writeExecutor.submit(
                 () -> new SnapshotPageReader(context.store, route),
-                pages -> callback.accept(new PinnedSnapshot(pages, context.readExecutor))));
+                pages -> callback.accept(new PinnedSnapshot(pages, context.bulkReadExecutor))));
   }
 
   @Override

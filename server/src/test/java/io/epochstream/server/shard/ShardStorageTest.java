@@ -118,6 +118,19 @@ class ShardStorageTest {
   }
 
   @Test
+  void historyOfManySmallRowsIsReadInSeveralPages() {
+    String[] records = createRecords(150, 1);
+    for (int i = 0; i < records.length; i++) {
+      shard.execute(new TestAttempt("chat", i + 1, 1).writeAll(records[i]));
+      shard.writeCheckpoints();
+    }
+
+    Response page = shard.call(new Query.Read("chat", 0, 0, 1 << 20));
+    assertThat(((Response.Records) page).ranges()).hasSize(64);
+    assertThat(shard.readStream("chat", 1 << 20)).containsExactly(records);
+  }
+
+  @Test
   void childProducersLeaveMemoryAndKeepTheirFences() {
     for (int round = 0; round < 1_000; round++) {
       List<Command> commands = new ArrayList<>();

@@ -16,9 +16,13 @@ public final class RecordReader {
   /** What a range costs besides its records, which bounds the scans of one read. */
   public static final int RANGE_OVERHEAD_BYTES = 128;
 
+  /** Each row may need a disk access, so a read of many small rows ends before its byte limit. */
+  private static final int MAX_ROWS = 64;
+
   private final KeyValueReader reader;
   private final StreamId stream;
   private long remainingBytes;
+  private int rowCount;
 
   private final List<CommittedRecords> ranges = new ArrayList<>();
   private long nextOffset;
@@ -48,7 +52,7 @@ public final class RecordReader {
     if (offset < storedEndOffset) {
       stream
           .getCommitRange(offset)
-          .scan(reader, (key, value) -> addCommitRow(value, storedEndOffset));
+          .scan(reader, (key, value) -> countRow(addCommitRow(value, storedEndOffset)));
     }
     for (BufferedCommit commit : bufferedCommits) {
       if (!addCommit(commit.row(), commit.records())) {
@@ -56,6 +60,14 @@ public final class RecordReader {
       }
     }
     return ranges;
+  }
+
+  /** Returns {@code continues}, unless the row was the last one that this read may visit. */
+  private boolean countRow(boolean continues) {
+    if (++rowCount >= MAX_ROWS) {
+      remainingBytes = 0;
+    }
+    return continues && remainingBytes > 0;
   }
 
   /** Returns whether the read continues with the next row. */
@@ -94,7 +106,9 @@ public final class RecordReader {
     nextSequence = fromSequence;
     endSequence = Math.min(toSequence, buffered.firstSequence());
     if (nextSequence < endSequence) {
-      stream.getChunkRange(attemptNumber, fromSequence).scan(reader, this::addChunk);
+      stream
+          .getChunkRange(attemptNumber, fromSequence)
+          .scan(reader, (key, value) -> countRow(addChunk(key, value)));
     }
     endSequence = toSequence;
     long sequence = buffered.firstSequence();
