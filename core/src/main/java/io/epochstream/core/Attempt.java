@@ -84,8 +84,9 @@ public final class Attempt {
     return stagedBytes;
   }
 
-  public long getLastWriteMs() {
-    return lastWriteMs;
+  /** Returns the time since the last accepted write. */
+  public long getIdleMs(long nowMs) {
+    return Math.max(0, nowMs - lastWriteMs);
   }
 
   public boolean isPrepared() {
@@ -103,11 +104,6 @@ public final class Attempt {
 
   public AttemptInfo getInfo(String streamName, long nowMs) {
     return new AttemptInfo(
-        getId(streamName),
-        isPrepared(),
-        reference,
-        startedAtMs,
-        recordCount,
-        Math.max(0, nowMs - lastWriteMs));
+        getId(streamName), isPrepared(), reference, startedAtMs, recordCount, getIdleMs(nowMs));
   }
 }

@@ -99,7 +99,8 @@ final class ChainedTable<E extends ChainedTable.Entry<E>> {
     buckets[index] = entry;
   }
 
-  private void resizeBuckets(int capacity) {
+  /** Follows the chains breadth first, so that no load has to wait for the previous one. */
+  List<E> listEntries() {
     List<E> entries = new ArrayList<>(size);
     for (int index = 0; index < buckets.length; index++) {
       addIfPresent(entries, buckets[index]);
@@ -107,6 +108,11 @@ final class ChainedTable<E extends ChainedTable.Entry<E>> {
     for (int index = 0; index < entries.size(); index++) {
       addIfPresent(entries, entries.get(index).nextInBucket);
     }
+    return entries;
+  }
+
+  private void resizeBuckets(int capacity) {
+    List<E> entries = listEntries();
     buckets = arrayFactory.apply(capacity);
     entries.forEach(this::linkEntry);
   }

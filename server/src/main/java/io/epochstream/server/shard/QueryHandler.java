@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class QueryHandler {
   private final SlicedIteration slices;
   private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
   private int runningReadCount;
+  private boolean startingReads;
 
   QueryHandler(AppliedState state, BlockingExecutor readExecutor) {
     this.state = state;
@@ -77,18 +79,34 @@ final class QueryHandler {
    * now, and otherwise from memory.
    */
   private void scanPage(Query.ScanQuery query, Consumer<Response> callback) {
-    ListingScan<?> scan = Listings.createScan(state.route, query, state.clock.getTimeMs());
+    long nowMs = state.clock.getTimeMs();
+    ListingScan<?> scan = Listings.createScan(state.route, query, nowMs);
+    List<CachedStream> candidates =
+        query instanceof Query.ListAttempts list
+            ? state.cache.findStreamsWithAttempts(nowMs, list.minIdleMs())
+            : null;
+    if (candidates != null) {
+      finishPage(scan, candidates, callback);
+      return;
+    }
+    List<CachedStream> unwritten = state.writer.listUnwrittenStreams();
+    submitRead(
+        Executors.callable(() -> scan.readRows(store), true),
+        result -> finishPage(scan, unwritten, callback));
+  }
+
+  private void finishPage(
+      ListingScan<?> scan, List<CachedStream> streams, Consumer<Response> callback) {
     runningReadCount++;
     slices.forEachSlice(
-        state.writer.listUnwrittenStreams(),
-        streams -> {
-          state.context.prefetcher.loadCachedStreams(streams);
-          streams.forEach(stream -> scan.addUnwrittenStream(stream.getHash(), stream.getState()));
+        streams,
+        slice -> {
+          List<CachedStream> covered = new ArrayList<>(slice);
+          covered.removeIf(stream -> !scan.coversHash(stream.getHash()));
+          state.context.prefetcher.loadCachedStreams(covered);
+          covered.forEach(stream -> scan.replaceStream(stream.getHash(), stream.getState()));
         },
-        () -> {
-          runningReadCount--;
-          submitRead(() -> scan.readPage(store), callback);
-        });
+        () -> finishRead(() -> callback.accept(scan.createPage())));
   }
 
   private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
@@ -217,9 +235,15 @@ final class QueryHandler {
   }
 
   private void startReads() {
+    // A read may finish inline, and a long queue of those must not recurse.
+    if (startingReads) {
+      return;
+    }
+    startingReads = true;
     while (runningReadCount < MAX_RUNNING_READS && !queuedReads.isEmpty()) {
       queuedReads.remove().run();
     }
+    startingReads = false;
   }
 
   private <T> void submitRead(Callable<T> operation, Consumer<T> callback) {
@@ -229,9 +253,13 @@ final class QueryHandler {
         operation,
         result -> {
           unpinRecords.run();
-          runningReadCount--;
-          callback.accept(result);
-          startReads();
+          finishRead(() -> callback.accept(result));
         });
+  }
+
+  private void finishRead(Runnable completion) {
+    runningReadCount--;
+    completion.run();
+    startReads();
   }
 }

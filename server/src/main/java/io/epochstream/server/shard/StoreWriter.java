@@ -8,6 +8,7 @@ import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.server.shard.store.Garbage;
 import io.epochstream.server.shard.store.ShardRow;
+import io.epochstream.server.shard.store.StoredStream;
 import io.epochstream.server.shard.store.StreamId;
 import io.epochstream.server.shard.store.WriteBatch;
 import java.util.ArrayList;
@@ -88,8 +89,13 @@ final class StoreWriter {
     sealedIndex = appliedIndex;
   }
 
-  /** Resumes the reclamation that a restart or a snapshot left unfinished. */
+  /**
+   * Counts the stored attempts, and resumes the reclamation that a restart or a snapshot left
+   * unfinished.
+   */
   void start() {
+    writeExecutor.submit(
+        () -> StoredStream.countAttempts(context.store, route), cache::addStoredAttempts);
     reclaimer.requestPass();
   }
 

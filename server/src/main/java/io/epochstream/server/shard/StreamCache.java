@@ -13,6 +13,7 @@ import io.epochstream.server.shard.store.StreamId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The streams of one shard that are in memory. Rows are loaded in batches on the read executor.
- * Streams that the store has in full are evicted when idle or when the node's cache is full, but
- * only between loop tasks or after a write batch, so a caller may pin a stream after getting it.
+ * Streams that the store has in full are evicted when idle without an undecided attempt, or when
+ * the node's cache is full, but only between loop tasks or after a write batch, so a caller may pin
+ * a stream after getting it.
  */
 final class StreamCache {
   private static final int LOADS_PER_TASK = 64;
@@ -33,6 +35,9 @@ final class StreamCache {
 
   private static final int MAX_EVICTION_CANDIDATES = 4096;
   private static final int MAX_IDLE_PRODUCERS = 8;
+
+  /** Bounds the loop task of {@link #findStreamsWithAttempts} to a few milliseconds. */
+  private static final int MAX_SCANNED_ATTEMPTS = 32_768;
 
   private static final int STREAM_BYTES = 550;
   private static final int PRODUCER_BYTES = 350;
@@ -54,6 +59,11 @@ final class StreamCache {
 
   /** Each load reads off the loop, and returns the action that installs its result. */
   private List<Supplier<Runnable>> queuedLoads = new ArrayList<>();
+
+  /** The undecided attempts of streams that are not loaded. Valid once the store's are counted. */
+  private long coldAttemptCount;
+
+  private boolean storedAttemptsCounted;
 
   private record ProducerLoad(CachedStream stream, String producer, int generation) {}
 
@@ -111,6 +121,31 @@ final class StreamCache {
   /** Returns null if the attempt is not undecided, or if its stream is not loaded. */
   @Nullable ActiveAttempt findAttempt(long attemptNumber) {
     return attempts.findEntry(attemptNumber);
+  }
+
+  /** Declares how many undecided attempts the store had before this cache's first write batch. */
+  void addStoredAttempts(long attemptCount) {
+    coldAttemptCount += attemptCount;
+    storedAttemptsCounted = true;
+  }
+
+  /**
+   * Returns the shard's streams with an attempt that has been idle for {@code minIdleMs}, or null
+   * if the caller must scan the store for them.
+   */
+  @Nullable List<CachedStream> findStreamsWithAttempts(long nowMs, long minIdleMs) {
+    if (!storedAttemptsCounted
+        || coldAttemptCount > 0
+        || attempts.getSize() > MAX_SCANNED_ATTEMPTS) {
+      return null;
+    }
+    Set<CachedStream> matches = new LinkedHashSet<>();
+    for (ActiveAttempt active : attempts.listEntries()) {
+      if (active.getAttempt().getIdleMs(nowMs) >= minIdleMs) {
+        matches.add(active.stream);
+      }
+    }
+    return new ArrayList<>(matches);
   }
 
   void addAttempt(CachedStream stream, Attempt attempt) {
@@ -217,9 +252,12 @@ final class StreamCache {
 
   private void considerNextStream(long minIdleMs) {
     CachedStream stream = evictionQueue.remove();
-    if (stream.isEvictable() && context.getTickTimeMs() - stream.lastUseMs >= minIdleMs) {
+    if (stream.isEvictable()
+        && context.getTickTimeMs() - stream.lastUseMs >= minIdleMs
+        && (context.isCacheFull() || stream.getState().getUndecidedAttemptCount() == 0)) {
       streams.removeEntry(stream);
       stream.getState().listAttempts().forEach(this::removeAttempt);
+      coldAttemptCount += stream.getState().getUndecidedAttemptCount();
       stream.discardSpeculativeState();
       memory.addBytes(-stream.accountedBytes);
       stream.producerGeneration++;
@@ -243,6 +281,7 @@ final class StreamCache {
               StoredStream.read(context.store, stream.name, stream.getHash(), command);
           return () -> {
             stream.state = stored.state();
+            coldAttemptCount -= stored.state().getUndecidedAttemptCount();
             stored.state().listAttempts().forEach(attempt -> addAttempt(stream, attempt));
             stream.indexedDeadlineMs = stored.state().getNextDeadlineMs();
             stored.activeProducers().forEach(stream::addActiveProducerRow);

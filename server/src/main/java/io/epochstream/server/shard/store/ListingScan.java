@@ -7,18 +7,15 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.KeyValueReader;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a listing. The shard loop adds the streams that have unwritten changes, then the read
- * executor merges them with the stored rows of all other streams.
+ * One page of a listing. The read executor adds the stored rows, then the shard loop replaces the
+ * items of the streams that the store may not have had in full.
  *
  * <p>Items are ordered by row key and, within a row, by a suffix. A cursor's position is the rest
  * of the key in hexadecimal, a dot and that suffix, so positions compare as the items do.
@@ -37,7 +34,7 @@ public final class ListingScan<T> {
   private final ScanCursor start;
   private final int limit;
   private final Source<T> source;
-  private final List<String> unwrittenNames = new ArrayList<>();
+
   private final TreeMap<ScanCursor, T> items = new TreeMap<>(ORDER);
   private int scannedRowCount;
 
@@ -50,7 +47,9 @@ public final class ListingScan<T> {
 
     void addStreamItems(long hash, StreamState stream, ListingScan<T> scan);
 
-    void addRowItems(byte[] key, byte[] value, Set<String> skippedStreams, ListingScan<T> scan);
+    void addRowItems(byte[] key, byte[] value, ListingScan<T> scan);
+
+    String getStreamName(T item);
 
     Response createPage(List<T> items, @Nullable ScanCursor next);
   }
@@ -76,17 +75,24 @@ public final class ListingScan<T> {
             && position.chars().limit(keyLength).allMatch(HexFormat::isHexDigit));
   }
 
-  /** Lists {@code stream} from memory, and ignores its stored rows. */
-  public void addUnwrittenStream(long hash, StreamState stream) {
-    if (hash >= start.hash() && (end == null || hash <= end.hash())) {
-      unwrittenNames.add(stream.getName());
-      source.addStreamItems(hash, stream, this);
-    }
+  /** Returns whether a stream with {@code hash} may have items on this page. */
+  public boolean coversHash(long hash) {
+    return hash >= start.hash() && (end == null || hash <= end.hash());
   }
 
-  /** Completes the page from the store. Blocks. */
-  public Response readPage(KeyValueReader reader) {
-    Set<String> skippedStreams = new HashSet<>(unwrittenNames);
+  /** Lists {@code stream} from memory, in place of its earlier items. */
+  public void replaceStream(long hash, StreamState stream) {
+    if (!items.isEmpty()) {
+      items
+          .subMap(new ScanCursor(hash, ""), new ScanCursor(hash + 1, ""))
+          .values()
+          .removeIf(item -> source.getStreamName(item).equals(stream.getName()));
+    }
+    source.addStreamItems(hash, stream, this);
+  }
+
+  /** Adds the stored items. Blocks. */
+  public void readRows(KeyValueReader reader) {
     range.scan(
         reader,
         (key, value) -> {
@@ -97,9 +103,12 @@ public final class ListingScan<T> {
             end = toCursor(key, "");
             return false;
           }
-          source.addRowItems(key, value, skippedStreams, this);
+          source.addRowItems(key, value, this);
           return true;
         });
+  }
+
+  public Response createPage() {
     if (end != null) {
       return source.createPage(List.copyOf(items.headMap(end).values()), end);
     }

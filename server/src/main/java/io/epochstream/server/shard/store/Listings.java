@@ -12,7 +12,6 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamInfo;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The listings of streams and of undecided attempts. */
@@ -56,12 +55,9 @@ public final class Listings {
     }
 
     @Override
-    public void addRowItems(
-        byte[] key, byte[] value, Set<String> skippedStreams, ListingScan<AttemptInfo> scan) {
+    public void addRowItems(byte[] key, byte[] value, ListingScan<AttemptInfo> scan) {
       ActiveProducerRow row = ActiveProducerRow.decode(value);
-      if (skippedStreams.contains(row.streamName())) {
-        return;
-      }
+
       for (Attempt attempt : RowCodec.decodeProducer(row.producerRow()).getAttempts()) {
         if (matchesQuery(attempt)) {
           addAttempt(key, row.streamName(), attempt, scan);
@@ -69,9 +65,14 @@ public final class Listings {
       }
     }
 
+    @Override
+    public String getStreamName(AttemptInfo item) {
+      return item.id().stream();
+    }
+
     private boolean matchesQuery(Attempt attempt) {
       return (attempt.isPrepared() ? query.includePrepared() : query.includeOpen())
-          && Math.max(0, nowMs - attempt.getLastWriteMs()) >= query.minIdleMs();
+          && attempt.getIdleMs(nowMs) >= query.minIdleMs();
     }
 
     private void addAttempt(
@@ -111,12 +112,14 @@ public final class Listings {
     }
 
     @Override
-    public void addRowItems(
-        byte[] key, byte[] value, Set<String> skippedStreams, ListingScan<StreamInfo> scan) {
+    public void addRowItems(byte[] key, byte[] value, ListingScan<StreamInfo> scan) {
       String name = RowKind.getName(key, 0);
-      if (!skippedStreams.contains(name)) {
-        addStreamItems(RowKind.getHash(key), RowCodec.decodeStream(name, value), scan);
-      }
+      addStreamItems(RowKind.getHash(key), RowCodec.decodeStream(name, value), scan);
+    }
+
+    @Override
+    public String getStreamName(StreamInfo item) {
+      return item.name();
     }
 
     @Override

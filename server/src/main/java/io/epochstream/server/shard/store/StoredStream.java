@@ -4,10 +4,12 @@ import io.epochstream.core.ProducerState;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** A stream as read from the store, with the names of its active producer rows. */
@@ -51,5 +53,22 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
         RowKind.STREAM.createKey(hash + 1),
         (key, value) -> names.add(RowKind.getName(key, 0)));
     return names;
+  }
+
+  /** Counts the undecided attempts of all stored streams of a shard. Blocks. */
+  public static long countAttempts(KeyValueReader reader, ShardRoute route) {
+    LongAdder count = new LongAdder();
+    RowKind.ACTIVE_PRODUCER
+        .getShardRange(route)
+        .scan(
+            reader,
+            (key, value) -> {
+              count.add(
+                  RowCodec.decodeProducer(ActiveProducerRow.decode(value).producerRow())
+                      .getAttempts()
+                      .size());
+              return true;
+            });
+    return count.sum();
   }
 }
