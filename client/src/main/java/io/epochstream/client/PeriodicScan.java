@@ -1,5 +1,6 @@
 package io.epochstream.client;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * block the shards behind it. The next pass covers whatever was skipped.
  *
  * <p>A page never spans two shards. A pass therefore divides the hash space into ranges, by the
- * number of shards in the previous pass, and walks them concurrently.
+ * number of shards and the response times in the previous pass, and walks them concurrently.
  *
  * <p>An item that fails with a retryable error is processed again even if it is no longer listed,
  * because the part of its processing that succeeded may have removed it from the listing.
@@ -31,6 +32,8 @@ final class PeriodicScan<T> {
   private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SKIPPED_HASHES = StreamHash.END / 16;
   private static final int SHARDS_PER_RANGE = 1024;
+  private static final long LIST_NANOS_PER_RANGE = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_RANGE_COUNT = 64;
   private static final int MAX_FAILED_ITEMS = 10_000;
 
   record Page<T>(List<T> items, @Nullable ScanCursor next) {
@@ -49,6 +52,7 @@ final class PeriodicScan<T> {
   private int shardCount;
   private int previousShardCount;
   private int runningRangeCount;
+  private long listNanos;
 
   /**
    * The futures of {@code lister} and {@code processor} must complete on {@code loop}. {@code
@@ -76,7 +80,12 @@ final class PeriodicScan<T> {
   private void startPass() {
     previousShardCount = shardCount;
     shardCount = 0;
-    int rangeCount = 1 + previousShardCount / SHARDS_PER_RANGE;
+    int rangesForLatency =
+        (int)
+            Longs.min(
+                listNanos / LIST_NANOS_PER_RANGE, previousShardCount / 2, MAX_RANGE_COUNT - 1);
+    int rangeCount = 1 + Math.max(previousShardCount / SHARDS_PER_RANGE, rangesForLatency);
+    listNanos = 0;
     runningRangeCount = rangeCount;
     for (int i = 0; i < rangeCount; i++) {
       scanPage(
@@ -90,6 +99,7 @@ final class PeriodicScan<T> {
       return;
     }
     retryFailedItems();
+    long startNanos = loop.nanoTime();
     // Completed by the timeout or the processed page, whichever is first. A late page is still
     // processed.
     CompletableFuture<Page<T>> finished = new CompletableFuture<>();
@@ -108,7 +118,8 @@ final class PeriodicScan<T> {
                   timeout.cancel();
                   return processItems(page.items()).thenRun(() -> finished.complete(page));
                 });
-    var unusedContinuation = finished.thenAccept(page -> scheduleNextPage(page, endHash));
+    var unusedContinuation =
+        finished.thenAccept(page -> scheduleNextPage(page, endHash, startNanos));
   }
 
   private void retryFailedItems() {
@@ -126,7 +137,8 @@ final class PeriodicScan<T> {
     }
   }
 
-  private void scheduleNextPage(Page<T> page, long endHash) {
+  private void scheduleNextPage(Page<T> page, long endHash, long startNanos) {
+    listNanos += loop.nanoTime() - startNanos;
     shardCount += page.endsShard() ? 1 : 0;
     Duration pause = pageInterval.apply(page).multipliedBy(runningRangeCount);
     ScanCursor next = page.next();

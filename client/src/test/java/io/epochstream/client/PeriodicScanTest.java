@@ -54,6 +54,40 @@ class PeriodicScanTest {
   }
 
   @Test
+  void passAfterSlowResponsesWalksConcurrentRanges() {
+    long shardWidth = StreamHash.END / 4;
+    List<Long> pendingShards = new ArrayList<>();
+    CompletableFuture<Void> overlap = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("test")) {
+      new PeriodicScan<String>(
+              loop,
+              cursor -> {
+                long shard = cursor.hash() / shardWidth;
+                pendingShards.add(shard);
+                ScanCursor next = shard == 3 ? null : new ScanCursor((shard + 1) * shardWidth, "");
+                CompletableFuture<PeriodicScan.Page<String>> page = new CompletableFuture<>();
+                loop.schedule(
+                    TimeUnit.MILLISECONDS.toNanos(260),
+                    () -> {
+                      pendingShards.remove(shard);
+                      page.complete(new PeriodicScan.Page<>(List.of(), next));
+                    });
+                if (pendingShards.size() > 1) {
+                  overlap.complete(null);
+                }
+                return page;
+              },
+              item -> CompletableFuture.completedFuture(true),
+              page -> Duration.ZERO,
+              Duration.ofMillis(1),
+              overlap::isDone)
+          .start();
+
+      assertThat(overlap).succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
   void itemWithARetryableFailureIsProcessedAgainAfterItLeavesTheListing()
       throws InterruptedException {
     AtomicBoolean listed = new AtomicBoolean(true);
