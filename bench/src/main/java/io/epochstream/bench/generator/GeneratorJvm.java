@@ -15,7 +15,8 @@ import java.util.List;
 final class GeneratorJvm {
   private static final double MAX_MEMORY_SHARE = 0.35;
   private static final double BASE_HEAP_BYTES = 256 << 20;
-  private static final double HEAP_BYTES_PER_STREAM = 1500;
+  private static final double HEAP_BYTES_PER_STREAM = 1000;
+  private static final double HEAP_BYTES_PER_STEP = 150;
   private static final double HEAP_BYTES_PER_SOCKET = 10_000;
   private static final double HEAP_BYTES_PER_APPEND_PER_SECOND = 6000;
 
@@ -103,6 +104,9 @@ final class GeneratorJvm {
             + HEAP_BYTES_PER_SOCKET
                 * (workload.getReaderCount()
                     + (double) workload.engine().workers() * plan.urls().size())
+            + HEAP_BYTES_PER_STEP
+                * workload.getStepsPerSecond()
+                * (workload.warmupSeconds() + workload.durationSeconds())
             + HEAP_BYTES_PER_APPEND_PER_SECOND * workload.getAppendsPerSecond();
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();

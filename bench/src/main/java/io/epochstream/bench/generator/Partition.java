@@ -43,6 +43,12 @@ final class Partition implements EngineListener {
   /** Enough to fill batches, and too few to make a server refuse attempts as overload. */
   private static final int PRELOAD_STEPS_PER_SERVER = 1024;
 
+  /**
+   * A wake-up costs more than the append that it serves, so a busy loop polls at this interval. The
+   * delay is part of every measured latency.
+   */
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STOP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -129,7 +135,10 @@ final class Partition implements EngineListener {
     recorder.setTimeline(timeline);
     readers.startSessions(Math.min(loop.nanoTime(), warmupStartNanos), warmupStartNanos);
     producers.startArrivals(warmupStartNanos);
-    LoopPacer.paceIfBusy(loop, workload.getAppendsPerSecond() / partitionCount);
+    if (workload.getAppendsPerSecond() / partitionCount * POLL_INTERVAL_NANOS
+        > TimeUnit.SECONDS.toNanos(1)) {
+      loop.setMinPollInterval(POLL_INTERVAL_NANOS);
+    }
     for (TimedEvent event : workload.getMeasuredEvents()) {
       if (!event.kind().isServerEvent()) {
         engine.schedule(

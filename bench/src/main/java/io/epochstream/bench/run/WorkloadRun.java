@@ -91,7 +91,9 @@ public final class WorkloadRun {
     progress.accept("starting servers in " + directory);
     RunSamples samples;
     try (Deployment deployment =
-        target.startServers(workload, options.topology(), cpus, directory)) {
+            target.startServers(workload, options.topology(), cpus, directory);
+        ShutdownCleanup unused =
+            options.dataDirectory() == null ? new ShutdownCleanup(deployment, directory) : null) {
       samples = driveLoad(deployment, cpus, "bench");
     } catch (OverloadDetector.OverloadException e) {
       if (options.dataDirectory() == null) {

@@ -60,7 +60,7 @@ final class AttemptExecution implements AttemptListener {
   }
 
   long prefetchState() {
-    return history.prefetchState() + (writer == null ? 0 : writer.getRecordCount());
+    return history.prefetchState() + (writer == null ? 0 : writer.getId().stream().length());
   }
 
   /** Catches up with the schedule, as far as the client's buffer allows. */

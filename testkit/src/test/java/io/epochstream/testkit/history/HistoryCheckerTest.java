@@ -8,6 +8,7 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.testkit.history.HistoryBuilder.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Nested;
@@ -56,6 +57,49 @@ class HistoryCheckerTest {
 
     assertThat(history.finish().violations()).isEmpty();
     assertThat(history.finish().isPassed()).isTrue();
+  }
+
+  @Nested
+  class SettledAttemptsWithoutWriterIndex {
+    private final List<Writer> attempts = new ArrayList<>();
+
+    SettledAttemptsWithoutWriterIndex() {
+      history.disableWriterIndex();
+      for (int i = 0; i < 20; i++) {
+        attempts.add(builder.startAttempt(2 + i, 1).completeWithRecords(2).commitAt(2L * i));
+      }
+      for (int i = 0; i < 7; i++) {
+        attempts.get(i).deliverRecords(reader, 2L * i);
+      }
+    }
+
+    @Test
+    void findsSwappedAttempts() {
+      assertBreaks(
+          Promise.EXACTLY_ONCE,
+          "both offset 16 and offset 14",
+          () -> attempts.get(8).deliverRecords(reader, 14));
+    }
+
+    @Test
+    void findsRecordBeyondTheCompletion() {
+      assertBreaks(
+          Promise.COMMITTED_ONLY,
+          "completed with 2 records",
+          () -> attempts.get(7).deliverSequences(reader, 14, 0, 1, 2));
+    }
+
+    @Test
+    void findsSecondCommitAtAnotherOffset() {
+      long writer = attempts.get(3).id;
+      assertBreaks(
+          Promise.EXACTLY_ONCE,
+          "both offset 6 and offset 38",
+          () ->
+              history
+                  .getWriter(STREAM, writer)
+                  .add(new HistoryEvent.CommitAcknowledged(writer, 38, 2)));
+    }
   }
 
   @Nested

@@ -112,6 +112,8 @@ final class LocalDeployment implements Deployment {
   @Override
   public void close() {
     events.close();
+    // No node remains to which a graceful stop could hand its shards.
+    cluster.getNodes().forEach(NodeProcess::kill);
     cluster.close();
   }
 }
