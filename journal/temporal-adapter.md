@@ -43,3 +43,11 @@ root then finds the stream closed, which is what `separateChildStreams` is for.
 | The stamp is never found | Both tests that kill a worker after completion fail: its record is missing |
 | Every local activity attempt that returned is committed | The timeout test fails: it reads `zombie` |
 | No check of `isReplaying` | Not detected. Replayed writes go to the buffers of earlier tasks, which are never sent, so the check only saves memory |
+
+## A completed activity is not concurrent
+
+A workflow task first named every activity that was pending at its start as concurrent, including the one whose
+completion it was about to receive. The order of their records then depended on the client settling each prepared
+attempt that `open` listed. When the client stopped settling parallel tasks, the test that kills a worker between an
+activity's completion and its commit failed. A task now drops each activity whose completion it receives, so the store
+enforces the order. That completion is already in the history, so the fence is right even if the task fails.

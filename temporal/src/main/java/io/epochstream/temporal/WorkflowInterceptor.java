@@ -75,8 +75,8 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
   /**
    * Call it before changing {@link #pendingActivities}. A workflow task's concurrent tasks are
-   * those pending at its start: it may cancel an activity and then fail, and must not have fenced
-   * it.
+   * those pending at its start, except the completed ones: it may cancel an activity and then fail,
+   * and must not have fenced it.
    */
   private WorkflowTaskOutput getOrCreateTaskOutput() {
     WorkflowInfo info = Workflow.getInfo();
@@ -115,7 +115,10 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
           .getResult()
           .handle(
               (result, failure) -> {
-                getOrCreateTaskOutput();
+                WorkflowTaskOutput receivingTask = getOrCreateTaskOutput();
+                if (failure == null) {
+                  receivingTask.addPredecessor(task);
+                }
                 if (!isAbandoned(input.getOptions(), failure)) {
                   pendingActivities.remove(task);
                 }

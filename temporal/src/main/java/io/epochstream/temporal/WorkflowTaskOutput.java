@@ -1,5 +1,7 @@
 package io.epochstream.temporal;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,8 +17,8 @@ final class WorkflowTaskOutput {
   }
 
   private final long instanceNumber;
-  private final TaskPosition position;
   private final List<Segment> segments = new ArrayList<>();
+  private TaskPosition position;
   private @Nullable RecordBuffer lastBuffer;
   private boolean sealed;
 
@@ -29,11 +31,19 @@ final class WorkflowTaskOutput {
     return instanceNumber;
   }
 
-  TaskPosition getPosition() {
+  synchronized TaskPosition getPosition() {
     return position;
   }
 
-  long getStartedEventId() {
+  /** Orders this task's records after those of an activity whose completion the task received. */
+  synchronized void addPredecessor(Range<Long> activityTask) {
+    position =
+        new TaskPosition(
+            position.task(),
+            position.concurrentTasks().difference(ImmutableRangeSet.of(activityTask)));
+  }
+
+  synchronized long getStartedEventId() {
     return TaskPosition.getStartedEventId(position.task());
   }
 
