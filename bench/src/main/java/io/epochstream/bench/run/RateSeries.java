@@ -66,12 +66,14 @@ public final class RateSeries {
         workloadFile);
   }
 
-  /** Runs the full length at each of {@code rates}, in appends per second. */
+  /** Runs each of {@code rates}, in appends per second. One of several may be aborted early. */
   public Result runRates(List<Double> rates) throws IOException, InterruptedException {
     try {
       for (double rate : rates) {
+        Workload workload = parseWorkload(rate, baseWorkload.durationSeconds());
         runTrial(
-            parseWorkload(rate, baseWorkload.durationSeconds()), WorkloadRun.StatusListener.NONE);
+            workload,
+            rates.size() > 1 ? new OverloadDetector(workload) : WorkloadRun.StatusListener.NONE);
       }
     } catch (FailedTrialException e) {
       progress.accept("the remaining rates are skipped");
