@@ -1,7 +1,5 @@
 package io.epochstream.client.tail;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Query;
@@ -28,7 +26,6 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   record Page(List<TailEvent> events, long sizeBytes, Response.@Nullable Refused refusal) {}
 
   private final ClusterChannel channel;
-  private final CatchUpLimiter limiter;
   private final String stream;
   private final Runnable onClosed;
   private final Cancellable subscription;
@@ -45,14 +42,8 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private TailEvent.@Nullable End end;
   private boolean closed;
 
-  StreamFeed(
-      ClusterChannel channel,
-      CatchUpLimiter limiter,
-      String stream,
-      TailView view,
-      Runnable onClosed) {
+  StreamFeed(ClusterChannel channel, String stream, TailView view, Runnable onClosed) {
     this.channel = channel;
-    this.limiter = limiter;
     this.stream = stream;
     this.onClosed = onClosed;
     this.subscription = channel.subscribe(stream, view == TailView.PROVISIONAL, this);
@@ -101,35 +92,19 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   }
 
   /** Sends a read, or joins an equal one in flight, which is safe because records never change. */
-  void readPage(Query query, boolean catchingUp, Consumer<Page> callback) {
+  void readPage(Query query, Consumer<Page> callback) {
     List<Consumer<Page>> callbacks =
         pendingReads.computeIfAbsent(query, unused -> new ArrayList<>());
     callbacks.add(callback);
-    if (callbacks.size() > 1) {
-      return;
+    if (callbacks.size() == 1) {
+      channel.send(
+          query,
+          response -> {
+            pendingReads.remove(query);
+            Page page = createPage(query, response);
+            callbacks.forEach(waiting -> waiting.accept(page));
+          });
     }
-    if (!catchingUp) {
-      sendRead(query, () -> {});
-      return;
-    }
-    limiter.submitRead(
-        permit -> {
-          if (closed) {
-            permit.release();
-          } else {
-            sendRead(query, permit::release);
-          }
-        });
-  }
-
-  private void sendRead(Query query, Runnable onResponse) {
-    channel.send(
-        query,
-        response -> {
-          onResponse.run();
-          Page page = createPage(query, response);
-          requireNonNull(pendingReads.remove(query)).forEach(waiting -> waiting.accept(page));
-        });
   }
 
   private Page createPage(Query query, Response response) {

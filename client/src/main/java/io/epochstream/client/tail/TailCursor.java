@@ -283,7 +283,7 @@ public final class TailCursor implements Cancellable {
 
   private void readPage(Query query) {
     pendingRequestCount++;
-    feed.readPage(query, !caughtUp, this::onPage);
+    feed.readPage(query, this::onPage);
   }
 
   private void onPage(StreamFeed.Page page) {

@@ -15,13 +15,11 @@ public final class TailHub {
 
   private final EventLoop loop;
   private final ClusterChannel channel;
-  private final CatchUpLimiter limiter;
   private final Map<FeedKey, StreamFeed> feeds = new HashMap<>();
 
   public TailHub(EventLoop loop, ClusterChannel channel) {
     this.loop = loop;
     this.channel = channel;
-    this.limiter = new CatchUpLimiter(loop);
   }
 
   /** Follows {@code stream} from {@code start}, and waits for it if it does not exist yet. */
@@ -48,9 +46,7 @@ public final class TailHub {
     StreamFeed feed =
         feeds.computeIfAbsent(
             key,
-            unused ->
-                new StreamFeed(
-                    channel, limiter, key.stream(), key.view(), () -> feeds.remove(key)));
+            unused -> new StreamFeed(channel, key.stream(), key.view(), () -> feeds.remove(key)));
     TailCursor cursor = new TailCursor(loop, feed, start, reset, listener);
     feed.addCursor(cursor);
     cursor.describeStream();
