@@ -9,7 +9,7 @@ public final class LoadPlacement {
   /** The planned utilization of a thread. The remainder absorbs bursts. */
   private static final double THREAD_UTILIZATION = 0.6;
 
-  private static final double SECONDS_PER_APPEND = 3e-6;
+  private static final double SECONDS_PER_APPEND = 6e-6;
   private static final double SECONDS_PER_STEP = 30e-6;
   private static final double SECONDS_PER_ROUND_TRIP = 25e-6;
   private static final double CORES_PER_READER = 50e-6;
