@@ -44,7 +44,7 @@ final class QueryHandler {
     this.state = state;
     this.store = state.context.store;
     this.readExecutor = readExecutor;
-    slices = new SlicedIteration(state.context.loop);
+    slices = new SlicedIteration(state.context.backgroundTasks);
   }
 
   /** {@code stream} must stay pinned until {@code callback} has run. */

@@ -24,6 +24,7 @@ public final class ShardContext {
   private static final int RECLAIM_TICKS = 20;
 
   final EventLoop loop;
+  final BackgroundTaskQueue backgroundTasks;
   final KeyValueStore store;
   final BlockingExecutor writeExecutor;
   final BlockingExecutor readExecutor;
@@ -69,6 +70,7 @@ public final class ShardContext {
       ReplicaSettings settings,
       LongSupplier freeDiskBytes) {
     this.loop = loop;
+    backgroundTasks = new BackgroundTaskQueue(loop);
     this.store = store;
     this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;

@@ -1,18 +1,18 @@
 package io.epochstream.server.shard;
 
-import io.epochstream.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Spreads work on many streams over loop tasks, so that it does not delay requests. */
 final class SlicedIteration {
   private static final int ITEMS_PER_TASK = 128;
 
-  private final EventLoop loop;
+  private final Executor executor;
   private boolean closed;
 
-  SlicedIteration(EventLoop loop) {
-    this.loop = loop;
+  SlicedIteration(Executor executor) {
+    this.executor = executor;
   }
 
   /**
@@ -28,9 +28,8 @@ final class SlicedIteration {
     if (endIndex == items.size()) {
       continuation.run();
     } else {
-      // Unlike a queued task, a timer lets the loop poll its sockets first.
-      loop.schedule(
-          0, () -> forEachSlice(items.subList(endIndex, items.size()), action, continuation));
+      executor.execute(
+          () -> forEachSlice(items.subList(endIndex, items.size()), action, continuation));
     }
   }
 

@@ -78,7 +78,7 @@ final class StoreWriter {
     this.shard = row.state();
     this.cache = cache;
     this.subscriptions = subscriptions;
-    slices = new SlicedIteration(context.loop);
+    slices = new SlicedIteration(context.backgroundTasks);
     writeExecutor = new ScopedExecutor(context.writeExecutor);
     reclaimer =
         new Reclaimer(context.store, route, writeExecutor, () -> earliestWrittenDeadlineMs = 0);
