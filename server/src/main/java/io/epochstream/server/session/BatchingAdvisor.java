@@ -22,8 +22,11 @@ final class BatchingAdvisor {
   /** A delay shrinks below this share of the target rate. */
   private static final double HYSTERESIS = 0.7;
 
-  /** A delay grows above this rate. The default takes about a sixth of a core. */
-  private int targetFramesPerSecond = 5000;
+  /** The frame interval has a higher target than the linger: about a sixth of a core by default. */
+  private static final double URGENT_TARGET_FACTOR = 2.5;
+
+  /** The linger grows above this rate. */
+  private int targetFramesPerSecond = 2000;
 
   private BatchingAdvice advice = BatchingAdvice.NONE;
   private long windowStartNanos;
@@ -72,13 +75,14 @@ final class BatchingAdvisor {
     }
     long lingerMs =
         Longs.constrainToRange(
-            advice.lingerMs() + LINGER_STEP_MS * computeSteps(frameCount, elapsedNanos),
+            advice.lingerMs() + LINGER_STEP_MS * computeSteps((double) frameCount, elapsedNanos),
             0,
             MAX_LINGER_MS);
     responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
     long intervalMs =
         Longs.constrainToRange(
-            advice.frameIntervalMs() + computeSteps(urgentFrameCount, elapsedNanos),
+            advice.frameIntervalMs()
+                + computeSteps(urgentFrameCount / URGENT_TARGET_FACTOR, elapsedNanos),
             0,
             Math.min(lingerMs, responseMs));
     boolean lingerChanged = lingerMs != advice.lingerMs();
@@ -92,7 +96,7 @@ final class BatchingAdvisor {
   }
 
   /** Returns one step up at a high rate, and one step down for each window at a low rate. */
-  private long computeSteps(long count, long elapsedNanos) {
+  private long computeSteps(double count, long elapsedNanos) {
     double framesPerSecond = count * 1e9 / elapsedNanos;
     if (framesPerSecond < HYSTERESIS * targetFramesPerSecond) {
       return -elapsedNanos / WINDOW_NANOS;

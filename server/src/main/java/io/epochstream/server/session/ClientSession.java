@@ -214,7 +214,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       // Provisional records wait for a part of the linger, whatever the client's own requests
       // accept.
       int delayMs =
-          change instanceof StreamChange.Staged ? group.advisor.getAdvice().lingerMs() / 3 : 0;
+          change instanceof StreamChange.Staged ? group.advisor.getAdvice().lingerMs() / 2 : 0;
       output.getEncoder(delayMs).writeChange(subscriptionId, change);
     }
   }
