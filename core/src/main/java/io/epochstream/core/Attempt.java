@@ -20,6 +20,10 @@ public final class Attempt {
   final String reference;
   final long startedAtMs;
   final long deadlineMs;
+
+  /** Computed while the writer id is in the CPU's cache, for the attempt's {@link Outcome}. */
+  final long writerHash;
+
   Phase phase = Phase.OPEN;
   boolean closesStream;
 
@@ -45,6 +49,7 @@ public final class Attempt {
     this.number = number;
     this.startedAtMs = startedAtMs;
     this.deadlineMs = deadlineMs;
+    writerHash = Outcome.hashWriter(writer);
   }
 
   Attempt copy() {

@@ -80,7 +80,7 @@ final class AttemptOutcomes {
   }
 
   private static boolean canOpen(AttemptId id, StreamState stream, ProducerState producer) {
-    return !stream.isClosed() && producer.fences.isAboveFence(id.epoch());
+    return !stream.isClosed() && producer.getFences().isAboveFence(id.epoch());
   }
 
   private Response fenceUnopenedAttempt(
@@ -100,8 +100,8 @@ final class AttemptOutcomes {
       return refusal;
     }
     int maxTasks = shard.getSettings().limits().maxConcurrentTasks();
-    if (!producer.fences.isTaskWritable(id.epoch())
-        && producer.fences.getWritableTaskCount() >= maxTasks) {
+    if (!producer.getFences().isTaskWritable(id.epoch())
+        && producer.getFences().getWritableTaskCount() >= maxTasks) {
       return Refusals.refuseLimit(id, maxTasks, "concurrent tasks");
     }
 
@@ -114,7 +114,7 @@ final class AttemptOutcomes {
     }
     stream.header.highestStartedAtMs =
         Math.max(stream.header.highestStartedAtMs, command.startedAtMs());
-    producer.fences = producer.fences.withRaisedFence(id.epoch());
+    producer.setFences(producer.getFences().withRaisedFence(id.epoch()));
     transitions.enforceFences(stream, producer, id.epoch());
     transitions.recordWrite(stream, producer);
     return StreamStateMachine.DONE;
@@ -126,7 +126,7 @@ final class AttemptOutcomes {
     if (outcome != null && isCommitOf(outcome, id)) {
       return new Response.Committed(outcome.offset(), outcome.recordCount());
     }
-    if (outcome != null || producer.fences.isTaskWritable(id.epoch())) {
+    if (outcome != null || producer.getFences().isTaskWritable(id.epoch())) {
       return Refusals.refuseAttempt(
           ErrorCode.OUTCOME_CONFLICT,
           id,
@@ -147,7 +147,7 @@ final class AttemptOutcomes {
           "cannot abort: it committed at offset " + outcome.offset());
     }
     // A commit removes its task's fence entry, so no attempt of a writable task has committed.
-    return outcome != null || producer.fences.isTaskWritable(id.epoch())
+    return outcome != null || producer.getFences().isTaskWritable(id.epoch())
         ? StreamStateMachine.DONE
         : refuseAlreadyResolved(id);
   }

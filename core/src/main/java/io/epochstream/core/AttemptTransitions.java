@@ -42,7 +42,7 @@ final class AttemptTransitions {
     Predicate<Attempt> isFenced =
         attempt ->
             attempt.getEpoch().isSameTask(epoch)
-                || !producer.fences.isTaskWritable(attempt.getEpoch());
+                || !producer.getFences().isTaskWritable(attempt.getEpoch());
     for (Attempt attempt : producer.selectAttempts(isFenced)) {
       if (!attempt.isPrepared()) {
         withdrawAttempt(stream, producer, attempt);
@@ -79,7 +79,7 @@ final class AttemptTransitions {
     }
     long offset = stream.header.nextOffset;
     stream.header.nextOffset += attempt.recordCount;
-    producer.fences = producer.fences.withFinishedTask(epoch);
+    producer.setFences(producer.getFences().withFinishedTask(epoch));
     removeAttempt(stream, producer, attempt, offset);
     effects.onAttemptCommitted(stream, attempt, offset);
     return offset;

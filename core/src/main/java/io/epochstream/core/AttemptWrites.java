@@ -62,7 +62,8 @@ final class AttemptWrites {
       return Refusals.refuseLimit(
           id, limits.maxActiveProducers(), "producers with an undecided attempt");
     }
-    TaskFences fences = producer.fences.computeAfterOpen(id.epoch(), command.concurrentTasks());
+    TaskFences fences =
+        producer.getFences().computeAfterOpen(id.epoch(), command.concurrentTasks());
     if (fences.getWritableTaskCount() > limits.maxConcurrentTasks()) {
       return Refusals.refuseLimit(id, limits.maxConcurrentTasks(), "concurrent tasks");
     }
@@ -70,7 +71,7 @@ final class AttemptWrites {
     if (stream.header.writeMode == WriteMode.UNCONFIGURED) {
       lifecycle.createStream(stream, WriteMode.ATTEMPTS, command.contentType(), Expiry.NEVER);
     }
-    producer.fences = fences;
+    producer.setFences(fences);
     transitions.enforceFences(stream, producer, id.epoch());
     Attempt attempt = addAttempt(command, stream.header, producer);
     transitions.recordWrite(stream, producer);
@@ -94,7 +95,7 @@ final class AttemptWrites {
               + " is not after the threshold "
               + thresholdMs);
     }
-    if (!producer.fences.isAboveFence(id.epoch())) {
+    if (!producer.getFences().isAboveFence(id.epoch())) {
       return Refusals.refuseFenced(id, producer);
     }
     if (stream.header.writeMode != WriteMode.UNCONFIGURED
@@ -225,7 +226,7 @@ final class AttemptWrites {
     }
     List<Attempt> inDoubt =
         producer.selectAttempts(
-            other -> other.isPrepared() && !producer.fences.isTaskWritable(other.getEpoch()));
+            other -> other.isPrepared() && !producer.getFences().isTaskWritable(other.getEpoch()));
     if (!inDoubt.isEmpty()) {
       Refused refusal =
           Refusals.refuseAttempt(
@@ -265,7 +266,7 @@ final class AttemptWrites {
     if (stream.isClosed()) {
       return Refusals.refuseClosed(stream, shard.getTimeMs());
     }
-    return producer.fences.isAboveFence(id.epoch())
+    return producer.getFences().isAboveFence(id.epoch())
         ? Refusals.refuseNotOpen(id)
         : Refusals.refuseFenced(id, producer);
   }

@@ -20,14 +20,10 @@ record Outcome(String producer, Epoch epoch, long writerHash, long offset, long 
 
   static Outcome of(Attempt attempt, long offset) {
     return new Outcome(
-        attempt.getProducer(),
-        attempt.getEpoch(),
-        hashWriter(attempt.getWriter()),
-        offset,
-        attempt.recordCount);
+        attempt.getProducer(), attempt.getEpoch(), attempt.writerHash, offset, attempt.recordCount);
   }
 
-  private static long hashWriter(String writer) {
+  static long hashWriter(String writer) {
     return Hashing.farmHashFingerprint64().hashBytes(writer.getBytes(UTF_8)).asLong();
   }
 

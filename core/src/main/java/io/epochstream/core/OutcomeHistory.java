@@ -7,13 +7,12 @@ import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 
 /**
- * The last {@link Outcome#HISTORY_LENGTH} outcomes of a producer, as an immutable byte array that
- * is the same in memory and in a row. Only a late outcome or a close decodes it.
+ * The last {@link Outcome#HISTORY_LENGTH} outcomes of a producer, as a byte array that is the same
+ * in memory and in a row. Only a late outcome or a close decodes it.
  *
  * <p>A history that is not empty starts with the run, task and offset of its newest outcome, in a
  * fixed width. Entries follow from newest to oldest. Each starts with its length, and ends with the
@@ -27,7 +26,10 @@ final class OutcomeHistory {
 
   private OutcomeHistory() {}
 
-  /** Returns {@code history} with {@code outcome} as its newest element. */
+  /**
+   * Returns {@code history} with {@code outcome} as its newest element. Reuses the array if its
+   * size is unchanged, as it is for most full histories, so that the collector has no new survivor.
+   */
   static byte[] addOutcome(byte[] history, Outcome outcome) {
     Epoch epoch = outcome.epoch();
     boolean isFirst = history.length == 0;
@@ -54,7 +56,10 @@ final class OutcomeHistory {
     if (!isFirst) {
       output.writeBytes(history, HEADER_BYTES, end - HEADER_BYTES);
     }
-    return ByteBufUtil.getBytes(output);
+    byte[] next =
+        output.readableBytes() == history.length ? history : new byte[output.readableBytes()];
+    output.readBytes(next);
+    return next;
   }
 
   /** Returns the outcomes in {@code history}, oldest first. */

@@ -23,7 +23,7 @@ final class ProducerRowFormat {
 
   static void writeProducer(ByteBuf output, ProducerState producer) {
     writeString(output, producer.getName());
-    producer.fences.writeTo(output);
+    producer.getFences().writeTo(output);
     writeVarLong(output, producer.attempts.length);
     for (Attempt attempt : producer.attempts) {
       writeAttempt(output, attempt);
@@ -34,7 +34,7 @@ final class ProducerRowFormat {
 
   static ProducerState readProducer(ByteBuf input) {
     ProducerState producer = new ProducerState(readString(input));
-    producer.fences = TaskFences.readFrom(input);
+    producer.setFences(TaskFences.readFrom(input));
     producer.attempts = new Attempt[readLength(input)];
     Arrays.setAll(producer.attempts, index -> readAttempt(input, producer.getName()));
     producer.outcomeHistory = Fields.readBytes(input);

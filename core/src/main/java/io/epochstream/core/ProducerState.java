@@ -19,7 +19,10 @@ public final class ProducerState {
 
   private final String name;
   private final boolean isOwner;
-  TaskFences fences = TaskFences.NONE;
+  // The fields of the TaskFences, so that an idle producer keeps no object for them.
+  private long highestRun;
+  private long highestTask;
+  long[] fenceEntries = TaskFences.NONE.entries;
 
   /** The undecided attempts, in the order in which they opened. */
   Attempt[] attempts = NO_ATTEMPTS;
@@ -39,16 +42,17 @@ public final class ProducerState {
     isOwner = name.equals(AttemptId.DEFAULT_PRODUCER);
     // All owners share one String, which therefore stays in the CPU's cache.
     this.name = isOwner ? AttemptId.DEFAULT_PRODUCER : name;
+    setFences(TaskFences.NONE);
   }
 
   ProducerState copy() {
     ProducerState copy = new ProducerState(name);
-    copy.fences = fences;
+    copy.setFences(getFences());
     if (isActive()) {
       copy.attempts = new Attempt[attempts.length];
       Arrays.setAll(copy.attempts, index -> attempts[index].copy());
     }
-    copy.outcomeHistory = outcomeHistory;
+    copy.outcomeHistory = outcomeHistory.clone();
     copy.plainPosition = plainPosition;
     copy.version = version;
     copy.isCountedActive = isCountedActive;
@@ -77,6 +81,16 @@ public final class ProducerState {
   /** Returns the undecided attempts, in the order in which they opened. */
   public List<Attempt> getAttempts() {
     return List.of(attempts);
+  }
+
+  TaskFences getFences() {
+    return new TaskFences(highestRun, highestTask, fenceEntries);
+  }
+
+  void setFences(TaskFences fences) {
+    highestRun = fences.highestRun;
+    highestTask = fences.highestTask;
+    fenceEntries = fences.entries;
   }
 
   @Nullable Attempt findAttempt(Epoch epoch) {

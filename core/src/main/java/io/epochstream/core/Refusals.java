@@ -46,7 +46,7 @@ final class Refusals {
 
   static Refused refuseFenced(AttemptId id, ProducerState producer) {
     return refuseAttempt(
-        ErrorCode.FENCED, id, "is fenced: " + producer.fences.describeFence(id.epoch()));
+        ErrorCode.FENCED, id, "is fenced: " + producer.getFences().describeFence(id.epoch()));
   }
 
   static Refused refuseNotOpen(AttemptId id) {

@@ -44,7 +44,7 @@ public final class StatePrefetcher {
             + loadOwners()
             + loadOwnerArrays()
             + loadOwnerAttempts()
-            + loadAttemptIds();
+            + loadEpochs();
     appendStreams.clear();
     appendAttempts.clear();
     streams.clear();
@@ -104,8 +104,7 @@ public final class StatePrefetcher {
   private long loadOwnerArrays() {
     long sum = 0;
     for (ProducerState owner : owners) {
-      sum +=
-          owner.fences.getWritableTaskCount() + owner.attempts.length + owner.outcomeHistory.length;
+      sum += owner.fenceEntries.length + owner.attempts.length + owner.outcomeHistory.length;
     }
     return sum;
   }
@@ -119,10 +118,10 @@ public final class StatePrefetcher {
     return loadAttempts(attempts);
   }
 
-  private long loadAttemptIds() {
+  private long loadEpochs() {
     long sum = 0;
     for (Attempt attempt : attempts) {
-      sum += attempt.getEpoch().task() + attempt.getWriter().length();
+      sum += attempt.getEpoch().task();
     }
     return sum;
   }

@@ -29,13 +29,13 @@ final class TaskFences {
   /** Its highest task sorts below every real task. */
   static final TaskFences NONE = new TaskFences(0, -1, NO_ENTRIES);
 
-  private final long highestRun;
-  private final long highestTask;
+  final long highestRun;
+  final long highestTask;
 
   /** Each writable task, in ascending order, with the lowest attempt number that may still open. */
-  private final long[] entries;
+  final long[] entries;
 
-  private TaskFences(long highestRun, long highestTask, long[] entries) {
+  TaskFences(long highestRun, long highestTask, long[] entries) {
     this.highestRun = highestRun;
     this.highestTask = highestTask;
     this.entries = entries.length == 0 ? NO_ENTRIES : entries;

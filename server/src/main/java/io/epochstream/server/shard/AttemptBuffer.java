@@ -19,7 +19,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   /** A run ends at this size, so that a read of a large attempt gathers only what it needs. */
   private static final int RUN_BYTES = 64 << 10;
 
-  /** The table of the write batch that got the latest fragment, until that batch captures it. */
+  /** The table of the write batch that will capture this buffer, or null. */
   private @Nullable FragmentTable fragments;
 
   private int lastFragment = FragmentTable.NO_FRAGMENT;
@@ -47,27 +47,26 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     return key;
   }
 
-  /** Returns whether the write batch that owns {@code table} has records of this buffer. */
-  boolean hasFragmentsIn(FragmentTable table) {
+  /** Returns whether the write batch that owns {@code table} will capture this buffer. */
+  boolean isAttachedTo(FragmentTable table) {
     return fragments == table;
   }
 
-  boolean hasFragments() {
+  boolean isAttached() {
     return fragments != null;
   }
 
   /**
-   * Copies records into {@code table}. The fragments in any other table must have been captured.
+   * Makes {@code table} hold the next records. Any earlier write batch must have captured its own.
    */
-  void addFragment(FragmentTable table, RecordBatch records) {
-    if (fragments != table) {
-      checkState(
-          fragments == null,
-          "attempt %s has uncaptured records of a sealed batch",
-          getAttemptNumber());
-      fragments = table;
-    }
-    lastFragment = table.addFragment(records, lastFragment);
+  void attachTo(FragmentTable table) {
+    checkState(
+        fragments == null, "a sealed batch has yet to capture attempt %s", getAttemptNumber());
+    fragments = table;
+  }
+
+  void addFragment(RecordBatch records) {
+    lastFragment = requireNonNull(fragments).addFragment(records, lastFragment);
     openRunBytes += records.getSizeBytes();
     openRunRecordCount += records.getRecordCount();
     if (openRunBytes >= RUN_BYTES) {
@@ -83,10 +82,6 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   long getSizeBytes() {
     return runBytes + openRunBytes;
-  }
-
-  boolean hasUncapturedRecords() {
-    return openRunRecordCount > 0 || capturedCount < runs.size();
   }
 
   /** Returns whether the store has, or is about to get, chunks of this attempt. */

@@ -48,7 +48,7 @@ public final class CachePrefetcher {
         states.addStream(handle.getView());
       }
     }
-    checksum += loadStreams(pinnedStreams) + loadStreamState();
+    checksum += loadStreams(pinnedStreams) + loadNames() + loadStreamState();
     appendHandles.clear();
     otherHandles.clear();
     pinnedStreams.clear();
@@ -73,13 +73,13 @@ public final class CachePrefetcher {
             cache.guessStream(StreamHash.hashName(((StreamOperation) operation).streamName)));
       }
     }
-    checksum = loadAttempts();
+    checksum = loadAttempts() + loadNames();
     for (Operation operation : operations) {
       ActiveAttempt active =
           operation instanceof AttemptOperation numbered
               ? cache.findAttempt(numbered.attemptNumber)
               : null;
-      if (active != null && operation.isAppend() && active.hasFragments()) {
+      if (active != null && operation.isAppend() && active.isAttached()) {
         states.addAppend(active.streamState, active.getAttempt());
       } else if (active != null) {
         streams.add(active.stream);
@@ -90,13 +90,13 @@ public final class CachePrefetcher {
 
   void loadCachedStreams(List<CachedStream> cachedStreams) {
     streams.addAll(cachedStreams);
-    checksum = loadStreamState();
+    checksum = loadNames() + loadStreamState();
   }
 
   /** Loads the state and the sealed changes of {@code sealedStreams}. */
   void loadSealedChanges(List<CachedStream> sealedStreams) {
     streams.addAll(sealedStreams);
-    long sum = loadStreams(streams);
+    long sum = loadNames();
     for (CachedStream stream : streams) {
       sum += readReference(requireNonNull(stream.sealedChanges).commits);
     }
@@ -144,12 +144,18 @@ public final class CachePrefetcher {
     return sum;
   }
 
+  private long loadNames() {
+    long sum = loadStreams(streams);
+    for (CachedStream stream : streams) {
+      sum += stream.name.length();
+    }
+    return sum;
+  }
+
   private long loadStreamState() {
     long sum = loadStreams(streams);
     for (CachedStream stream : streams) {
-      sum +=
-          stream.name.length()
-              + (stream.openChanges == null ? 0 : readReference(stream.openChanges.commits));
+      sum += stream.openChanges == null ? 0 : readReference(stream.openChanges.commits);
     }
     for (CachedStream stream : streams) {
       if (stream.state != null) {

@@ -67,8 +67,7 @@ final class ChangeRecorder implements StreamEffects {
 
   /** Buffers the records itself, because {@link #onRecordsStaged} would have to find the buffer. */
   private void applyAppend(AttemptOperation append, ActiveAttempt active) {
-    FragmentTable fragments = writer.getFragments();
-    if (!active.hasFragmentsIn(fragments)) {
+    if (!active.isAttachedTo(writer.getFragments())) {
       addToOpenBatch(active);
     }
     Attempt attempt = active.getAttempt();
@@ -78,7 +77,7 @@ final class ChangeRecorder implements StreamEffects {
         "attempt %s differs from the leader's: it refused the logged sequence %s",
         append.attemptNumber,
         append.sequence);
-    active.addFragment(fragments, append.records);
+    active.addFragment(append.records);
     if (append.callback != null) {
       append.response = new Response.Appended(attempt.getRecordCount());
     }
@@ -97,6 +96,7 @@ final class ChangeRecorder implements StreamEffects {
   private void addToOpenBatch(ActiveAttempt active) {
     writer.captureStream(active.stream);
     writer.markChanged(active.stream);
+    active.attachTo(writer.getFragments());
 
     markProducerChanged(active.stream, active.streamState.getProducer(active.getAttempt()));
   }
@@ -130,7 +130,7 @@ final class ChangeRecorder implements StreamEffects {
 
   @Override
   public void onAttemptOpened(StreamState state, Attempt attempt) {
-    cache.addAttempt(getStream(), attempt);
+    cache.addAttempt(getStream(), attempt).attachTo(writer.getFragments());
   }
 
   @Override

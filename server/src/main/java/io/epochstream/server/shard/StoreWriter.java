@@ -6,6 +6,7 @@ import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.server.shard.store.BufferedRecords;
 import io.epochstream.server.shard.store.Garbage;
 import io.epochstream.server.shard.store.ShardRow;
 import io.epochstream.server.shard.store.StoredStream;
@@ -218,8 +219,9 @@ final class StoreWriter {
   private void captureAttempt(Attempt attempt) {
     Batch batch = requireNonNull(sealedBatch);
     ActiveAttempt active = requireNonNull(cache.findAttempt(attempt.getNumber()));
-    if (active.hasUncapturedRecords()) {
-      batch.rows.putRecords(active.stream.getId(), attempt.getNumber(), active.captureRecords());
+    BufferedRecords records = active.captureRecords();
+    if (!records.runs().isEmpty()) {
+      batch.rows.putRecords(active.stream.getId(), attempt.getNumber(), records);
       batch.attempts.add(active);
     }
   }

@@ -148,8 +148,10 @@ final class StreamCache {
     return new ArrayList<>(matches);
   }
 
-  void addAttempt(CachedStream stream, Attempt attempt) {
-    attempts.addEntry(new ActiveAttempt(stream, attempt));
+  ActiveAttempt addAttempt(CachedStream stream, Attempt attempt) {
+    ActiveAttempt active = new ActiveAttempt(stream, attempt);
+    attempts.addEntry(active);
+    return active;
   }
 
   ActiveAttempt removeAttempt(Attempt attempt) {
