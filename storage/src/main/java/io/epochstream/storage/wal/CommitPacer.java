@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>A <em>round</em> lets every group append what it has collected, and then syncs the log. Its
  * fsync, thread wake-ups and peer packets cost the same for one record as for a thousand, so a busy
- * log keeps a minimum interval between rounds. The interval grows with the square root of the write
+ * log keeps a minimum interval between rounds. The interval grows with the cube root of the write
  * rate, and is zero on a nearly idle log. See journal/group-commit-pacing.md.
  */
 final class CommitPacer {
@@ -87,6 +87,6 @@ final class CommitPacer {
             ? 0
             : Math.min(
                 MAX_INTERVAL_NANOS,
-                (long) (1e6 * Math.sqrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND)));
+                (long) (1e6 * Math.cbrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND)));
   }
 }
