@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -20,8 +21,9 @@ import org.rocksdb.RocksDB;
 /**
  * The tuning of a {@link RocksDbStore}, and the owner of the native objects that express it.
  *
- * <p>Half of the memory budget is the block cache, which also holds indexes and filters. The other
- * half is memtables. Both are allocated on demand, so an idle store uses little of either.
+ * <p>A fifth of the memory budget is the block cache, which also holds indexes and filters, and has
+ * the page cache behind it. The rest is memtables. Both are allocated on demand, so an idle store
+ * uses little of either.
  */
 final class RocksDbOptions implements AutoCloseable {
   private static final int MEMTABLES_PER_TABLE = 2;
@@ -51,10 +53,10 @@ final class RocksDbOptions implements AutoCloseable {
             .setMaxManifestFileSize(64 << 20)
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
-    Cache cache = addNativeObject(new LRUCache(settings.memoryBytes() / 2, -1, false, 0.5));
+    Cache cache = addNativeObject(new LRUCache(settings.memoryBytes() / 5, -1, false, 0.5));
     // The rows of the chunk table are short locations, and are only scanned. Few are
     // overwritten, so universal compaction, which copies them less often, wastes little space.
-    long memtableBytes = settings.memoryBytes() / 2 / MEMTABLES_PER_TABLE;
+    long memtableBytes = settings.memoryBytes() / 5 * 4 / MEMTABLES_PER_TABLE;
     ColumnFamilyOptions chunks =
         createFamilyOptions(memtableBytes / 4)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
@@ -74,7 +76,11 @@ final class RocksDbOptions implements AutoCloseable {
   }
 
   private ColumnFamilyOptions createFamilyOptions(long memtableBytes) {
-    return addNativeObject(new ColumnFamilyOptions())
+    // Otherwise the blocks of deleted files fill the cache, however small the store is. The option
+    // has no Java setter.
+    Properties properties = new Properties();
+    properties.setProperty("uncache_aggressiveness", "100000");
+    return addNativeObject(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(MEMTABLES_PER_TABLE)

@@ -56,7 +56,7 @@ public final class RocksDbStore implements KeyValueStore {
    * @param memoryBytes the budget for memtables and the block cache together
    */
   public record Settings(long memoryBytes) {
-    public static final Settings DEFAULT = new Settings(256 << 20);
+    public static final Settings DEFAULT = new Settings(160 << 20);
 
     public Settings {
       checkArgument(memoryBytes >= 1 << 20, "memoryBytes must be at least 1 MiB: %s", memoryBytes);
