@@ -217,7 +217,25 @@ final class LocalReplicas {
         context.replication().startChildGroup(parentId, splitIndex, route.id(), child);
     groups.put(route.id(), group);
     attachShard(child, group);
-    // Clients can route to the child before its first leader publishes a later version.
+    publishProvisionalDescriptor(child);
+  }
+
+  /**
+   * Puts each child shard that the map lacks into it. A power loss can erase a new descriptor from
+   * all maps. The voters that then receive the parent as a snapshot never apply the split, so
+   * without a descriptor the child has no majority, and no leader to publish one.
+   */
+  void publishMissingDescriptors() {
+    for (ShardReplica shard : shards.values()) {
+      if (shard.getRangeIndex() > 0 && context.map().findShard(shard.getRoute().id()) == null) {
+        publishProvisionalDescriptor(shard);
+      }
+    }
+  }
+
+  /** Lets clients and voters find a child before its first leader publishes a later version. */
+  private void publishProvisionalDescriptor(ShardReplica child) {
+    ShardRoute route = child.getRoute();
     Membership membership =
         requireNonNull(context.replication().getGroupStatus(route.id())).membership();
     if (!membership.voters().isEmpty()) {
@@ -229,7 +247,7 @@ final class LocalReplicas {
                   route.id(),
                   route.startHash(),
                   route.endHash(),
-                  splitIndex,
+                  child.getRangeIndex(),
                   membership));
     }
   }

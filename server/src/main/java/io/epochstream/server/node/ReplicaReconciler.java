@@ -103,6 +103,7 @@ final class ReplicaReconciler {
   }
 
   private void runPass() {
+    replicas.publishMissingDescriptors();
     boolean busy = startMissingReplicas();
     for (int groupId : context.replication().getStoredGroupIds()) {
       deleteIfRemoved(groupId);
