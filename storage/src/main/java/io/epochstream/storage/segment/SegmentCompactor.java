@@ -20,6 +20,13 @@ final class SegmentCompactor {
   /** At most one byte is copied per byte freed, and the files take at most twice the live size. */
   private static final double MIN_DELETED_SHARE = 0.5;
 
+  /**
+   * A nearly full disk copies more, so that deleting a part of the streams makes it writable again.
+   */
+  private static final double LOW_SPACE_DELETED_SHARE = 0.05;
+
+  private static final long LOW_FREE_BYTES = 4L << 30;
+
   private static final int BLOCKS_PER_STEP = 64;
 
   /** While more segments await compaction, this many deletions share one flush of the index. */
@@ -32,9 +39,6 @@ final class SegmentCompactor {
   private final int stepBytes;
   private final int minActiveBytes;
   private @Nullable SegmentUsage source;
-
-  /** False from a search that found no segment until the next deletion. */
-  private volatile boolean searchNeeded = true;
 
   SegmentCompactor(
       Disk disk,
@@ -50,14 +54,9 @@ final class SegmentCompactor {
     minActiveBytes = settings.segmentBytes() / 64;
   }
 
-  /** Must follow each index write that deleted rows, under the writer's lock. */
-  void recordDeletion() {
-    searchNeeded = true;
-  }
-
   /** Returns whether more work remains. */
   boolean runStep() {
-    if (source == null && searchNeeded) {
+    if (source == null) {
       source = selectSource();
     }
     SegmentUsage segment = source;
@@ -73,16 +72,18 @@ final class SegmentCompactor {
   }
 
   private @Nullable SegmentUsage selectSource() {
+    double minShare =
+        disk.getFreeBytes() < LOW_FREE_BYTES ? LOW_SPACE_DELETED_SHARE : MIN_DELETED_SHARE;
     synchronized (writer) {
       SegmentUsage segment =
           writer.getSegments().stream()
-              .filter(usage -> usage.getDeletedShare() >= MIN_DELETED_SHARE)
+              .filter(usage -> usage.getDeletedShare() >= minShare)
               .filter(
                   usage ->
                       !writer.isActive(usage.segmentId()) || usage.fileBytes() >= minActiveBytes)
               .max(Comparator.comparingDouble(SegmentUsage::getDeletedShare))
               .orElse(null);
-      searchNeeded = segment != null;
+
       if (segment != null && writer.isActive(segment.segmentId())) {
         writer.startNextSegment();
       }

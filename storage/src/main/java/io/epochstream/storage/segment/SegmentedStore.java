@@ -90,9 +90,6 @@ public final class SegmentedStore implements KeyValueStore {
       RowDeletion.deleteRanges(index, deletions, indexChanges)
           .forEach((segmentId, bytes) -> writer.addDeletedBytes(segmentId, bytes, indexChanges));
       index.write(indexChanges);
-      if (!deletions.isEmpty()) {
-        compactor.recordDeletion();
-      }
     }
   }
 

@@ -110,6 +110,20 @@ class SegmentedStoreTest {
   }
 
   @Test
+  void nearlyFullDiskFreesASmallShareOfDeletedRows() {
+    writeInterleavedRows();
+    int fullBytes = getDiskBytes();
+    store.write(List.of(createDeletion(0, 200)));
+    reclaimAllSpace();
+    assertThat(getDiskBytes()).isEqualTo(fullBytes);
+
+    disk.setFreeBytes(1 << 30);
+    reclaimAllSpace();
+    assertThat(getDiskBytes()).isLessThan(fullBytes * 85 / 100);
+    assertThat(readRows(store)).hasSize(800);
+  }
+
+  @Test
   void rowDeletedDuringItsCompactionStaysDeleted() {
     store.write(List.of(createPut(1, "kept"), createPut(2, createRandomValue(2, 3000))));
     store.write(List.of(createDeletion(2, 3)));
