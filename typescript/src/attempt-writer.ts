@@ -47,6 +47,8 @@ export class AttemptWriter<T = unknown> {
   #lastRequest: Promise<void> = Promise.resolve();
   #unacknowledgedLength = 0;
   #recordCount = 0;
+  /** The attempts of other producers that were prepared when this one opened. */
+  #otherProducersAttempts: PreparedAttempt[] = [];
   #state: "open" | "failed" | "sealed" = "open";
 
   private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
@@ -64,7 +66,9 @@ export class AttemptWriter<T = unknown> {
     options: AttemptOptions,
   ): Promise<AttemptWriter<T>> {
     const writer = new AttemptWriter<T>(pool, batcher, options);
-    await writer.#sendOperation("open", options);
+    const { prepared } = await writer.#sendOperation<{ prepared: PreparedAttempt[] }>("open", options);
+    const ownProducer = options.producer ?? "workflow";
+    writer.#otherProducersAttempts = prepared.filter(({ producer }) => producer !== ownProducer);
     return writer;
   }
 
@@ -104,6 +108,10 @@ export class AttemptWriter<T = unknown> {
   async prepare({ close = false } = {}): Promise<void> {
     this.#state = "sealed";
     await this.flush();
+    // The store orders only one producer's tasks, so a parent's reaction could precede its child's output.
+    for (const attempt of this.#otherProducersAttempts) {
+      await this.#resolvePredecessor(attempt);
+    }
     const deadlineMs = performance.now() + this.#pool.writeTimeoutMs;
     for (let failureCount = 0; ; failureCount++) {
       try {

@@ -79,6 +79,15 @@ describe("the writer", () => {
     expect(await startReader(client, stream).finished).toEqual(expected);
   });
 
+  test("delivers a child's lost commit before its parent's next task prepares", async () => {
+    const stream = "writer/child";
+    await (await stageRecords(client, stream, [0, 1, 1], ["answer"], { producer: "child" })).prepare();
+    const getOutcome = () => "completed";
+    const result = await commitRecords(client, stream, [0, 2, 1], ["reaction"], { getOutcome, close: true });
+    expect(result.offset).toBe(1);
+    expect(await startReader(client, stream).finished).toEqual(["answer", "reaction"]);
+  });
+
   test("fails with IN_DOUBT while a predecessor's outcome is unknown", async () => {
     const predecessor = await stageRecords(client, "writer/unknown", [0, 1, 1], ["first"]);
     await predecessor.prepare();
