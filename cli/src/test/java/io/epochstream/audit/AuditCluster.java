@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -16,6 +17,7 @@ import io.epochstream.testkit.fault.FaultInjectingNode;
 import io.epochstream.testkit.fault.FaultInjector;
 import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +30,11 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Node processes without compression, and the faults that the audit applies to them. */
+/**
+ * Node processes, and the faults that the audit applies to them. Compression would hide payloads
+ * from {@link #searchDisks}, so it is off unless the system property {@code audit.compression} is
+ * true.
+ */
 final class AuditCluster implements AutoCloseable {
   /** Matches the payloads that no node may store. */
   static final Pattern REFUSED_PAYLOAD = Pattern.compile("refused-payload-[0-9a-f-]{36}");
@@ -39,7 +45,7 @@ final class AuditCluster implements AutoCloseable {
 
   AuditCluster(Path directory, int nodeCount, String... serverOptions) throws IOException {
     List<String> options = new ArrayList<>(List.of(serverOptions));
-    options.add("--compression=false");
+    options.add("--compression=" + Boolean.getBoolean("audit.compression"));
     cluster =
         LocalCluster.start(
             LocalClusterSettings.of(directory)
@@ -47,7 +53,7 @@ final class AuditCluster implements AutoCloseable {
                 .withTopology(nodeCount, nodeCount, nodeCount)
                 .withOptions(List.of("-Xmx384m", "-XX:TieredStopAtLevel=1"), options));
     injector = new FaultInjector(cluster);
-    api = new HttpApi(cluster.getUrls());
+    api = new HttpApi(Lists.transform(cluster.getNodes(), NodeProcess::getUrl));
   }
 
   /** Returns a unique payload that matches {@link #REFUSED_PAYLOAD}. */
@@ -61,6 +67,18 @@ final class AuditCluster implements AutoCloseable {
 
   List<NodeProcess> getNodes() {
     return cluster.getNodes();
+  }
+
+  List<URI> getUrls() {
+    return cluster.getUrls();
+  }
+
+  FaultInjector getInjector() {
+    return injector;
+  }
+
+  NodeProcess addNode(String machine) throws IOException {
+    return cluster.addNode(machine);
   }
 
   /** Returns a client for an attempt of the default producer in run 0 that starts now. */

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.math.Quantiles;
 import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.server.usage.ProcessUsage;
@@ -21,9 +23,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -204,12 +206,23 @@ class BoundedMemoryTest {
         api.send(HttpApi.TIMEOUT, "POST", "/v1/attempts/batch", body)
             .requireSuccess()
             .getField("results");
-    Map<Long, Integer> indexesByOffset = new TreeMap<>();
-    for (int i = 0; i < indexes.size(); i++) {
-      if (results.get(4 * i + 3).has("offset")) {
-        indexesByOffset.put(results.get(4 * i + 3).get("offset").asLong(), indexes.get(i));
+    Multimap<Long, Integer> indexesByOffset = TreeMultimap.create();
+    // Keyed by stream and producer, over the attempts that follow the current one in the request.
+    Map<List<String>, Long> nextOffsets = new HashMap<>();
+    for (int i = indexes.size() - 1; i >= 0; i--) {
+      Attempt attempt = attempts.apply(indexes.get(i));
+      List<String> producer = List.of(attempt.stream(), attempt.producer());
+      JsonNode open = results.get(4 * i);
+      JsonNode commit = results.get(4 * i + 3);
+      if (commit.has("offset")) {
+        long offset = commit.get("offset").asLong();
+        assertThat(offset).isLessThan(nextOffsets.getOrDefault(producer, Long.MAX_VALUE));
+        nextOffsets.put(producer, offset);
+        indexesByOffset.put(offset, indexes.get(i));
+      } else if (open.path("code").asText().equals("FENCED")) {
+        assertThat(nextOffsets).as("a successor of %s", attempt).containsKey(producer);
       } else {
-        assertThat(results.get(4 * i).path("code").asText()).isIn("OVERLOADED", "FENCED");
+        assertThat(open.path("code").asText()).isEqualTo("OVERLOADED");
       }
     }
     return List.copyOf(indexesByOffset.values());

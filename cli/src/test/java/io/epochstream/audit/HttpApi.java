@@ -1,5 +1,6 @@
 package io.epochstream.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.cache.Cache;
@@ -7,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -112,6 +114,24 @@ final class HttpApi {
 
   List<String> readRecords(String stream) {
     return readRecords(stream, "-1");
+  }
+
+  /** Returns the writers of the attempts that {@code query} lists under {@code streamPrefix}. */
+  List<String> listWriters(String query, String streamPrefix) {
+    List<String> writers = new ArrayList<>();
+    String path = "/v1/attempts?" + query;
+    Reply page = get(path).requireSuccess();
+    while (true) {
+      page.getField("attempts")
+          .valueStream()
+          .filter(attempt -> attempt.path("stream").asText().startsWith(streamPrefix))
+          .forEach(attempt -> writers.add(attempt.path("writer").asText()));
+      if (page.getField("nextCursor").isNull()) {
+        return writers;
+      }
+      String cursor = URLEncoder.encode(page.getField("nextCursor").asText(), UTF_8);
+      page = get(path + "&cursor=" + cursor).requireSuccess();
+    }
   }
 
   Reply describeStream(String stream) {

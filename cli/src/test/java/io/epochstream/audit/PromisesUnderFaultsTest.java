@@ -1,7 +1,6 @@
 package io.epochstream.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
@@ -12,9 +11,7 @@ import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,7 +42,10 @@ class PromisesUnderFaultsTest {
     try (AuditCluster cluster =
         new AuditCluster(directory, REPLICA_COUNT, "--checkpoint-bytes=65536")) {
       for (int index = 0; index < STREAM_COUNT; index++) {
-        loads.add(new StreamLoad(cluster.getApi(), "audit/" + index));
+        StreamLoad load = new StreamLoad(cluster.getApi(), "audit/" + index);
+        load.startHttpWorkflow("workflow");
+        load.startHttpWorkflow("child");
+        loads.add(load);
       }
       awaitProgress();
 
@@ -73,7 +73,7 @@ class PromisesUnderFaultsTest {
       cluster.startDeadNodes();
       awaitProgress();
 
-      checkTranscripts(cluster.getApi());
+      checkTranscripts();
       // A deposed leader may log a write that it can never commit. No majority may hold one.
       assertThat(cluster.searchDisks(AuditCluster.REFUSED_PAYLOAD).entrySet())
           .filteredOn(payload -> payload.getCount() > MINORITY_SIZE)
@@ -109,19 +109,15 @@ class PromisesUnderFaultsTest {
     nodes.forEach(LocalCluster::waitUntilReady);
   }
 
-  private void checkTranscripts(HttpApi api) throws Exception {
+  private void checkTranscripts() throws Exception {
     for (StreamLoad load : loads) {
       load.endStream();
     }
     Multiset<String> results = HashMultiset.create();
     int recordCount = 0;
     for (StreamLoad load : loads) {
-      List<String> records = api.readRecords(load.getStream());
-      assertThat(TranscriptChecker.findViolations(load.getTranscript(), records))
-          .as("violations in %s", load.getStream())
-          .isEmpty();
       load.getTranscript().exchanges.forEach(exchange -> results.add(exchange.result()));
-      recordCount += records.size();
+      recordCount += load.checkTranscript();
     }
     System.out.printf("Checked %d committed records and the replies %s%n", recordCount, results);
     assertThat(results.elementSet())
@@ -141,17 +137,7 @@ class PromisesUnderFaultsTest {
         .toList();
   }
 
-  /** Waits until every stream has completed {@link #TASKS_PER_PHASE} more tasks. */
   private void awaitProgress() throws Exception {
-    Map<StreamLoad, Integer> expectedCounts = new LinkedHashMap<>();
-    for (StreamLoad load : loads) {
-      expectedCounts.put(load, load.getCompletedCount() + TASKS_PER_PHASE);
-    }
-    expectedCounts.forEach(
-        (load, expectedCount) ->
-            await("progress of " + load.getStream())
-                .atMost(HttpApi.TIMEOUT)
-                .pollDelay(Duration.ZERO)
-                .until(load::getCompletedCount, count -> count >= expectedCount));
+    StreamLoad.awaitProgress(loads, TASKS_PER_PHASE);
   }
 }

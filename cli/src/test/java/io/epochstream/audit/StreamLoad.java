@@ -1,22 +1,32 @@
 package io.epochstream.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.epochstream.client.tail.TailView;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Two producers and one live reader per view on one stream. */
+/** The producers and live readers of one stream. It starts with one HTTP reader per view. */
 final class StreamLoad implements AutoCloseable {
+  static final String JAVA_PRODUCER_PREFIX = "java-";
+
   private final HttpApi api;
   private final String stream;
   private final Transcript transcript = new Transcript();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> workflows = new ArrayList<>();
   private final List<EventReader> readers;
+  private final List<Future<List<Event>>> javaReaders = new ArrayList<>();
   private final AtomicBoolean isStopped = new AtomicBoolean();
 
   StreamLoad(HttpApi api, String stream) {
@@ -26,10 +36,39 @@ final class StreamLoad implements AutoCloseable {
         List.of(
             EventReader.start(api, stream, "committed"),
             EventReader.start(api, stream, "provisional"));
-    for (String producer : List.of("workflow", "child")) {
-      Workflow workflow = new Workflow(api, transcript, stream, producer);
-      workflows.add(executor.submit(() -> workflow.runUntil(isStopped::get)));
+  }
+
+  void startHttpWorkflow(String producer) {
+    Workflow workflow = new Workflow(api, transcript, stream, producer);
+    workflows.add(executor.submit(() -> workflow.runUntil(isStopped::get)));
+  }
+
+  /** Starts two producers, and one reader per view. */
+  void startJavaClients(JavaWorkers workers) {
+    for (String name : List.of("parent", "child")) {
+      JavaWorkflow workflow =
+          new JavaWorkflow(workers, api, transcript, stream, JAVA_PRODUCER_PREFIX + name);
+      workflows.add(executor.submit(() -> workflow.runUntil(isStopped::get, executor)));
     }
+    Random random = new Random(stream.hashCode());
+    for (TailView view : TailView.values()) {
+      javaReaders.add(
+          executor.submit(() -> JavaReader.readEvents(workers.chooseClient(random), stream, view)));
+    }
+  }
+
+  /** Waits until each of {@code loads} has completed {@code taskCount} more tasks. */
+  static void awaitProgress(List<StreamLoad> loads, int taskCount) throws Exception {
+    Map<StreamLoad, Integer> expectedCounts = new LinkedHashMap<>();
+    for (StreamLoad load : loads) {
+      expectedCounts.put(load, load.getCompletedCount() + taskCount);
+    }
+    expectedCounts.forEach(
+        (load, expectedCount) ->
+            await("progress of " + load.getStream())
+                .atMost(HttpApi.TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .until(load::getCompletedCount, count -> count >= expectedCount));
   }
 
   String getStream() {
@@ -68,6 +107,18 @@ final class StreamLoad implements AutoCloseable {
           .isEqualTo(204);
       transcript.readerEvents.add(reader.getEvents());
     }
+    for (Future<List<Event>> reader : javaReaders) {
+      transcript.readerEvents.add(reader.get(HttpApi.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+    }
+  }
+
+  /** Reads the ended stream, checks the transcript against it, and returns its record count. */
+  int checkTranscript() {
+    List<String> records = Transcript.abbreviateRecords(api.readRecords(stream));
+    assertThat(TranscriptChecker.findViolations(transcript, records))
+        .as("violations in %s", stream)
+        .isEmpty();
+    return records.size();
   }
 
   @Override

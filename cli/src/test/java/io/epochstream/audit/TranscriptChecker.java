@@ -7,14 +7,17 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
- * Checks the transcript of one ended stream against each promise. It requires that payloads are
- * unique, and that each producer runs one task at a time.
+ * Checks the transcript of one ended stream against each promise. It requires that payloads and
+ * writer ids are unique.
  */
 final class TranscriptChecker {
   enum Promise {
@@ -23,8 +26,10 @@ final class TranscriptChecker {
     ONLY_COMPLETED,
     SUPERSEDED_REFUSED,
     PRODUCER_ORDER,
+    CAUSAL_ORDER,
     IDENTICAL_SEQUENCE,
     CURRENT_READS,
+    CURRENT_LISTINGS,
     WITHDRAWAL_FIRST,
     CLOSED_REFUSES,
     END_MARKER
@@ -33,6 +38,7 @@ final class TranscriptChecker {
   private final Transcript transcript;
   private final List<String> finalRecords;
   private final Map<Attempt, List<String>> acknowledgedRecords = new HashMap<>();
+  private final Map<Attempt, JsonNode> concurrentTasks = new HashMap<>();
   private final Map<Promise, String> violations = new EnumMap<>(Promise.class);
 
   private TranscriptChecker(Transcript transcript, List<String> finalRecords) {
@@ -45,7 +51,9 @@ final class TranscriptChecker {
     TranscriptChecker checker = new TranscriptChecker(transcript, finalRecords);
     checker.checkAppends();
     checker.checkContent();
+    checker.checkOrder();
     checker.checkCommits();
+    transcript.listings.forEach(checker::checkListing);
     transcript.reads.forEach(checker::checkRead);
     transcript.readerEvents.forEach(checker::checkReader);
     return checker.violations;
@@ -53,6 +61,8 @@ final class TranscriptChecker {
 
   private void checkAppends() {
     List<Transcript.Exchange> opens = getAcknowledged("open");
+    opens.forEach(
+        open -> concurrentTasks.put(open.attempt(), open.request().path("concurrentTasks")));
     for (Transcript.Exchange append : getAcknowledged("append")) {
       Attempt attempt = append.attempt();
       List<String> records = acknowledgedRecords.computeIfAbsent(attempt, key -> new ArrayList<>());
@@ -67,33 +77,68 @@ final class TranscriptChecker {
                     open ->
                         open.repliedNanos() < append.sentNanos()
                             && open.attempt().producer().equals(attempt.producer())
-                            && Attempt.EPOCH_ORDER.compare(open.attempt(), attempt) > 0);
+                            && Attempt.EPOCH_ORDER.compare(open.attempt(), attempt) > 0
+                            && !namesAsConcurrent(open.attempt(), attempt));
         checkPromise(Promise.SUPERSEDED_REFUSED, !isSuperseded, append);
         checkPromise(Promise.CLOSED_REFUSES, append.sentNanos() < transcript.closedNanos, append);
       }
     }
   }
 
+  private boolean namesAsConcurrent(Attempt attempt, Attempt other) {
+    JsonNode tasks = concurrentTasks.get(attempt);
+    return attempt.run() == other.run()
+        && tasks != null
+        && tasks.valueStream().anyMatch(task -> task.asInt() == other.task());
+  }
+
   private void checkContent() {
     Multiset<String> unmatchedRecords = HashMultiset.create(finalRecords);
-    Map<String, Integer> offsets = new HashMap<>();
-    for (int offset = 0; offset < finalRecords.size(); offset++) {
-      offsets.put(finalRecords.get(offset), offset);
-    }
-    Map<String, Integer> lastOffsetByProducer = new HashMap<>();
     for (Attempt attempt : transcript.completedAttempts) {
       for (String record : getRecords(attempt)) {
         int copyCount = unmatchedRecords.setCount(record, 0);
         checkPromise(Promise.EXACTLY_ONCE, copyCount == 1, copyCount + " copies of " + record);
-        Integer offset = offsets.get(record);
-        if (offset != null) {
-          Integer lastOffset = lastOffsetByProducer.put(attempt.producer(), offset);
-          checkPromise(Promise.PRODUCER_ORDER, lastOffset == null || lastOffset < offset, record);
-        }
       }
     }
     checkPromise(
         Promise.ONLY_COMPLETED, unmatchedRecords.isEmpty(), Iterables.limit(unmatchedRecords, 3));
+  }
+
+  private void checkOrder() {
+    Map<String, Integer> offsets = new HashMap<>();
+    for (int offset = 0; offset < finalRecords.size(); offset++) {
+      offsets.put(finalRecords.get(offset), offset);
+    }
+    Map<Attempt, Integer> lastOffsets = new HashMap<>();
+    Map<Integer, Attempt> attemptsByOffset = new TreeMap<>();
+    for (Attempt attempt : transcript.completedAttempts) {
+      for (String record : getRecords(attempt)) {
+        Integer offset = offsets.get(record);
+        if (offset != null) {
+          Integer lastOffset = lastOffsets.put(attempt, offset);
+          checkPromise(
+              Promise.PRODUCER_ORDER, lastOffset == null || lastOffset + 1 == offset, record);
+          attemptsByOffset.put(offset, attempt);
+        }
+      }
+    }
+    Map<String, Attempt> highestByProducer = new HashMap<>();
+    attemptsByOffset.forEach(
+        (offset, attempt) -> {
+          Attempt highest =
+              highestByProducer.merge(
+                  attempt.producer(), attempt, BinaryOperator.maxBy(Attempt.EPOCH_ORDER));
+          checkPromise(
+              Promise.PRODUCER_ORDER,
+              highest.equals(attempt) || namesAsConcurrent(highest, attempt),
+              attempt);
+          for (Attempt predecessor : transcript.predecessors.getOrDefault(attempt, List.of())) {
+            checkPromise(
+                Promise.CAUSAL_ORDER,
+                lastOffsets.getOrDefault(predecessor, -1) < offset,
+                List.of(predecessor, attempt));
+          }
+        });
   }
 
   private void checkCommits() {
@@ -112,7 +157,21 @@ final class TranscriptChecker {
                 || read.offset() + read.records().size() >= offset + recordCount,
             read);
       }
+      for (Transcript.Listing listing : transcript.listings) {
+        checkPromise(
+            Promise.CURRENT_LISTINGS,
+            listing.sentNanos() < commit.repliedNanos()
+                || !listing.writers().contains(commit.attempt().writer()),
+            listing);
+      }
     }
+  }
+
+  private void checkListing(Transcript.Listing listing) {
+    checkPromise(
+        Promise.CURRENT_LISTINGS,
+        Collections.frequency(listing.writers(), listing.undecidedAttempt().writer()) == 1,
+        listing);
   }
 
   private void checkRead(Transcript.Read read) {

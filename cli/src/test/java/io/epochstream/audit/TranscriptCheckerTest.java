@@ -91,6 +91,43 @@ class TranscriptCheckerTest {
     assertOnlyBroken(Promise.WITHDRAWAL_FIRST);
   }
 
+  @Test
+  void detectsAListingWithoutAPreparedAttempt() {
+    transcript.listings.add(new Transcript.Listing(COMPLETED, 0, List.of()));
+    assertOnlyBroken(Promise.CURRENT_LISTINGS);
+  }
+
+  @Test
+  void detectsAListingWithACommittedAttempt() {
+    transcript.listings.add(
+        new Transcript.Listing(COMPLETED, nowNanos, List.of(COMPLETED.writer())));
+    assertOnlyBroken(Promise.CURRENT_LISTINGS);
+  }
+
+  @Test
+  void acceptsALateLowerTaskOnlyIfItIsConcurrent() {
+    addCompletedAttempt(new Attempt("stream", "workflow", 0, 0, 1, "lower"), "c");
+    assertThat(findBrokenPromises("a", "b", "c"))
+        .contains(Promise.PRODUCER_ORDER, Promise.SUPERSEDED_REFUSED);
+    addExchange(COMPLETED, "open", Map.of("concurrentTasks", List.of(0)), Map.of());
+    assertThat(findBrokenPromises("a", "b", "c"))
+        .doesNotContain(Promise.PRODUCER_ORDER, Promise.SUPERSEDED_REFUSED);
+  }
+
+  @Test
+  void detectsAnAttemptAheadOfItsPredecessorInAnotherProducer() {
+    Attempt child = new Attempt("stream", "child", 0, 1, 1, "child");
+    addCompletedAttempt(child, "c");
+    transcript.predecessors.put(COMPLETED, List.of(child));
+    assertThat(findBrokenPromises("a", "b", "c")).contains(Promise.CAUSAL_ORDER);
+    assertThat(findBrokenPromises("c", "a", "b")).doesNotContain(Promise.CAUSAL_ORDER);
+  }
+
+  private void addCompletedAttempt(Attempt attempt, String record) {
+    addAppend(attempt, 0, record);
+    transcript.completedAttempts.add(attempt);
+  }
+
   private void assertOnlyBroken(Promise promise) {
     assertThat(findBrokenPromises("a", "b")).containsExactly(promise);
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,8 @@ final class Workflow {
   }
 
   private AttemptClient startAttempt(int number) {
-    Attempt attempt = new Attempt(stream, producer, run, task, number, "original");
+    Attempt attempt =
+        new Attempt(stream, producer, run, task, number, UUID.randomUUID().toString());
     AttemptClient client = new AttemptClient(api, transcript, attempt);
     client.open().requireSuccess();
     List<String> records = new ArrayList<>();
@@ -145,7 +147,9 @@ final class Workflow {
   private void readFrom(int offset) {
     String token = api.createOffsetToken(stream, offset);
     long sentNanos = System.nanoTime();
-    transcript.reads.add(new Transcript.Read(offset, api.readRecords(stream, token), sentNanos));
+    transcript.reads.add(
+        new Transcript.Read(
+            offset, Transcript.abbreviateRecords(api.readRecords(stream, token)), sentNanos));
   }
 
   private List<String> getRecords(AttemptClient client) {

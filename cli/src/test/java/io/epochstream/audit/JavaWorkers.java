@@ -1,0 +1,44 @@
+package io.epochstream.audit;
+
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.Outcome;
+import io.epochstream.client.ResolverOptions;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Java clients that share an engine's outcomes. One of them runs a resolver. Thread-safe. */
+final class JavaWorkers implements AutoCloseable {
+  /** Enough that each client stays below the append rate at which it stops using a relay. */
+  private static final int CLIENT_COUNT = 6;
+
+  private final Map<String, Outcome> outcomesByWriter = new ConcurrentHashMap<>();
+  private final List<EpochStreamClient> clients = new ArrayList<>();
+
+  JavaWorkers(List<URI> urls) {
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      EpochStreamClient.Builder builder = EpochStreamClient.builder();
+      urls.forEach(builder::url);
+      builder.outcomeSource(
+          attempt -> outcomesByWriter.getOrDefault(attempt.id().writer(), Outcome.RUNNING));
+      clients.add(builder.build());
+    }
+    clients.get(0).startResolver(ResolverOptions.DEFAULT);
+  }
+
+  EpochStreamClient chooseClient(Random random) {
+    return clients.get(random.nextInt(clients.size()));
+  }
+
+  void recordOutcome(Attempt attempt, Outcome outcome) {
+    outcomesByWriter.put(attempt.writer(), outcome);
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(EpochStreamClient::close);
+  }
+}
