@@ -48,10 +48,9 @@ public final class CachePrefetcher {
         states.addStream(handle.getView());
       }
     }
-    checksum += loadStreams(pinnedStreams) + loadNames() + loadStreamState();
+    checksum += loadNames() + loadStreamState();
     appendHandles.clear();
     otherHandles.clear();
-    pinnedStreams.clear();
   }
 
   void addRequest(StreamCache cache, Request request, long hash, @Nullable AttemptHandle handle) {
@@ -81,6 +80,7 @@ public final class CachePrefetcher {
               : null;
       if (active != null && operation.isAppend() && active.isAttached()) {
         states.addAppend(active.streamState, active.getAttempt());
+        addIfPresent(pinnedStreams, operation.pinnedStream);
       } else if (active != null) {
         streams.add(active.stream);
       }
@@ -153,7 +153,8 @@ public final class CachePrefetcher {
   }
 
   private long loadStreamState() {
-    long sum = loadStreams(streams);
+    long sum = loadStreams(pinnedStreams) + loadStreams(streams);
+    pinnedStreams.clear();
     for (CachedStream stream : streams) {
       sum += stream.openChanges == null ? 0 : readReference(stream.openChanges.commits);
     }

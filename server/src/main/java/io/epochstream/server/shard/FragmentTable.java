@@ -105,6 +105,9 @@ final class FragmentTable {
     private final long[][] pages;
     private final int lastFragment;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetch.
+    private int checksum;
+
     Chain(FragmentTable table, int lastFragment, int sizeBytes, int recordCount) {
       super(sizeBytes, recordCount);
       slabs = table.slabs;
@@ -114,14 +117,37 @@ final class FragmentTable {
 
     @Override
     public void copyTo(byte[] target, int targetOffset) {
+      prefetchFragments();
       int targetEnd = targetOffset + getSizeBytes();
-      for (int fragment = lastFragment; fragment != NO_FRAGMENT; ) {
-        long start = fragment == 0 ? 0 : getFragment(fragment - 1) & POSITION_MASK;
-        int length = (int) ((getFragment(fragment) & POSITION_MASK) - start);
+      for (int fragment = lastFragment; fragment != NO_FRAGMENT; fragment = getPrevious(fragment)) {
+        long start = getEndPosition(fragment - 1);
+        int length = (int) (getEndPosition(fragment) - start);
         targetEnd -= length;
         copyBytes(start, target, targetEnd, length);
-        fragment -= (int) (getFragment(fragment) >>> POSITION_BITS);
       }
+    }
+
+    /** Overlaps the cache misses of the fragments, as {@link CachePrefetcher} does for streams. */
+    private void prefetchFragments() {
+      int sum = 0;
+      for (int fragment = lastFragment; fragment != NO_FRAGMENT; fragment = getPrevious(fragment)) {
+        long start = getEndPosition(fragment - 1);
+        long last = getEndPosition(fragment) - 1;
+        sum += getByte(start) + getByte((start + last) / 2) + getByte(last);
+      }
+      checksum = sum;
+    }
+
+    private byte getByte(long position) {
+      return slabs[(int) (position / SLAB_BYTES)][(int) (position % SLAB_BYTES)];
+    }
+
+    private long getEndPosition(int fragment) {
+      return fragment == NO_FRAGMENT ? 0 : getFragment(fragment) & POSITION_MASK;
+    }
+
+    private int getPrevious(int fragment) {
+      return fragment - (int) (getFragment(fragment) >>> POSITION_BITS);
     }
 
     private long getFragment(int fragment) {

@@ -8,7 +8,7 @@ import java.util.List;
  * otherwise copy every record, often twice. Owned by the shard loop.
  */
 final class SlabPool {
-  static final int SLAB_BYTES = 32 << 10;
+  static final int SLAB_BYTES = 128 << 10;
 
   /** Slabs that stay free for this many ticks, several write intervals, go to the collector. */
   private static final int TRIM_INTERVAL_TICKS = 200;
