@@ -9,8 +9,8 @@ import java.util.Arrays;
 
 /**
  * The records that one write batch has staged, in the order of their arrival. A <em>fragment</em>
- * is the range of one append, and links to the previous fragment of its attempt. An append thus
- * writes only to consecutive addresses, and leaves no object for the collector.
+ * is the range of one append. An attempt lists its fragments in a chain of blocks, each of which
+ * starts with a link to the previous fragment. An append thus leaves no object for the collector.
  *
  * <p>Only the shard loop adds fragments. Any thread may gather them while the table is pinned. Its
  * creator holds the first pin.
@@ -18,12 +18,13 @@ import java.util.Arrays;
 final class FragmentTable {
   static final int NO_FRAGMENT = -1;
 
-  /** A fragment is one long: the distance to its predecessor, then its end position. */
+  /** A fragment is one long: its length, then its position. */
   private static final int POSITION_BITS = 36;
 
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
-  private static final int MAX_FRAGMENTS = 1 << (Long.SIZE - POSITION_BITS);
-  private static final int PAGE_FRAGMENTS = 512;
+  private static final int MAX_FRAGMENT_BYTES = (1 << (Long.SIZE - POSITION_BITS)) - 1;
+  private static final int BLOCK_SLOTS = 8;
+  private static final int PAGE_SLOTS = 2048;
 
   private final SlabPool pool;
   private final MemoryAccount memory;
@@ -31,7 +32,7 @@ final class FragmentTable {
   private int slabCount;
   private long sizeBytes;
   private long[][] pages = new long[4][];
-  private int fragmentCount;
+  private int slotCount;
   private int pinCount = 1;
 
   /** Charges {@code memory} for each added fragment. */
@@ -42,20 +43,20 @@ final class FragmentTable {
 
   /** Returns the new fragment, which follows {@code previous} or {@link #NO_FRAGMENT}. */
   int addFragment(RecordBatch records, int previous) {
-    appendBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes());
-    int fragment = fragmentCount++;
+    int length = records.getSizeBytes();
     checkState(
-        fragmentCount < MAX_FRAGMENTS && sizeBytes <= POSITION_MASK,
-        "a write batch has %s appends of %s bytes",
-        fragmentCount,
+        length <= MAX_FRAGMENT_BYTES && sizeBytes <= POSITION_MASK,
+        "cannot add %s bytes to a write batch of %s bytes",
+        length,
         sizeBytes);
-    if (fragment % PAGE_FRAGMENTS == 0) {
-      pages = setElement(pages, fragment / PAGE_FRAGMENTS, new long[PAGE_FRAGMENTS]);
+    int fragment = previous + 1;
+    if (fragment % BLOCK_SLOTS == 0) {
+      fragment = allocateBlock() + 1;
+      setSlot(fragment - 1, previous);
     }
-    long distance = (long) fragment - previous;
-    pages[fragment / PAGE_FRAGMENTS][fragment % PAGE_FRAGMENTS] =
-        (distance << POSITION_BITS) | sizeBytes;
-    memory.addBytes((long) Long.BYTES + records.getSizeBytes());
+    setSlot(fragment, ((long) length << POSITION_BITS) | sizeBytes);
+    appendBytes(records.getArray(), records.getArrayOffset(), length);
+    memory.addBytes(length);
     return fragment;
   }
 
@@ -76,6 +77,20 @@ final class FragmentTable {
         pool.releaseSlab(slabs[i]);
       }
     }
+  }
+
+  private int allocateBlock() {
+    int block = slotCount;
+    if (block % PAGE_SLOTS == 0) {
+      pages = setElement(pages, block / PAGE_SLOTS, new long[PAGE_SLOTS]);
+    }
+    slotCount = Math.addExact(block, BLOCK_SLOTS);
+    memory.addBytes((long) BLOCK_SLOTS * Long.BYTES);
+    return block;
+  }
+
+  private void setSlot(int slot, long value) {
+    pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS] = value;
   }
 
   private void appendBytes(byte[] source, int sourceOffset, int length) {
@@ -120,8 +135,8 @@ final class FragmentTable {
       prefetchFragments();
       int targetEnd = targetOffset + getSizeBytes();
       for (int fragment = lastFragment; fragment != NO_FRAGMENT; fragment = getPrevious(fragment)) {
-        long start = getEndPosition(fragment - 1);
-        int length = (int) (getEndPosition(fragment) - start);
+        long start = getSlot(fragment) & POSITION_MASK;
+        int length = getLength(fragment);
         targetEnd -= length;
         copyBytes(start, target, targetEnd, length);
       }
@@ -131,8 +146,8 @@ final class FragmentTable {
     private void prefetchFragments() {
       int sum = 0;
       for (int fragment = lastFragment; fragment != NO_FRAGMENT; fragment = getPrevious(fragment)) {
-        long start = getEndPosition(fragment - 1);
-        long last = getEndPosition(fragment) - 1;
+        long start = getSlot(fragment) & POSITION_MASK;
+        long last = start + getLength(fragment) - 1;
         sum += getByte(start) + getByte((start + last) / 2) + getByte(last);
       }
       checksum = sum;
@@ -142,16 +157,16 @@ final class FragmentTable {
       return slabs[(int) (position / SLAB_BYTES)][(int) (position % SLAB_BYTES)];
     }
 
-    private long getEndPosition(int fragment) {
-      return fragment == NO_FRAGMENT ? 0 : getFragment(fragment) & POSITION_MASK;
+    private int getLength(int fragment) {
+      return (int) (getSlot(fragment) >>> POSITION_BITS);
     }
 
     private int getPrevious(int fragment) {
-      return fragment - (int) (getFragment(fragment) >>> POSITION_BITS);
+      return fragment % BLOCK_SLOTS == 1 ? (int) getSlot(fragment - 1) : fragment - 1;
     }
 
-    private long getFragment(int fragment) {
-      return pages[fragment / PAGE_FRAGMENTS][fragment % PAGE_FRAGMENTS];
+    private long getSlot(int slot) {
+      return pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
     }
 
     private void copyBytes(long start, byte[] target, int targetOffset, int length) {

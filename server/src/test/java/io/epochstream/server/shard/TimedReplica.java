@@ -11,6 +11,8 @@ import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.MemoryKeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -154,7 +156,14 @@ final class TimedReplica implements EventLoop, ReplicaGroup, BlockingExecutor {
     public void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {}
 
     @Override
-    public void write(List<Mutation> mutations) {}
+    public void write(List<Mutation> mutations) {
+      ByteBuf value = Unpooled.buffer();
+      for (Mutation mutation : mutations) {
+        if (mutation instanceof Mutation.LazyPut put) {
+          put.encoder().accept(value.clear());
+        }
+      }
+    }
 
     @Override
     public void flush() {}
