@@ -12,7 +12,7 @@ the pauses longer. Such a pause also exceeds the peers' base failure timeout of 
 `saltgrove.toml --scale 0.1 --warmup 25 --duration 15` on six server CPUs of an otherwise idle VM, one run each, at
 32,600 appends/s. "Fixed" is `-Xms4g -Xmx4g -XX:+AlwaysPreTouch`.
 
-| Collector | Heap | [Linger](append-linger.md) | Cores | Commit p50 by window, ms | Commit p99, ms |
+| Collector | Heap | [Linger](group-commit-pacing.md) | Cores | Commit p50 by window, ms | Commit p99, ms |
 | --- | --- | --- | --- | --- | --- |
 | G1 | growing | no | 4.6 | 10, 7, 11 | 221 |
 | ZGC | growing | yes | 5.0 | 121, 176, 36 | 1,020 |

@@ -31,13 +31,28 @@ Entries of 16 KiB, three runs each, on a heavily loaded shared machine:
 | 4 | 68, 80, 36 | 77, 71, 88 |
 | 64 | 366, 413, 268 | 14, 13, 15 |
 
-There is no batching timer. An idle log syncs at once, and batches grow with the load.
+These runs had no batching timer. [Pacing](group-commit-pacing.md) came later.
 
-## Not tried
+## Direct writes into recycled files
 
-Overwriting recycled segments with `O_DIRECT` should shorten each sync, because no file size changes. Growing, buffered
-files were chosen because an idle node then occupies kilobytes, and many nodes share a machine. The salt already makes
-stale blocks in a recycled file harmless, but recovery would have to stop relying on the file size.
+The first version appended to buffered files. A C program timed a write and its `fdatasync`, 1,000 times for each cell,
+as the median time and the mean CPU in µs:
+
+| File | 16 KiB | 256 KiB |
+| --- | --- | --- |
+| Buffered, growing | 567, 244 | 796, 329 |
+| Direct, growing | 483, 205 | 618, 205 |
+| Direct, after `fallocate` | 438, 166 | 712, 235 |
+| Buffered, overwritten | 300, 123 | 425, 172 |
+| Direct, overwritten | 306, 116 | 373, 121 |
+
+Overwriting gains the most, and direct I/O adds to it for large blocks. `3eb7936` does both. Recovery can then no longer
+rely on the file size, and record checksums need the salt: otherwise a torn block could be completed by a valid record
+from the file's earlier use.
+
+An idle node still occupies kilobytes, because the first spare file is filled only when a segment is half full. The price
+is the first segment, in which each padded block extends the file: 0.68 to 1.17 ms for a 200-byte entry, against 0.53 to
+0.75 before. Recovery also reads from the disk now: 0.16 s for 50 MiB and 1.9 s for 507 MiB, on a shared machine.
 
 ## Evidence
 
