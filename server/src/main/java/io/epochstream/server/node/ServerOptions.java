@@ -46,7 +46,7 @@ public final class ServerOptions {
   String zone = "";
 
   @Option(names = "--io-threads", description = "Event loops for client and HTTP connections.")
-  int ioThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() * 3 / 4));
+  int ioThreadCount = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
 
   @Option(names = "--stream-memory-bytes", description = "Heap budget for active streams.")
   long streamMemoryBytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
