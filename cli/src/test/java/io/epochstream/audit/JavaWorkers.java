@@ -21,6 +21,8 @@ final class JavaWorkers implements AutoCloseable {
   JavaWorkers(List<URI> urls) {
     for (int index = 0; index < CLIENT_COUNT; index++) {
       EpochStreamClient.Builder builder = EpochStreamClient.builder();
+      // Below the node count, so that a new or restarted leader is reached through a relay.
+      builder.softConnectionLimit(1 + index / 2);
       urls.forEach(builder::url);
       builder.outcomeSource(
           attempt -> outcomesByWriter.getOrDefault(attempt.id().writer(), Outcome.RUNNING));

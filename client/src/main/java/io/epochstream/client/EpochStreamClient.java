@@ -195,6 +195,15 @@ public final class EpochStreamClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Sets the number of connections from which attempts may go through a relay node. The default
+     * is 16.
+     */
+    public Builder softConnectionLimit(int connectionCount) {
+      options = options.withSoftConnectionLimit(connectionCount);
+      return this;
+    }
+
     /** Bounds the unacknowledged records of all attempts. The default is 32 MiB. */
     public Builder maxBufferBytes(long maxBufferBytes) {
       checkArgument(

@@ -5,8 +5,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the <em>relay</em>: one node that forwards a channel's appends to all leaders. A worker
- * with few appends for each leader then fills one packet instead of sending several.
+ * Chooses the <em>relay</em>: one node that forwards attempts to the leaders beyond a channel's
+ * connection limit. In a large cluster, a worker would otherwise connect to a new leader for almost
+ * every attempt. See journal/worker-connections.md.
  *
  * <p>The relay is only an optimization. Whatever it does not acknowledge is resent to the leader.
  */
@@ -14,13 +15,14 @@ final class RelaySelector {
   /** How long a relay may take, which includes following a change of leader. */
   static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** Above this rate, forwarding costs the nodes more than the packets that it saves. */
+  /** Above this rate, a client uses its connections enough to justify them. */
   private static final int MAX_APPENDS_PER_WINDOW = 500;
 
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * With less linger, the cluster is not short of CPU. This also keeps a relay from using a relay.
+   * With less linger, the nodes have few active clients. This also keeps a relay from using a
+   * relay.
    */
   private static final long MIN_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 

@@ -21,10 +21,9 @@ import org.jspecify.annotations.Nullable;
  * sending, collects the outstanding responses, and resends in order everything that did not
  * succeed. That is safe because a refused request stores nothing.
  *
- * <p>Appends may go through the {@link RelaySelector relay}, and so may the other attempt commands
- * if that saves a connection. Any other command, and any failure, moves the pipeline to the leader,
- * where the unanswered requests are resent. All of them are idempotent, so the copies at the relay
- * are harmless.
+ * <p>Attempt commands go through the {@link RelaySelector relay} if that saves a connection. Any
+ * other command, and any failure, moves the pipeline to the leader, where the unanswered requests
+ * are resent. All of them are idempotent, so the copies at the relay are harmless.
  */
 final class RequestPipeline {
   /** How long a deposed leader may take to answer a request that cannot be resent. */
@@ -120,11 +119,9 @@ final class RequestPipeline {
 
   private void chooseTarget(Request first) {
     NodeConnection relay = mayRelay(first) ? tracker.relays.findRelay() : null;
-    if (relay == null || !tracker.topology.exceedsConnectionLimit(hash)) {
-      // With a relay, this keeps the connection ready for the prepare.
+    if (relay == null) {
       target = tracker.topology.findLeaderConnection(hash);
-    }
-    if (relay != null && relay != target) {
+    } else {
       target = relay;
       relayed = true;
       relay.markUsed();
@@ -132,9 +129,8 @@ final class RequestPipeline {
   }
 
   private boolean mayRelay(Request request) {
-    return request instanceof Command.Append
-        || (request instanceof Command.AttemptCommand
-            && tracker.topology.exceedsConnectionLimit(hash));
+    return request instanceof Command.AttemptCommand
+        && tracker.topology.exceedsConnectionLimit(hash);
   }
 
   private void leaveRelay() {

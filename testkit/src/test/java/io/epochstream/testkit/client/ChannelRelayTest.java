@@ -24,37 +24,32 @@ class ChannelRelayTest extends ChannelFixture {
 
   @BeforeEach
   void chooseRelay() {
-    cluster.electLeader(0, 0, 1, 2);
+    client = cluster.createClient(ChannelOptions.DEFAULT.withSoftConnectionLimit(1));
     cluster.nodes.forEach(node -> node.sessions.setTargetFrameRate(0));
     openAttempt();
     appendRecords(30);
+    // Node 2 or 3 may have been the seed.
+    cluster.network.resetConnections("node2", 1);
+    cluster.network.resetConnections("node3", 1);
     cluster.electLeader(1, 0, 1, 2);
+    cluster.runForMillis(5);
     appendRecords(3);
     responses.clear();
-  }
-
-  @Test
-  void appendsReachTheLeaderThroughTheRelay() {
-    cluster.network.getLink("client", "node2").setConditions(1, 0);
-    appendRecords(3);
-    assertThat(responses).hasSize(3).endsWith(new Response.Appended(sequence));
   }
 
   @Test
   void atTheConnectionLimitAWholeAttemptGoesThroughTheRelay() {
-    client.close();
-    client = cluster.createClient(ChannelOptions.DEFAULT.withSoftConnectionLimit(1));
-    chooseRelay();
-    // Node 2 may have been the seed.
-    cluster.network.resetConnections("node2", 1);
-    appendRecords(5);
-    responses.clear();
     cluster.network.getLink("client", "node2").setConditions(1, 0);
+    appendRecords(1);
 
     sendRequests(OPEN, new Command.Prepare(ATTEMPT, sequence, false), new Command.Commit(ATTEMPT));
     cluster.runForMillis(3);
     assertThat(responses)
-        .containsExactly(OPENED, new Response.Done(), new Response.Committed(0, 0));
+        .containsExactly(
+            new Response.Appended(sequence),
+            OPENED,
+            new Response.Done(),
+            new Response.Committed(0, 0));
   }
 
   @Test
@@ -78,11 +73,11 @@ class ChannelRelayTest extends ChannelFixture {
 
   @ParameterizedTest
   @EnumSource
-  void prepareDoesNotWaitForAFailedRelay(RelayFault fault) {
+  void prepareBypassesAFailedRelayWithinItsTimeout(RelayFault fault) {
     injectFault(fault);
     appendRecords(2);
     sendRequests(new Command.Prepare(ATTEMPT, sequence, false));
-    cluster.runForMillis(2);
+    cluster.runForMillis(280);
     assertThat(responses).hasSize(3).endsWith(new Response.Done());
   }
 
