@@ -2,6 +2,7 @@ package io.epochstream.controller.placement;
 
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.StreamHash;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +28,12 @@ final class Splitter {
 
   /** A shard that is lighter than this share of the mean leader load does not split for balance. */
   private static final double MIN_BALANCING_SPLIT_SHARE = 0.2;
+
+  /**
+   * A large range that is this many times narrower than the mean holds a few large streams, and its
+   * splits only leave empty shards.
+   */
+  private static final int MAX_NARROWING_FACTOR = 16;
 
   private final Placement placement;
   private final ClusterMap map;
@@ -110,7 +117,10 @@ final class Splitter {
       return;
     }
     if (cause == SplitCause.STORED_BYTES) {
-      splitShard(shard, Math.max(1, shard.weight / 2));
+      long meanWidth = StreamHash.END / placement.shardsByDescendingWeight.size();
+      if (MAX_NARROWING_FACTOR * (shard.endHash - shard.startHash) >= meanWidth) {
+        splitShard(shard, Math.max(1, shard.weight / 2));
+      }
     } else if (nodeCount > placement.replicationFactor
         && shard.weight < MAX_WEIGHT_FACTOR * (shard.endHash - shard.startHash)) {
       // Each half keeps the whole weight, which makes the balancers move other load away.

@@ -151,16 +151,17 @@ final class PlannerTest {
     assertThat(planner.collectChanges()).isEmpty();
   }
 
-  @Test
-  void hotShardSplitsALimitedNumberOfTimes() {
+  @ParameterizedTest
+  @CsvSource({"REQUEST_RATE,4", "STORED_BYTES,32"})
+  void shardWithOneDominantStreamSplitsALimitedNumberOfTimes(
+      SplitCause cause, int expectedDivisor) {
     PlannerFixture cluster = new PlannerFixture(12, 1, 1);
     for (int i = 0; i < 10; i++) {
-      cluster.planner.requestSplit(
-          1, requireNonNull(cluster.map.findPlan(1)).endHash(), SplitCause.REQUEST_RATE);
+      cluster.planner.requestSplit(1, requireNonNull(cluster.map.findPlan(1)).endHash(), cause);
       cluster.runForSeconds(5);
     }
     assertThat(requireNonNull(cluster.map.findPlan(1)).endHash())
-        .isEqualTo(StreamHash.END / 24 / 4);
+        .isEqualTo(StreamHash.END / 24 / expectedDivisor);
     cluster.checkRules();
   }
 }
