@@ -33,5 +33,24 @@ Half of the seeds add, drain and remove nodes under all faults, with repair dela
   descendant (2 of 3,000 seeds). The overlap check stopped the node. Founding now skips such shards.
 - An address that was removed and joined again had two ids, and an old disk brought back the retired one. Addresses now
   keep their id, which the recovery rule makes safe.
+- A power loss erased a new child's descriptor from every map. Voters that then received the parent as a snapshot never
+  started the child, so it had no majority and no leader to publish the descriptor. Any replica of a child now
+  publishes a missing one.
+- A new node became a learner of every group before it had received its id, and a power loss erased its address. All
+  groups then waited for it, including the controller that would have given it the id. A leader now pings the node and
+  saves its address first.
 
-The pause of a split has not been measured on a large shard.
+## The pause
+
+Three four-core machines held one shard with a million streams, which took 6,000 appends/s of 2 KB and split at 700 MB.
+Sixteen HTTP clients each appended to a stream every 10 ms, with a median latency of 9 ms.
+
+| Commit | First split | Splits of the halves | Measure |
+| --- | --- | --- | --- |
+| `2fa035f` | 668 ms | Under 120 ms | Commit visibility p99 in the split's 5 s window |
+| `ff5fe6a` | 198 ms | 71 and 126 ms | The slowest of those HTTP appends. The worst window's p99 was 181 ms |
+
+The child's election took 17 to 49 ms of that. On one-core machines with three nodes, the time from the first replica's
+split until the child had a leader was 154 ms at the median and 400 ms at p90, with a maximum of 3 s in 291 splits. Most
+of those nodes ran the code for the first time, which is the likely cause; it was not profiled. Splits for balance now
+wait until the node's moves have finished.

@@ -1,0 +1,83 @@
+# Scale-out
+
+## Problem
+
+The design is meant for 1,000 machines, but had run on three. The simulation of 1,000 had not finished in 20 minutes.
+[Operations](../docs/operations.md#scale) describes the machines and the current figures.
+
+## What grew faster than the cluster
+
+The guess was the controller. A profile of the simulation at 200 machines showed otherwise.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The simulation compared the contents of all maps every 10 virtual ms | 58% of the profile | Compare them once the cheap conditions hold |
+| Whole routing tables on every connection | About 7% | [Routes by region](metadata-distribution.md#routes-for-clients) |
+| The resolver's sweep paused for a full page after each shard | The first complete run ended with a missing end marker: a sweep of 6,600 shards took 11 minutes | A shard's last page costs only its items, and a pass walks ranges concurrently |
+
+The last one was a defect of the product that no smaller run had shown. The simulation's memory still grows with the
+square of the node count, because one process holds every node's map. The controller's planning steps are linear.
+
+## Throughput
+
+Rates are appends/s per machine. A cell is the highest worst-window p99 of any generator, in ms, and the limit is 500.
+The clusters ran side by side, and each kept its data from row to row. The generators started within seconds of each
+other, and their histograms were not merged.
+
+| Commit, in the order run | Rate | 6 | 12 | 24 | 48 | 72 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2fa035f`, 4 workers per generator | 40,000 | 8,651 | | 3,228 | | |
+| | 70,000 | 10,940 | | 11,470 | | |
+| | 40,000 on 6, 28,000 on 24 | 1,450 | | 266 | | |
+| `ff5fe6a`, 3 workers, cold JVMs | 40,000 | 1,458 | 1,876 | 2,408 | 3,260 | |
+| | 50,000 | 268 | 170 | 179 | 4 generators missed the start | |
+| | 85,000, and 70,000 on 48 | 876 | 614 | 2,703 | 457 | |
+| | 70,000, and 58,000 on 48 | 285 | 508 | 281 | 465 | |
+| | 78,000, and 56,000 on 72 new nodes | 424 | 717 | | | 651 |
+| 2 workers | 70,000, and 56,000 on 72 | 187 | 709 | | | 245 |
+
+Every run that held the limit had generators more than 5 ms behind their schedule at p99. In most runs that missed it, a timeout stopped some
+generators during the read-back. No generator reported a violation.
+
+- At `2fa035f` the machines were 70% busy while latency grew without bound. A pause had reset the admission limit on new
+  attempts to its floor; `325bf42` fixed that.
+- The expected limit was packets, because each worker talks to every leader, so its batches shrink as the cluster grows.
+  At 70,000, machine CPU rose only from 2.5 cores on 6 machines to 2.7 on 48. Two workers per generator instead of three
+  lowered the latency at 72 machines, but those servers were also warmer.
+- No machine was saturated on average when a run missed. The misses are single windows, and one slow node of any
+  cluster of this size holds over 1% of the samples. That may be why the 12 machines missed 70,000 twice while 24 and 48
+  held it; the slow node was not identified.
+- A node needs about 30 s of load before it holds the limit.
+
+## Small machines
+
+Three nodes share one core, and 5% of the machines are suspended.
+
+| Machines | Commit and JVM | Appends/s per machine | Idle machine | Loaded machine | p99 before the loss | Worst window |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 | `8fdd98f`, ZGC and C2 | 60 | 34 to 45% | 77 to 99% | 162 to 346 ms | 1,581 ms |
+| 100 | `8fdd98f`, serial and C1 | 40 | 29% | 42 to 58% | 89 to 183 ms | 1,761 ms |
+| 100 | `2fa035f`, serial and C1 | 36 | 16% | | 54 to 169 ms | 762 ms |
+| 1,000 | `f41c25d`, serial and C1 | 24 | 18% | 42% | 45 to 334 ms | 565 ms |
+
+The window of the loss looked like any other. The worst came with the repair: its snapshots, leadership transfers and
+splits. The latencies are those of one generator, except in the third row.
+
+Every pair of peers exchanged 20 heartbeats/s. A node has at least six peers in a large cluster, but leads only two of
+them, and only a leader's silence must be noticed without a request. With one heartbeat per second on the other links
+(`2fa035f`), an idle node went from 4.4% of a core to 3.0% at the same age, and to 2.3% a minute later. Three nodes gain
+nothing, because each leads both others.
+
+An idle node with default options takes 3.4% of a four-core VM's core after two minutes: 1.6 on the shard loop for 81
+wake-ups/s, 0.7 in ZGC's director thread, 0.7 in the JIT compiler and 0.2 in the watchdog. Reaching 1% needs another
+collector and groups that stop ticking when idle. Neither was built.
+
+In one run, a machine could reach only half of the others during the founding. Shards on it did not start, because a
+starting replica waits for all members. After the machine was replaced by an empty one, the cluster settled with no
+command but the start of its nodes.
+
+## Open
+
+- A repair on one-core machines exceeds 500 ms. At 1,000 machines a leadership transfer took 36 ms at the median and
+  120 ms at p90, but up to 2.4 s. The slow ones that were examined had needed a second election.
+- The generators' files of the run on 1,000 machines were lost, except for their verdicts and one progress log.
