@@ -1,0 +1,53 @@
+# A connection to each leader, or one to a relay
+
+## Problem
+
+A Saltgrove worker sends 64 appends per second. Divided among three leaders they fill no packet, even with a 25 ms
+[linger](client-batching.md). In a large cluster there is a second problem. A worker starts 1.5 attempts per second, and an
+unused connection stays open for a minute. By arithmetic, 120 nodes with 62,500 workers would each hold 33,000 connections.
+
+## Options
+
+1. **Direct.** Every command goes to its leader.
+2. **Relay all appends** (commit `7da09d9`). One node forwards a worker's appends in batches. Other commands go to the
+   leader and take the unacknowledged appends with them, so a failed relay delays no commit.
+3. **Relay beyond 16 connections** (commit `4467dda`). Whole attempts use the relay, but only if their leader would need
+   another connection.
+
+Relaying every command on a small cluster was not built. It adds two hops to both round trips of a commit.
+
+## Measurements
+
+First, real clients and sessions over loopback, with a stub in place of the shards: 1,000 workers, 65,000 appends/s, three
+nodes. One run each on a shared machine. Frames include those between nodes.
+
+| Option | Frames in per append | I/O loops, µs per append | Whole nodes | Clients |
+| --- | --- | --- | --- | --- |
+| Direct | 0.71 | 27.0 | 36.2 | 40.8 |
+| Relay all appends | 0.47 | 29.4 | 36.1 | 33.1 |
+
+Then `saltgrove.toml` on a 32-core machine that ran only these experiments, up to three side by side. Each figure is one run.
+
+| Scale | Nodes | I/O cores, direct | With the relay | All server cores, direct | With the relay |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 | 3 | 1.30 | 1.37, 1.33 | 3.05 | 3.12, 2.99 |
+| 0.25 | 3 | 3.13 | 3.22 | 6.21 | 6.39 |
+| 0.5 | 6 | 6.84 | 7.41 | 13.06 | 14.25 |
+| 0.15 | 12 | 3.41 | 4.01 | 9.16 | 9.63 |
+
+The runs at scale 0.25 and 0.15 exceeded the generator's lag limit. The direct run on 12 nodes did so by far (133 ms), which
+batches its appends and flatters it. At scale 0.1 the relay added 4 ms to the acknowledgement's p99.
+
+The expected gain was 5 µs per append on three nodes and 11 µs on twelve. That guess was wrong in two ways:
+
+- Forwarding an append costs about 4 µs, not 2, nearly all in cache misses.
+- Each I/O loop has its own connection to each node, so forwarded batches shrink as the cluster grows.
+
+The first version also chose a relay only among nodes that advised a linger. A lightly loaded node advises none, so it was
+never chosen. This was fixed before the Saltgrove runs above.
+
+## Choice
+
+Option 3. Commit `0fb4124` removed option 2. The relay saves no server CPU, but it bounds connections. Its cost is that a
+relayed commit can wait 300 ms for a silent relay. `ChannelRelayTest` kills, pauses and isolates the relay, and the
+simulation draws low connection limits. The bound itself has not been measured on a large cluster.
