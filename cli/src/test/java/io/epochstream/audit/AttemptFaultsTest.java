@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.testkit.cluster.NodeProcess;
+import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -137,6 +138,30 @@ class AttemptFaultsTest {
       assertThat(reader.getEvents()).allMatch(event -> event.type().equals("failure"));
 
       completed.commit().requireSuccess();
+      assertRecordsThenEnd(reader, "a", "b");
+    }
+  }
+
+  @Test
+  void isolatedNodeEndsItsTailsWithAFailureAndResumesThemAfterwards() throws Exception {
+    String stream = "isolation";
+    cluster.createAttempt(stream, 1, 1).prepareRecords("a").commit().requireSuccess();
+    NodeProcess node = cluster.findLeader(stream);
+    HttpApi majority =
+        new HttpApi(cluster.getUrls().stream().filter(url -> !url.equals(node.getUrl())).toList());
+    try (EventReader reader =
+        EventReader.start(new HttpApi(List.of(node.getUrl())), stream, "committed")) {
+      reader.awaitEvent("records");
+      Fault partition = cluster.isolateNodes(List.of(node));
+      try (partition) {
+        new AttemptClient(
+                majority, new Transcript(), new Attempt(stream, "workflow", 0, 2, 1, "writer"))
+            .prepareRecords("b")
+            .commit()
+            .requireSuccess();
+        majority.closeStream(stream);
+        reader.awaitEvent("failure");
+      }
       assertRecordsThenEnd(reader, "a", "b");
     }
   }

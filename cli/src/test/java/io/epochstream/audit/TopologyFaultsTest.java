@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 30, unit = TimeUnit.MINUTES)
 class TopologyFaultsTest {
   private static final int STREAM_COUNT = Integer.getInteger("audit.streams", 8);
+  private static final Duration REPAIR_DELAY = Duration.ofSeconds(8);
 
   private enum FaultType {
     PAUSE,
@@ -43,6 +44,7 @@ class TopologyFaultsTest {
     POWER_LOSS,
     INTERRUPTED_RECOVERY,
     GRACEFUL_RESTART,
+    CLOCK_STEP,
     TOTAL_POWER_LOSS
   }
 
@@ -62,6 +64,7 @@ class TopologyFaultsTest {
             directory,
             3,
             "--io-threads=1",
+            "--repair-delay-seconds=" + REPAIR_DELAY.toSeconds(),
             "--checkpoint-bytes=" + (1 << 20),
             "--split-bytes=" + (16 << 20),
             "--stream-memory-bytes=" + Integer.getInteger("audit.streamMemoryBytes", 64 << 20));
@@ -89,11 +92,18 @@ class TopologyFaultsTest {
   @Test
   void keepsEveryPromiseWhileShardsSplitAndMove() throws Exception {
     awaitProgress();
+    NodeProcess restoredNode = cluster.getNodes().get(random.nextInt(3));
+    cluster.backUpDisk(restoredNode);
     injectFaults(3);
     for (String machine : List.of("added-1", "added-2")) {
       frameLoad.addNode(cluster.addNode(machine).getUrl());
       injectFaults(3);
     }
+    // The node returns during its repair, with a disk from before all splits and moves.
+    Fault outage = cluster.pauseNodes(List.of(restoredNode));
+    AuditCluster.rollBackDisk(restoredNode);
+    Thread.sleep(REPAIR_DELAY.toMillis() + random.nextInt(5000));
+    endFault(outage);
     awaitSettledCluster();
     cluster
         .getApi()
@@ -111,7 +121,7 @@ class TopologyFaultsTest {
     checkTranscripts();
     // Only leaders answer reads, so each node is stopped once to read other replicas.
     for (NodeProcess node : cluster.getNodes()) {
-      Fault outage = cluster.getInjector().cutPower(List.of(node.getInfo().machine()), false);
+      outage = cluster.pauseNodes(List.of(node));
       node.kill();
       checkTranscripts();
       outage.close();
@@ -145,12 +155,16 @@ class TopologyFaultsTest {
       replaceBulkStream();
       Fault fault = startFault(type, node);
       Thread.sleep(500L + random.nextInt(4000));
-      fault.close();
-      cluster.getNodes().forEach(LocalCluster::waitUntilReady);
-      idleAttempts.assertAllListed();
-      awaitProgress();
-      assertThat(cluster.getInjector().getCrashes()).isEmpty();
+      endFault(fault);
     }
+  }
+
+  private void endFault(Fault fault) throws Exception {
+    fault.close();
+    cluster.getNodes().forEach(LocalCluster::waitUntilReady);
+    idleAttempts.assertAllListed();
+    awaitProgress();
+    assertThat(cluster.getInjector().getCrashes()).isEmpty();
   }
 
   /** Most bytes of each record segment get deleted, so the store relocates the checked records. */
@@ -184,6 +198,7 @@ class TopologyFaultsTest {
             ? injector.cutPower(machine, /* erasesDisks= */ false)
             : injector.partitionMachines(machine, /* dropsInbound= */ true);
       }
+      case CLOCK_STEP -> injector.stepClocks(machine, Duration.ofHours(2).toMillis());
       case GRACEFUL_RESTART -> () -> injector.restartMachine(machine.get(0));
       case TOTAL_POWER_LOSS -> injector.cutPower(injector.getMachines(), /* erasesDisks= */ false);
     };
