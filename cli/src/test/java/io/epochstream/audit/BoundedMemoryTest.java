@@ -247,7 +247,7 @@ class BoundedMemoryTest {
           type = line.substring("event:".length()).strip();
         } else if (line.startsWith("data:")) {
           uncommitted.addAll(
-              new Event(type, Json.parse(line.substring("data:".length()))).getRecords());
+              Json.toStrings(Json.parse(line.substring("data:".length())).path("records")));
           if (type.equals("records") || type.equals("commit")) {
             uncommitted.forEach(record -> delaysMs.add(verifyRecord(record, delaysMs.size())));
           }
