@@ -36,6 +36,8 @@ public final class PortListener implements AutoCloseable {
   private static final long FIRST_BYTES_TIMEOUT_SECONDS = 30;
 
   private static final byte TLS_HANDSHAKE_BYTE = 0x16;
+  private static final String SOCKET_LIMIT_DETAIL =
+      "the node is near its limit on open files (ulimit -n)";
   private static final AttributeKey<Boolean> AUTHENTICATED_NODE =
       AttributeKey.valueOf(PortListener.class, "authenticatedNode");
 
@@ -104,6 +106,16 @@ public final class PortListener implements AutoCloseable {
       TransportSecurity security,
       EndpointSelector selector)
       throws IOException {
+    return bind(acceptLoop, address, security, SocketLimit.PROCESS, selector);
+  }
+
+  static PortListener bind(
+      NettyEventLoop acceptLoop,
+      HostAndPort address,
+      TransportSecurity security,
+      SocketLimit socketLimit,
+      EndpointSelector selector)
+      throws IOException {
     // One task per accepted socket, so the descriptor limit bounds these queues.
     Map<NettyEventLoop, Executor> httpExecutors = new HashMap<>();
     ChannelFuture binding =
@@ -117,9 +129,15 @@ public final class PortListener implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel
-                        .pipeline()
-                        .addLast(new ProtocolDetector(security, selector, httpExecutors));
+                    if (socketLimit.addSocket(channel)) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              new ProtocolDetector(security, socketLimit, selector, httpExecutors));
+                    } else {
+                      ConnectionLog.logFailure(channel.remoteAddress(), SOCKET_LIMIT_DETAIL);
+                      channel.close();
+                    }
                   }
                 })
             .bind(address.getHost(), address.getPort())
@@ -143,6 +161,7 @@ public final class PortListener implements AutoCloseable {
 
   private static final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     private final TransportSecurity security;
+    private final SocketLimit socketLimit;
     private final EndpointSelector selector;
     private final Map<NettyEventLoop, Executor> httpExecutors;
     private final ByteBuf received = Unpooled.buffer(0);
@@ -151,10 +170,12 @@ public final class PortListener implements AutoCloseable {
 
     ProtocolDetector(
         TransportSecurity security,
+        SocketLimit socketLimit,
         EndpointSelector selector,
         Map<NettyEventLoop, Executor> httpExecutors) {
       this.httpExecutors = httpExecutors;
       this.security = security;
+      this.socketLimit = socketLimit;
       this.selector = selector;
     }
 
@@ -184,6 +205,10 @@ public final class PortListener implements AutoCloseable {
       if (!channel.config().isAutoRead() || !advanceHandshake(context)) {
         return;
       }
+      if (!socketLimit.admitsService(service) && !isAuthenticatedNode(channel)) {
+        refuseNearSocketLimit(channel);
+        return;
+      }
       Endpoint endpoint = selector.selectEndpoint(service);
       requireNonNull(timeout).cancel(false);
       channel.config().setAutoRead(false);
@@ -194,6 +219,16 @@ public final class PortListener implements AutoCloseable {
       channel
           .deregister()
           .addListener(future -> executor.execute(() -> registerChannel(channel, endpoint)));
+    }
+
+    private void refuseNearSocketLimit(Channel channel) {
+      ConnectionLog.logFailure(channel.remoteAddress(), SOCKET_LIMIT_DETAIL);
+      channel.config().setAutoRead(false);
+      if (service == null) {
+        refuseHttpConnection(channel, "503 Service Unavailable", SOCKET_LIMIT_DETAIL);
+      } else {
+        channel.close();
+      }
     }
 
     /** Returns whether the service is known and the other end may use it. */
