@@ -1,0 +1,53 @@
+# Unusual write loads
+
+## Problem
+
+Ten times the size of one load should cost at most ten times as much, and should not push ordinary streams past their
+limits. `bench/workloads/widening/` has the cases, and [the manual](../docs/unusual-loads.md) their figures. All runs were
+single, on a shared machine.
+
+## Parallel steps: a backlog that fed itself
+
+With 1,000 parallel steps on one stream, that stream's commit p50 was 14.6 s and some deliveries never arrived. Ordinary
+p99 was 692 ms. I expected the fence table, but the servers used only 1.6 cores, and the generator's hottest method was the
+engine's outcome lookup. `open` lists the stream's prepared attempts, and each writer asked the engine about each one, then
+sent its commit again. More prepared attempts meant more work per open, which delayed the commits further.
+
+A writer now skips the attempts of its parallel tasks (167c27a, which also removed a quadratic lookup from the checker). The
+stream's p99 fell to 92 ms and the ordinary p99 to 75 ms. Later general work on the node gave 31 and 25 ms.
+
+That change broke an order in the Temporal adapter, which had named a completed activity as concurrent and relied on the
+extra queries. I had not run its tests. See [the adapter's entry](temporal-adapter.md).
+
+What remains is linear per step: five scans of the producer's attempts and the rebuilt fence table take 0.45 cores over
+three replicas at 500 steps/s. Sorting the attempts by epoch would remove about half. It was not built.
+
+## A million records: the reader that never caught up
+
+Commit and withdrawal hardly depend on the attempt's size. But a provisional reader of a 12 MB/s attempt was 4.2 s behind
+at p50 and 7.1 s at p99. Once a cursor misses an event, it reads one 128 KiB page per linearizable round trip, which is
+about the writer's rate.
+
+Fixed 1 MiB pages would let 1,000 stalled readers hold a gigabyte. A page is therefore a 32nd of what the reader has
+consumed in this backlog, between 128 KiB and 1 MiB (df79506). That alone gave 9 ms at p50 and 733 ms at p99.
+
+## 4 MiB records: not fixed
+
+Ordinary p99 was 41 to 100 ms in five runs, against 17 ms without the large records.
+
+| Guess | Test | Ordinary p99 |
+| --- | --- | --- |
+| The shared disk | Data on tmpfs | 86 ms, against 99 ms in the next run |
+| Page faults of fresh heap | A pre-touched 2 GB heap | 136 ms, on a busier host |
+
+The profile shows about 15 ms of copying per record on the event loops of the three nodes, spread over a dozen call sites
+with at most 2 ms each. No single copy is worth removing. Splitting a record over several log entries would let other
+streams interleave, but changes the log format and the staging rule.
+
+## One-record attempts: not fixed
+
+30,000 attempts/s add about one core, and the ordinary p99 fell from 97 to 42 ms over the measured 20 s, so compilation
+had probably not finished. The profile is flat: applying entries takes 0.7 cores and writing rows 0.25.
+
+My first version of this workload gave its hottest stream 106 sequential steps/s. Each step waits for its `prepare`, so
+that stream fell 24 s behind. It now has a flatter distribution.
