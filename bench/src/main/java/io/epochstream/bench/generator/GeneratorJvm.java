@@ -79,7 +79,7 @@ final class GeneratorJvm {
             "-XX:ShenandoahGCMode=generational",
             "-XX:+UnlockExperimentalVMOptions",
             // Pacing suspends an allocating thread for up to 10 ms.
-            "-XX:-ShenandoahPacing",
+            "-XX:ShenandoahPacingMaxDelay=0",
             // Otherwise the collector waits until the heap has grown far beyond its touched part.
             "-XX:ShenandoahGuaranteedYoungGCInterval=4000")
         : List.of("-XX:+UseZGC");

@@ -113,6 +113,11 @@ final class ReaderSession implements DeliveryListener {
   /** Goes offline. Open samples count as infinite. */
   void disconnect(boolean halfOpen) {
     retryTimer.cancel();
+    if (isCaughtUp() && failoverStartNanos != NEVER && recoveryOffset == Long.MAX_VALUE) {
+      // The connection has survived the outage so far.
+      markRecoveryOffset();
+    }
+    checkRecovery();
     latencies.expireExpectations();
     finishCatchUp(NEVER);
     if (connection != null) {
@@ -141,9 +146,13 @@ final class ReaderSession implements DeliveryListener {
 
   void onOutageEnded(Set<URI> servers) {
     if (isCaughtUp() && servers.contains(server) && failoverStartNanos != NEVER) {
-      recoveryOffset = context.history().getKnownTailOffset(workflow.getStream());
-      behindAfterOutage = nextOffset < recoveryOffset;
+      markRecoveryOffset();
     }
+  }
+
+  private void markRecoveryOffset() {
+    recoveryOffset = context.history().getKnownTailOffset(workflow.getStream());
+    behindAfterOutage = nextOffset < recoveryOffset;
   }
 
   @Override
@@ -221,6 +230,7 @@ final class ReaderSession implements DeliveryListener {
     long nowNanos = context.loop().nanoTime();
     resumeToken = requireNonNull(connection).getResumeToken();
     connection = null;
+    recoveryOffset = Long.MAX_VALUE;
     failureCount += connectionCaughtUp ? 0 : 1;
     readers.getBalancer().reportFailure(requireNonNull(server), nowNanos);
     context.recorder().addCount(Counter.READER_CONNECTION_FAILURES, nowNanos, 1);

@@ -1,6 +1,7 @@
 package io.epochstream.testkit.engine;
 
 import io.epochstream.client.AsyncClient;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ final class WorkerPool {
   private final Supplier<AsyncClient> clientFactory;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Worker> availableWorkers;
+  private final ArrayDeque<AsyncClient> retiredClients = new ArrayDeque<>();
 
   private int preloadCount;
 
@@ -66,16 +68,24 @@ final class WorkerPool {
     availableWorkers.addAll(suspended);
   }
 
-  /** Resumes {@code suspended} with new clients. */
+  /**
+   * Resumes {@code suspended} with new clients. The old ones stay open until {@link
+   * #closeRetiredClient}.
+   */
   void replaceWorkers(Set<Worker> suspended) {
     for (Worker worker : suspended) {
-      worker.client.close();
+      retiredClients.add(worker.client);
       worker.client = clientFactory.get();
     }
     resumeWorkers(suspended);
   }
 
+  void closeRetiredClient() {
+    retiredClients.remove().close();
+  }
+
   void close() {
+    retiredClients.forEach(AsyncClient::close);
     workers.forEach(worker -> worker.client.close());
   }
 }

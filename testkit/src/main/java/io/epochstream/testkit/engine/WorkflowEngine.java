@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * are on that loop.
  */
 public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
+  /** Closing the sockets of all lost workers at once would stall the loop during their retries. */
+  private static final long CLIENT_CLOSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final EngineContext context;
   private final Map<String, StreamSteps> streams = new LinkedHashMap<>();
   private final AsyncClient resolverClient;
@@ -155,6 +159,11 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
           AttemptSchedule.NEVER);
     }
     schedule(nowNanos + durationNanos, () -> context.workers.replaceWorkers(lost));
+    for (int i = 1; i <= lost.size(); i++) {
+      schedule(
+          nowNanos + durationNanos + i * CLIENT_CLOSE_INTERVAL_NANOS,
+          context.workers::closeRetiredClient);
+    }
   }
 
   /**
