@@ -1,7 +1,6 @@
 package io.epochstream.bench.generator;
 
 import com.google.common.base.Splitter;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.workload.Workload;
@@ -15,22 +14,18 @@ import java.util.List;
 final class GeneratorJvm {
   private static final double MAX_MEMORY_SHARE = 0.35;
   private static final double BASE_HEAP_BYTES = 256 << 20;
-  private static final double HEAP_BYTES_PER_STREAM = 1000;
+  private static final double HEAP_BYTES_PER_STREAM = 1500;
   private static final double HEAP_BYTES_PER_STEP = 150;
   private static final double HEAP_BYTES_PER_SOCKET = 10_000;
-  private static final double HEAP_BYTES_PER_APPEND_PER_SECOND = 6000;
-
-  /** Above this size the JVM needs 8 bytes for each reference. */
-  private static final long MAX_HEAP_MEBIBYTES = 31 << 10;
-
-  private static final int GENERATIONAL_SHENANDOAH_VERSION = 25;
+  private static final double HEAP_BYTES_PER_APPEND_PER_SECOND = 8000;
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "-XX:+IgnoreUnrecognizedVMOptions",
+          // A collector pause would count as scheduling lag.
+          "-XX:+UseZGC",
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
-          "-XX:+UseCondCardMark",
           "-XX:MetaspaceSize=256m",
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000",
@@ -50,7 +45,7 @@ final class GeneratorJvm {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_OPTIONS);
-    command.addAll(createCollectorOptions());
+
     // The default follows the machine's cores, and the surplus threads only spin.
     int collectorThreadCount = (plan.partitionIndexes().size() + 3) / 4;
     command.add("-XX:ConcGCThreads=" + collectorThreadCount);
@@ -68,30 +63,6 @@ final class GeneratorJvm {
     List<String> entries = new ArrayList<>(List.of(System.getProperty("java.class.path")));
     Target.getByName(plan.target()).getClientJars().forEach(jar -> entries.add(jar.toString()));
     return String.join(File.pathSeparator, entries);
-  }
-
-  /** Selects a concurrent collector, because a pause would count as scheduling lag. */
-  private static List<String> createCollectorOptions() {
-    return Runtime.version().feature() >= GENERATIONAL_SHENANDOAH_VERSION
-            && hasOption("ShenandoahGCMode")
-        ? List.of(
-            "-XX:+UseShenandoahGC",
-            "-XX:ShenandoahGCMode=generational",
-            "-XX:+UnlockExperimentalVMOptions",
-            // Pacing suspends an allocating thread for up to 10 ms.
-            "-XX:ShenandoahPacingMaxDelay=0",
-            // Otherwise the collector waits until the heap has grown far beyond its touched part.
-            "-XX:ShenandoahGuaranteedYoungGCInterval=4000")
-        : List.of("-XX:+UseZGC");
-  }
-
-  private static boolean hasOption(String name) {
-    try {
-      return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name)
-          != null;
-    } catch (IllegalArgumentException e) {
-      return false;
-    }
   }
 
   /**
@@ -112,8 +83,7 @@ final class GeneratorJvm {
             + HEAP_BYTES_PER_APPEND_PER_SECOND * workload.getAppendsPerSecond();
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long maxMebibytes =
-        Math.min(MAX_HEAP_MEBIBYTES, (long) (MAX_MEMORY_SHARE * memoryBytes / processCount) >> 20);
+    long maxMebibytes = (long) (MAX_MEMORY_SHARE * memoryBytes / processCount) >> 20;
     long expectedMebibytes =
         Math.min(maxMebibytes, (long) (BASE_HEAP_BYTES + loadShare * loadBytes) >> 20);
     return List.of(
