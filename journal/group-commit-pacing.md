@@ -22,7 +22,7 @@ and the generator lagged, so the p99 values say little.
 | Minimum interval | Server cores | Commit p50, ms | Commit p99, ms |
 | --- | --- | --- | --- |
 | None | 3.37-3.81 | 5.3-6.5 | 40-389 |
-| Adaptive, about 1.8 ms here | 2.55-2.94 | 8.4-8.7 | 14-76 |
+| Adaptive, about 2 ms here | 2.55-2.94 | 8.4-8.7 | 14-76 |
 | Fixed, 3 ms | 2.44-2.80 | 8.8-11.3 | 15-202 |
 | Fixed, 5 ms | 2.24-2.86 | 12.2-13.4 | 26-160 |
 
