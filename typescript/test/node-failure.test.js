@@ -35,6 +35,32 @@ test("a reader detects a paused node by its silence and moves to another", async
   expect(reader.retryErrors[0].message).toContain(`${urls[0]} sent nothing for 3000 ms`);
 });
 
+test("attempts that share requests with zombies keep their own records while a node is paused", async () => {
+  const client = new EpochStreamClient({ urls });
+  const writeStream = async (index) => {
+    const stream = `failure/shared/${index}`;
+    const records = Array.from({ length: 20 }, (_, sequence) => `${stream} ${sequence}`);
+    const zombie = await stageRecords(client, stream, [0, 1, 1], ["withdrawn"]);
+    const writer = await stageRecords(client, stream, [0, 1, 2], []);
+    for (const [sequence, record] of records.entries()) {
+      if (index === 0 && sequence === 10) {
+        process.kill(cluster.nodes[2].pid, "SIGSTOP");
+      }
+      await appendRecords(writer, [record]);
+      if (sequence === index % records.length) {
+        await expect(appendRecords(zombie, ["late"])).rejects.toMatchObject({ code: "FENCED" });
+      }
+    }
+    await commitAttempt(writer, { close: true });
+    expect(await startReader(client, stream).finished).toEqual(records);
+  };
+  try {
+    await Promise.all(Array.from({ length: 100 }, (_, index) => writeStream(index)));
+  } finally {
+    process.kill(cluster.nodes[2].pid, "SIGCONT");
+  }
+});
+
 test("a bare EventSource survives its node's restart with no gap or repeat, and stops at the end", async (context) => {
   const stream = "failure/restart";
   const page = await openPage(context, urls[0]);
