@@ -21,9 +21,15 @@ Zipf weight overload the partition with rank 0, whose slot is nearly always busy
 slot's busy fraction from Little's law.
 
 I expected this to match a global scheduler within 15% per rank. With 40 streams, 4 partitions and `zipf_s = 1`, one hot
-rank got 2,426 steps against 2,862, which is 15.2% fewer. The test's tolerance is therefore 20%. The likely cause is that
+rank got 2,426 steps against 2,862, which is 15.2% fewer. The test's tolerance was raised to 20% at first. The cause is that
 a free slot cannot get steps faster than its whole partition receives them. Thinning a global arrival process would remove
 that, but would make the total rate depend on the estimate. The total rate matters more, and it is within 2% in the same test.
+
+The error is about one over the number of occupied slots in the partition, which was two in that test. `LoadPlacement`
+now spreads a group only as far as leaves each partition 100, unless its rate or readers need more threads. The test's
+tolerance is 5% for that group, which is sampling noise, and 1.5% for a group of 2,000 streams on four partitions. I also
+considered simulating the other partitions' slots from a model. During a retry storm real slots stay occupied longer than
+modelled ones, which would have lowered the load just when it matters.
 
 ## Slow deliveries must not drop out of the samples
 
@@ -47,6 +53,62 @@ about 80 µs here, including its deliveries. The two changes were made together,
 
 At that cost scale 0.5 needs about 16 generator cores. It has not been shown: at scale 0.12 on the saturated host the lag
 was 121 ms, and the six-core cluster was overloaded too.
+
+## CPU per append
+
+The aim was 4 µs per append of `ingest.toml`, including the client library. **It is 11.5 µs**, measured at 400,000
+appends/s on an otherwise idle 32-core machine at `d86d5bf`, with six threads and a lag p99 of 4.8 ms. About 60% is the
+client library with its socket calls, 20% the engine and the checker, and 8% the collector. No Java method is above 5%.
+
+The limit is memory latency. On the busy host, following pointers through 4 MB took 190 ns per step, against 21 ns within
+1 MB, so the shared cache gives nothing. An attempt appends every 25 ms, by which time its objects have left the core's
+cache. Even with an in-process stub for a store, 700,000 appends/s cost 5.3 µs each on that host.
+
+The rows are single runs on ten reserved cores of the shared machine, six of them for the servers.
+
+| Change | Effect |
+| --- | --- |
+| 3 threads instead of 20 for `ingest.toml`, a timer wheel, and checker handles instead of look-ups (`3c2e8c8`) | 40 µs at 100,000 appends/s, against overloaded servers. Not measured separately |
+| Committed attempts and run histories packed into arrays, and schedules dropped at the commit unless the stream has readers (`8837602`) | With the stub: 0.5 to 0.6 GB after a collection instead of 1.1 to 1.8 GB, and 700,000 appends/s held instead of falling to 480,000 |
+| Reading the state of a bucket's attempts in one loop before running them (same commit) | No measurable gain in the total: the cache misses that remain are in the client |
+| One handler instead of Netty's chunk and line decoders, and reader timers outside the loop's heap (`bc68fc5`) | Saltgrove 0.1: 94 to 78 µs, together with the previous two rows and the client's adaptive batching. Reading events fell from 10.8% to 8.3% of the profile |
+| Polling every 0.5 ms instead of waking for each packet (`c863a20`) | 78 to 62 µs, and lag p99 from 9.0 to 5.5 ms. The servers also changed between these runs. On one host it saves the servers the wake-ups too, for every target |
+| 256 consecutive preloads on one worker, and 1,024 outstanding per server (`10b85e0`) | 300,000 streams in about 14 s instead of 16 s. Before, 74,000 outstanding attempts had triggered the servers' overload control, and 1.5 million streams took 110 s |
+
+Each Saltgrove append still needs three socket calls, which are about a third of its cost. At scale 0.5, 11 threads kept
+the schedule at 179,000 appends/s on an idle 32-core machine. Scale 1 on one machine was not run: the generator would need
+about 20 cores beside the servers' 24.
+
+### Generational Shenandoah lost to ZGC
+
+I expected compressed references and huge pages to cut the cache misses. Shenandoah was the default from `3c2e8c8` to `14ceb48`.
+
+| Load | Shenandoah: µs, lag p99 | ZGC: µs, lag p99 |
+| --- | --- | --- |
+| `ingest.toml` at 200,000 appends/s | 13.7, 11.6 ms | 13.7, 7.1 ms |
+| Saltgrove 0.1 with 60,000 streams | 61, 17.7 ms | 54, 6.7 ms |
+| Saltgrove 0.08 on separate machines, two pairs of equal parts in one run | 131, 1.48 ms; 82, 1.62 ms | 116, 1.21 ms; 81, 1.36 ms |
+
+It also grew to twice the soft heap limit, into memory that had never been touched. The parallel collector used a quarter
+less CPU with the stub, but paused for 32 to 54 ms every 4.5 s, which would show in a p99 limit of 25 ms.
+
+### Memory
+
+Over 30 minutes of Saltgrove at scale 0.005, the live heap went from 22 MB at minute 2 to 35, 48 and 62 MB. Most of that
+is the histograms of each 5 s window. An attempt keeps about 100 bytes, so by extrapolation 30 minutes of full load add
+1.7 GB over all processes. A stream takes about 550 bytes, down from 826 on JDK 17.
+
+A rolling digest of each stream would make that constant. But a reader that starts or stops inside the digested range
+could no longer be checked, so I kept the rows.
+
+### Mistakes
+
+- Dropping the backlog of an overloaded run also dropped attempts during which a workflow was to be terminated. The store
+  never saw them, so four streams got no end marker. Such streams now keep their steps.
+- Readers gave up after 2 s and reconnected, which kept overloaded servers busy with abandoned requests. `connect` was then
+  18% of the generator's profile, probably because Linux scans all even ephemeral ports first. The timeout now doubles, and
+  reader sockets use all ports. Neither gain was measured by itself.
+- Two errors appeared only at [full scale](full-scale-runs.md).
 
 ## Faults without privileges
 
