@@ -17,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -94,6 +95,7 @@ class RunChainTest extends TemporalTestBase {
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void terminationWithdrawsTheRunningActivityAndCloses() {
     enableResolver();
     worker.addScript("model", this::writeAndBlock);
@@ -110,6 +112,7 @@ class RunChainTest extends TemporalTestBase {
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void executionTimeoutClosesAnIdleStream() {
     enableResolver();
     startWorkflow(

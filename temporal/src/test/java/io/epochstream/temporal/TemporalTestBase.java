@@ -27,6 +27,12 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(TestServers.Extension.class)
 @Timeout(120)
 abstract class TemporalTestBase {
+  /**
+   * Tests run in parallel on one cluster, and a resolver decides the attempts of all of them. A
+   * test holds this lock if it enables a resolver or needs a completed attempt to stay undecided.
+   */
+  static final String RESOLVER_LOCK = "resolver";
+
   final String workflowId = "test/" + UUID.randomUUID();
   TestServers servers;
   @AutoClose EpochStreamClient client;

@@ -15,6 +15,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -44,6 +45,7 @@ class WorkerFailureTest extends TemporalTestBase {
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void successorCommitsAnActivityWhoseWorkerWasKilledAfterCompletion() throws Exception {
     WorkflowStub workflow = startOnFaultyWorker(TaskKind.ACTIVITY, Fault.KILL_AFTER_COMPLETION);
     assertThat(process.waitFor()).isEqualTo(SIGKILL_EXIT_CODE);
@@ -55,6 +57,7 @@ class WorkerFailureTest extends TemporalTestBase {
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void resolverCommitsAWorkflowTaskWhoseWorkerWasKilledAfterCompletion() throws Exception {
     enableResolver();
     WorkflowStub workflow = startOnFaultyWorker(TaskKind.WORKFLOW, Fault.KILL_AFTER_COMPLETION);
