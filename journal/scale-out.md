@@ -70,7 +70,7 @@ nothing, because each leads both others.
 
 An idle node with default options takes 3.4% of a four-core VM's core after two minutes: 1.6 on the shard loop for 81
 wake-ups/s, 0.7 in ZGC's director thread, 0.7 in the JIT compiler and 0.2 in the watchdog. Reaching 1% needs another
-collector and groups that stop ticking when idle. Neither was built.
+collector and groups that stop ticking when idle. Neither was built. [idle-cpu.md](idle-cpu.md) has the later changes.
 
 In one run, a machine could reach only half of the others during the founding. Shards on it did not start, because a
 starting replica waits for all members. After the machine was replaced by an empty one, the cluster settled with no

@@ -1,6 +1,8 @@
 package io.epochstream.server.usage;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,12 @@ public final class BackgroundThreadGovernor {
 
   /** The share of its CPUs from which a node counts as busy. Other nodes may share them. */
   private static final double BUSY_CPU_SHARE = 0.1;
+
+  /**
+   * Slows the 100 Hz poll of ZGC's director thread while the node is not busy. Allocation still
+   * wakes that thread at once. See journal/idle-cpu.md.
+   */
+  private static final long DIRECTOR_SLACK_NANOS = 200_000_000;
 
   private BackgroundThreadGovernor() {}
 
@@ -62,13 +70,45 @@ public final class BackgroundThreadGovernor {
     while (true) {
       long startCpuMs = readProcessCpuMs();
       List<Long> threadIds = setIdleClass(idleClass);
-      boolean starved = false;
       if (idleClass) {
-        starved = watchForStarvation(threadIds);
+        idleClass = !watchForStarvation(threadIds) && readProcessCpuMs() - startCpuMs >= busyCpuMs;
       } else {
-        Thread.sleep(PERIOD_MS);
+        waitUntilBusy(busyCpuMs);
+        idleClass = true;
       }
-      idleClass = !starved && readProcessCpuMs() - startCpuMs >= busyCpuMs;
+    }
+  }
+
+  /** Returns after the first period in which the process uses {@code busyCpuMs}. */
+  private static void waitUntilBusy(double busyCpuMs) throws InterruptedException {
+    if (measurePeriodCpuMs() >= busyCpuMs) {
+      return;
+    }
+    setDirectorTimerSlack(DIRECTOR_SLACK_NANOS);
+    long cpuMs;
+    do {
+      cpuMs = measurePeriodCpuMs();
+    } while (cpuMs < busyCpuMs);
+    setDirectorTimerSlack(0);
+  }
+
+  private static long measurePeriodCpuMs() throws InterruptedException {
+    long startCpuMs = readProcessCpuMs();
+    Thread.sleep(PERIOD_MS);
+    return readProcessCpuMs() - startCpuMs;
+  }
+
+  /** Needs {@code CAP_SYS_NICE}. A {@code slackNanos} of 0 restores the default. */
+  private static void setDirectorTimerSlack(long slackNanos) {
+    try {
+      for (ThreadSample thread : ThreadSample.readAllThreads()) {
+        if (thread.name().equals("ZDirector")) {
+          Files.writeString(
+              Path.of("/proc/" + thread.id() + "/timerslack_ns"), Long.toString(slackNanos));
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot set the timer slack of ZDirector to {} ns", slackNanos, e);
     }
   }
 
