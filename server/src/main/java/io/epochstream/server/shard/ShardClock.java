@@ -11,16 +11,22 @@ import io.epochstream.runtime.EventLoop;
 final class ShardClock {
   private final EventLoop loop;
 
-  /** The wall clock minus the monotonic clock, when the replica started. */
+  /** The wall clock minus the monotonic clock, when the node started. */
   private final long startOffsetMs;
 
   /** Shard time minus the monotonic clock. It only rises. */
   private long offsetMs;
 
-  ShardClock(EventLoop loop) {
+  /** {@code startOffsetMs} is {@link #readWallOffsetMs} at the start of the node. */
+  ShardClock(EventLoop loop, long startOffsetMs) {
     this.loop = loop;
     offsetMs = -getMonotonicMs();
-    startOffsetMs = loop.currentTimeMillis() + offsetMs;
+    this.startOffsetMs = startOffsetMs;
+  }
+
+  /** Returns the wall clock minus the monotonic clock. */
+  static long readWallOffsetMs(EventLoop loop) {
+    return loop.currentTimeMillis() - Math.floorDiv(loop.nanoTime(), 1_000_000);
   }
 
   long getTimeMs() {
@@ -33,7 +39,7 @@ final class ShardClock {
 
   /**
    * Catches up with the wall clock, up to {@code majorityWallClockMs} and ignoring forward steps
-   * since the replica started.
+   * since the node started.
    */
   void catchUpAfterDowntime(long majorityWallClockMs) {
     catchUpWith(Math.min(majorityWallClockMs, getMonotonicMs() + startOffsetMs));

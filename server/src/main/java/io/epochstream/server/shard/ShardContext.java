@@ -34,6 +34,7 @@ public final class ShardContext {
 
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
+  final long startWallOffsetMs;
   final CachePrefetcher prefetcher = new CachePrefetcher();
   final SlabPool slabPool = new SlabPool();
   final ShardCounters counters = new ShardCounters();
@@ -77,6 +78,7 @@ public final class ShardContext {
     bulkReadExecutor = new LimitedExecutor(readExecutor, BULK_READ_THREAD_COUNT);
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
+    startWallOffsetMs = ShardClock.readWallOffsetMs(loop);
     this.freeDiskBytes = freeDiskBytes;
     spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
   }

@@ -79,7 +79,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   private static ShardReplica open(ShardContext context, ShardRow row) {
-    return new ShardReplica(context, new ShardClock(context.loop), row, /* storeReady= */ true);
+    ShardClock clock = new ShardClock(context.loop, context.startWallOffsetMs);
+    return new ShardReplica(context, clock, row, /* storeReady= */ true);
   }
 
   /** Opens all shards in the store. Blocks, on any thread. */
