@@ -83,7 +83,7 @@ final class ReplicaAudit {
       NodeStorage storage = cluster.getNode(nodeId).getStorage();
       searchLog(storage.disk().copy(), route.id(), commitIndex);
       List<String> actual =
-          new OfflineReplica(cluster, loop, executor, storage.copy().openStore(), route)
+          new OfflineReplica(cluster, loop, executor, cluster.openStore(storage.copy()), route)
               .readContents();
       if (expected != null && !actual.equals(expected)) {
         throw new IllegalStateException(

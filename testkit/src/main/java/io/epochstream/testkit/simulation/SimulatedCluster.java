@@ -9,6 +9,7 @@ import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.storage.KeyValueStore;
 import io.epochstream.testkit.history.History;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedNetwork;
@@ -41,6 +42,7 @@ final class SimulatedCluster {
   final PlacementObserver placement;
   final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<String> clientHosts = new ArrayList<>();
+  private final List<KeyValueStore> openStores = new ArrayList<>();
 
   SimulatedCluster(Scheduler scheduler, Trace trace, SimulationSettings settings) {
     this.scheduler = scheduler;
@@ -93,6 +95,17 @@ final class SimulatedCluster {
         .runOnControlPlane(control -> control.fetchStatus(builder -> results.add(builder.get())));
     awaitCondition("the cluster's status", () -> !results.isEmpty());
     return results.get(0);
+  }
+
+  KeyValueStore openStore(NodeStorage storage) {
+    KeyValueStore store = storage.openStore();
+    openStores.add(store);
+    return store;
+  }
+
+  /** Frees the native memory of all stores, which a simulated crash does not. */
+  void closeStores() {
+    openStores.forEach(KeyValueStore::close);
   }
 
   SimulatedClient addClient(String host) {

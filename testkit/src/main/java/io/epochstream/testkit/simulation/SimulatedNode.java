@@ -227,7 +227,7 @@ final class SimulatedNode {
             loop,
             cluster.network.createEndpoint(process, loop),
             storage.disk(),
-            new InspectedStore(storage.openStore(), cluster.history::checkStoredBytes),
+            new InspectedStore(cluster.openStore(storage), cluster.history::checkStoredBytes),
             process.createExecutor(loop, 1, latencyNanos),
             process.createExecutor(loop, 1, latencyNanos),
             process.createExecutor(loop, 1, 10 * latencyNanos),

@@ -50,6 +50,7 @@ public final class Simulation {
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         failure = Throwables.getStackTraceAsString(e) + cluster.describeReplicas();
       }
+      cluster.closeStores();
       return new SimulationResult(
           seed,
           failure,
