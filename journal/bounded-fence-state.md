@@ -23,7 +23,7 @@ the stream row.
 
 **Differences instead of absolute numbers.** With plain varints a row would gain a byte per outcome whenever the run
 number or the offset gained seven bits. Storing them relative to one fixed-width value keeps the row at 142 bytes after
-each of 10,000 runs.
+each of 10,000 runs. The [later format](shard-loop.md), which is the same in memory and on disk, takes 167 bytes.
 
 **An abort may create a stream.** An abort that overtakes the first open needs somewhere to store its fence. A tombstone
 at the attempt's start time would also refuse every other producer or concurrent task that started earlier. A hidden

@@ -81,3 +81,51 @@ slabs because records no longer fill the old generation. A read on another threa
 The resolver lists idle attempts every second. That scanned the store's active producer rows and
 visited every unwritten stream in one loop task, 4 to 6% of a node's CPU on Saltgrove. A shard now
 counts its attempts that are not in memory, and answers from its attempt table while there are none.
+Its gain was not measured separately.
+
+## Smaller steps
+
+| Commit | Change | Result |
+| --- | --- | --- |
+| `1194ccf` | Fences as fields of the producer, the outcome history updated in place, no second deep prefetch for a first append | Not outside the noise of one pair of ingest runs |
+| `e8a23c8` | Prefetch an attempt's records before gathering them | Little: 45% of the write thread before, 43% after. The misses were in the chain of links, not in the records |
+| `1bee348` | Blocks of seven fragments instead of one link per append | Write threads: 47 and 49 µs per attempt before, 20 and 21 µs after, at the same time on ZGC |
+
+On ZGC the three loops then took 55 to 72 µs per attempt of 20 appends, and 67 to 99 µs on a busier
+machine. With the runs of 1 and 60 appends on the latter, that is about 2.7 µs per append plus 34 µs
+per attempt, nine times the roofline for an append. Prefetching is still a third of the loop.
+
+## The whole node on ingest
+
+`ingest.toml` ran on three nodes with two CPUs each, on reserved CPUs of that shared machine. The CPU
+per append of one version varied by half with the machine's other load, so only large effects show.
+Each row is one run; all rows of a block ran one after another.
+
+| Rate | Options | Collector, cores | Result |
+| --- | --- | --- | --- |
+| 450,000 | ZGC, soft heap limit of 2 GiB or less | 1.0 to 1.3 | Backlog of 7 to 16 s |
+| 450,000 | With `ZTenuringThreshold=1` | 0.9 | The same |
+| 450,000 | With `PerMethodTrapLimit=0`, against recompilation | 1.0 to 1.1 | The same |
+| 450,000 | Generational Shenandoah, huge pages | 0.9 to 1.5 | The same |
+| | | | |
+| 450,000 | ZGC, soft heap limit of 2 GiB or less | 0.8 to 1.2 | Backlog for 30 s |
+| 450,000 | With the default inlining limits | 0.8 | Backlog to the end; C2 still took 0.9 cores after 35 s |
+| 450,000 | Soft heap limit of 6 GiB | 0.2 to 0.4 | Kept the rate on 5.0 cores |
+
+G1 with a 600 MB young generation carried about a fifth more than ZGC with the small limit, but paused
+for 80 to 160 ms. A young ZGC cycle took about 2 s of CPU however little it freed, and under the small
+limit cycles ran back to back. `9e4fc15` therefore raises the limit to 20 s of allocation. The price is
+a heap of 4 to 7 GB per node at such rates. Once warm, that version carried 550,000 appends/s on 5.4
+cores, with a p99 under 400 ms in the last two windows.
+
+The rate that passes a whole run is lower, for two reasons that remain:
+
+- **Warm-up.** In the first 5 s the nodes mostly carry 200,000 to 350,000 appends/s, while C2 takes a
+  core of the six. The backlog outlasts the workload's 15 s of warm-up.
+- **Bursts of background work.** The shard loop needs 75% of a CPU at 375,000 appends/s and the I/O loop
+  45%. When the collector and the store leave the idle class, the scheduler's statistics show the shard
+  loop at 50% for 5 s. Giving them nice 7 in that state showed no gain in two runs, and was not kept.
+
+At 550,000 appends/s the shard loops take 2.4 cores, the I/O loops 1.2, the store's write thread 0.9,
+the collector 0.3 and the log 0.1. Untried: compiling before a node serves, and stream state in
+primitive arrays, which ZGC would neither trace nor guard with barriers.

@@ -51,7 +51,9 @@ A million new one-record streams cost 12.1 µs each on the leader's loop, 14.3 o
 4.4 on the read thread. The heap then held 273 MB per replica against an estimate of 357 MB, and 11 MB
 a minute later, with 5,161 streams still cached.
 
-## Open problem: garbage collection
+## Garbage collection
+
+[shard-loop.md](shard-loop.md) continues this section and the previous one.
 
 On three real nodes pinned to two cores each, `ingest.toml` gave long young collections. The machine
 was shared (load average 14 to 37), the consensus core was MicroRaft, each row is one run, and the
