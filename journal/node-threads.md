@@ -78,3 +78,7 @@ nodes. `BackgroundTaskQueue` now limits that work to about a quarter of the loop
 
 Closing an I/O loop closed its sockets before the queued task that ended the tails had run, so readers saw truncated
 responses at shutdown. The gateway now closes first, and the loop waits for that.
+
+Overloaded nodes stopped one after another. Readers had taken all 20,000 file descriptors, so the store could not open a
+file. `SocketLimit` now keeps a reserve. With the same load (scale 0.3 on three nodes and six CPUs, a shared machine) all nodes
+survived with no violation. Their accept loops still took 1.25 cores, probably for refused readers that reconnected.

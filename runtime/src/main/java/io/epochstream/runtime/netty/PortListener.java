@@ -80,6 +80,7 @@ public final class PortListener implements AutoCloseable {
     String response =
         "HTTP/1.1 "
             + status
+            + (status.startsWith("503") ? "\r\nRetry-After: 1" : "")
             + "\r\nConnection: close\r\nContent-Type: text/plain\r\nContent-Length: "
             + (detail.length() + 1)
             + "\r\n\r\n"
