@@ -115,10 +115,20 @@ Each row is one run; all rows of a block ran one after another.
 G1 with a 600 MB young generation carried about a fifth more than ZGC with the small limit, but paused
 for 80 to 160 ms. A young ZGC cycle took about 2 s of CPU however little it freed, and under the small
 limit cycles ran back to back. `9e4fc15` therefore raises the limit to 20 s of allocation. The price is
-a heap of 4 to 7 GB per node at such rates. Once warm, that version carried 550,000 appends/s on 5.4
+a heap of 4 to 7 GB per node at such rates or during a bulk load, which ZGC returns only after its
+uncommit delay. Once warm, that version carried 550,000 appends/s on 5.4
 cores, with a p99 under 400 ms in the last two windows.
 
-The rate that passes a whole run is lower, for two reasons that remain:
+Whole runs of the file, all without a violation:
+
+| Appends/s | µs per append | Worst window p99, limit 500 ms | Result |
+| --- | --- | --- | --- |
+| 200,000 | 20.5 | 281 ms | Passed |
+| 275,000 | 19.4 | 655 ms | Failed; invalid by generator lag |
+| 350,000 | 13.8 | 1,679 ms | Failed |
+| 425,000 | 11.6 | 7,143 ms | Failed; invalid by generator lag |
+
+Besides the machine's noise, two causes keep the passing rate below the warm throughput:
 
 - **Warm-up.** In the first 5 s the nodes mostly carry 200,000 to 350,000 appends/s, while C2 takes a
   core of the six. The backlog outlasts the workload's 15 s of warm-up.
