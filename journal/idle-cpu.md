@@ -4,7 +4,7 @@
 
 An idle node took 3.3% of a core, against a limit of 3% and a goal of 1%. Of its 250 wake-ups/s, 106 were the shard
 loop's, 98 were ZGC's director thread's and 20 were the watchdog's. The figures here are percent of one core, as the mean of
-three nodes on a shared machine with a load average of 55 to 95. [The manual](../docs/operations.md#an-idle-node) has the method.
+three nodes on a shared machine with a load average of 40 to 95. [The manual](../docs/operations.md#an-idle-node) has the method.
 
 ## Options
 
@@ -24,7 +24,22 @@ The guess that the shard loop's cost follows its wake-ups was wrong, so the shar
 profile, waiting and waking take only 23% of the loop's time. Receiving frames takes 22%, sending heartbeats 15%, and the
 rest of the periodic tasks 27%.
 
+## Result
+
+`bf4af1a` without and with the change of `d114c41`. Three pairs of clusters ran at once, each pair on its own four CPUs.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU in the second minute | 3.71, 3.43, 3.81 | 2.96, 3.16, 3.23 |
+| CPU in the seventh minute | 2.44, 2.41, 2.55 | 1.93, 1.99, 2.02 |
+| Wake-ups/s in the seventh minute | 232, 234, 238 | 140, 141, 143 |
+| Largest resident set after seven minutes, MiB | 267, 256, 256 | 205, 199, 216 |
+
+The likely cause of the memory gain is that the thread list no longer produces garbage. Absolute figures follow the host's
+load: earlier runs of the old version took 4.6 to 4.9 in the second minute, and 3.2 in the sixth. Under HTTP load the
+director's slack returned to 50 µs, and afterwards to 200 ms.
+
 ## What remains
 
-The shard loop takes 1.8 after five minutes and the watchdog 0.2. The JIT compiler takes about 1 in the second minute and
-0.3 in the sixth. Reaching 1% needs fewer heartbeats and ticks, which would slow failure detection, and was not tried.
+In the seventh minute the shard loop takes 1.4, the JIT compiler 0.2 and the watchdog 0.15. Reaching 1% needs fewer
+heartbeats and ticks, on which failure detection depends, and was not tried.
