@@ -246,6 +246,7 @@ class BoundedMemoryTest {
         if (line.startsWith("event:")) {
           type = line.substring("event:".length()).strip();
         } else if (line.startsWith("data:")) {
+          assertThat(type).as(() -> line).isNotEqualTo("failure");
           uncommitted.addAll(
               Json.toStrings(Json.parse(line.substring("data:".length())).path("records")));
           if (type.equals("records") || type.equals("commit")) {
