@@ -42,7 +42,8 @@ leader whose loop alone stalls for under a second is now waited for instead of r
 
 In `OverloadTest` the leader's loops wait up to 400 ms for the CPU. Without the watchdog it loses both of its groups within
 3 s; with it, none in 90 s. On real processes, bursts of four to six times the capacity of six cores caused no election.
-Those runs also had the event loops poll their sockets and timers every 2 ms, which was not measured by itself.
+Those runs also had the event loops poll their sockets and timers every 2 ms, which was not measured by itself. A cluster that ran in the
+idle scheduling class on a saturated machine, with latencies of seconds, still replaced a node's leaders twice in seven minutes.
 
 ## Measured on real processes
 

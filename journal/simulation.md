@@ -84,6 +84,8 @@ Every transfer request now gets an answer, also when the replica stops while it 
 | --- | --- | --- |
 | 204110 at `e53febe` | No group ever recovered | A node became a learner before it had its id and before any saved map had its address, and then all power failed. A learner must now answer a ping and be in the leader's saved map |
 | 254045 at `40ca1a3` | The final audit crashed | It opened one log twice, and both instances deleted the same unused segment |
+| 600583 at `8a83245` | A split's child never got a leader | All power failed before any map with the child was saved. The voters that then copied the parent by snapshot never applied the split, and the rest were no majority. Any replica now publishes a missing descriptor |
+| 11979 at `41ff21d` | Every new stream was refused | A replica that was created while a majority of the clocks was ahead moved shard time forward, and the purge horizon followed. Steps are now ignored since the start of the node, not of the replica |
 
 ## Coverage
 
@@ -97,3 +99,13 @@ workflows on 8 KB. Both loads now need a budget of 1 MB; the deadline is unchang
 
 A warm seed's profile is flat. The event queue was the largest item at 12%, and now keeps near events apart from
 timeouts. In a run of 600 seeds the JIT compiler takes 44% of the CPU, so one long run is much cheaper than many short ones.
+
+## Open findings
+
+Seeds 1 to 100,000 took 1,504 s on 12 threads of a busy machine, with the node and client code of commit `1fd07e5`. Three failed.
+
+| Seed | Finding |
+| --- | --- |
+| 35028 | A deleted plain stream existed again, empty. Its create request had been resent during a partition, and the first copy must have arrived after the delete. Unlike `open`, a create has no start time for the tombstone to refuse |
+| 43519 | The final check waited for a descriptor version that a power loss had erased on every node. The replicas matched their plan, so the check is at fault |
+| 78858 | Two shards never recovered after several restores from old copies. The best log was on a node whose store was older than its log, so it could serve no snapshot, and a lagging replica never tried another source |
