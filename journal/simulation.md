@@ -100,12 +100,12 @@ workflows on 8 KB. Both loads now need a budget of 1 MB; the deadline is unchang
 A warm seed's profile is flat. The event queue was the largest item at 12%, and now keeps near events apart from
 timeouts. In a run of 600 seeds the JIT compiler takes 44% of the CPU, so one long run is much cheaper than many short ones.
 
-## Open findings
+## Findings of 100,000 seeds
 
-Seeds 1 to 100,000 took 1,504 s on 12 threads of a busy machine, with the node and client code of commit `1fd07e5`. Three failed.
+Seeds 1 to 100,000 took 1,504 s on 12 threads of a busy machine, with the node and client code of commit `1fd07e5`. Three failed, and the first two are open.
 
 | Seed | Finding |
 | --- | --- |
 | 35028 | A deleted plain stream existed again, empty. Its create request had been resent during a partition, and the first copy must have arrived after the delete. Unlike `open`, a create has no start time for the tombstone to refuse |
 | 43519 | The final check waited for a descriptor version that a power loss had erased on every node. The replicas matched their plan, so the check is at fault |
-| 78858 | Two shards never recovered after several restores from old copies. The best log was on a node whose store was older than its log, so it could serve no snapshot, and a lagging replica never tried another source |
+| 78858 | Two shards never recovered after several restores from old copies. The best log was on a node whose store was older than its log, so it could serve no snapshot, and a lagging replica never tried another source. Fixed: it now first copies what a node with state has |

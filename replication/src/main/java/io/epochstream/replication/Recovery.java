@@ -239,7 +239,12 @@ final class Recovery {
     }
     int bestId = findBestNodeId();
     LogPosition target = getReply(bestId).last();
-    int sourceId = driver.hasState() ? bestId : findSnapshotSourceId();
+    // A node without state serves no snapshot, so whatever another node has is copied first.
+    int snapshotSourceId = findSnapshotSourceId();
+    boolean copiesStateFirst =
+        !getReply(bestId).hasState()
+            && !log.getLastPosition().isAtLeast(getReply(snapshotSourceId).last());
+    int sourceId = driver.hasState() && !copiesStateFirst ? bestId : snapshotSourceId;
     if (sourceId == 0) {
       // No replica holds the group. It is never created implicitly.
       discardReplies();
