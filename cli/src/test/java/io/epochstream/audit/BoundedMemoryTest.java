@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -100,7 +102,7 @@ class BoundedMemoryTest {
       BufferedReader tail = openTail(index, "committed");
       liveReaders.add(executor.submit(() -> readToEnd(tail)));
     }
-    List<BufferedReader> stalledTails = new ArrayList<>();
+    Queue<BufferedReader> stalledTails = new ConcurrentLinkedQueue<>();
     for (int index = 0; index < STALLED_READER_COUNT; index++) {
       stalledTails.add(
           openTail(
@@ -124,7 +126,10 @@ class BoundedMemoryTest {
     Map<Integer, Double> percentilesMs = Quantiles.percentiles().indexes(50, 99).compute(delaysMs);
     System.out.println("Delay of the other readers by percentile, ms: " + percentilesMs);
     assertThat(percentilesMs.get(99)).isLessThan(500);
-    stalledTails.parallelStream().forEach(BoundedMemoryTest::readToEnd);
+    // A finished tail is dropped, so that its buffers do not fill the heap of this JVM.
+    IntStream.range(0, STALLED_READER_COUNT)
+        .parallel()
+        .forEach(index -> readToEnd(stalledTails.remove()));
   }
 
   private void assertFlatMemory(int attemptCount, IntFunction<Attempt> attempts) throws Exception {
