@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
@@ -37,12 +38,25 @@ final class PlainWrites {
     if (stream.header.writeMode != WriteMode.UNCONFIGURED || stream.isClosed()) {
       return compareConfiguration(command, stream);
     }
+    long incarnation = stream.exists() ? stream.getIncarnation() : shard.getLastIncarnation() + 1;
+    if (command.incarnation() != IncarnationCommand.ANY
+        && (command.incarnation() > incarnation
+            || command.incarnation() <= getMaxDeletedIncarnation(stream))) {
+      return new Response.NotCreated(incarnation);
+    }
     lifecycle.createStream(stream, WriteMode.PLAIN, command.contentType(), command.expiry());
     commitRecords(stream, command.records());
     if (command.close()) {
       lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, ImmutableList.of(), null);
     }
     return buildReply(stream, /* duplicate= */ false, null);
+  }
+
+  /** Returns an upper bound on the earlier incarnations of the name. */
+  private long getMaxDeletedIncarnation(StreamState stream) {
+    return stream.exists()
+        ? stream.getIncarnation() - 1
+        : Math.max(stream.header.deletedIncarnation, shard.getPurgedIncarnation());
   }
 
   private Response compareConfiguration(Command.Create command, StreamState stream) {
@@ -65,8 +79,9 @@ final class PlainWrites {
   }
 
   Response executeAppend(Command.PlainAppend command, StreamState stream) {
-    if (!stream.exists()) {
-      return Refusals.refuseNotFound(stream);
+    Refused refusal = Refusals.checkIncarnation(stream, command.incarnation(), shard.getTimeMs());
+    if (refusal != null) {
+      return refusal;
     }
     StreamHeader header = stream.header;
     PlainProducer position = command.producer();

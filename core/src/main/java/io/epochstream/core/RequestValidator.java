@@ -105,6 +105,9 @@ public final class RequestValidator {
       return;
     }
     checkName("stream", command.stream());
+    if (command instanceof Command.IncarnationCommand fenced) {
+      checkAtLeast("incarnation", fenced.incarnation(), 0);
+    }
     if (command instanceof Command.PlainAppend append) {
       checkPlainAppend(append);
     } else if (command instanceof Command.Create create) {
@@ -112,12 +115,8 @@ public final class RequestValidator {
       checkExpiry(create.expiry());
       checkRecords(create.records());
     } else if (command instanceof Command.Close close) {
-      checkAtLeast("incarnation", close.incarnation(), 0);
       checkText("reason", close.reason());
-    } else if (command instanceof Command.Delete delete) {
-      checkAtLeast("incarnation", delete.incarnation(), 0);
     } else if (command instanceof Command.Trim trim) {
-      checkAtLeast("incarnation", trim.incarnation(), 0);
       checkAtLeast("offset", trim.offset(), 0);
     }
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * have equal bytes. Decoders throw {@link MalformedDataException}.
  */
 public final class RowCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private RowCodec() {}
 
@@ -58,6 +58,7 @@ public final class RowCodec {
     writeVarLong(output, shard.getLastIncarnation());
     writeVarLong(output, shard.getLastAttemptNumber());
     writeVarLong(output, shard.getPurgeHorizonMs());
+    writeVarLong(output, shard.getPurgedIncarnation());
   }
 
   public static ShardState decodeShard(byte[] row) {
@@ -67,6 +68,7 @@ public final class RowCodec {
         input ->
             new ShardState(
                 readSettings(input),
+                readVarLong(input),
                 readVarLong(input),
                 readVarLong(input),
                 readVarLong(input),

@@ -7,10 +7,11 @@ public final class ShardState {
   private long lastIncarnation;
   private long lastAttemptNumber;
   private long purgeHorizonMs;
+  private long purgedIncarnation;
 
   /** Creates the state of a shard that has applied nothing. */
   public ShardState() {
-    this(ShardSettings.DEFAULT, 0, 0, 0, 0);
+    this(ShardSettings.DEFAULT, 0, 0, 0, 0, 0);
   }
 
   ShardState(
@@ -18,17 +19,20 @@ public final class ShardState {
       long timeMs,
       long lastIncarnation,
       long lastAttemptNumber,
-      long purgeHorizonMs) {
+      long purgeHorizonMs,
+      long purgedIncarnation) {
     this.settings = settings;
     this.timeMs = timeMs;
     this.lastIncarnation = lastIncarnation;
     this.lastAttemptNumber = lastAttemptNumber;
     this.purgeHorizonMs = purgeHorizonMs;
+    this.purgedIncarnation = purgedIncarnation;
   }
 
   /** Returns an independent copy, for the leader's speculative execution or for a split. */
   public ShardState copy() {
-    return new ShardState(settings, timeMs, lastIncarnation, lastAttemptNumber, purgeHorizonMs);
+    return new ShardState(
+        settings, timeMs, lastIncarnation, lastAttemptNumber, purgeHorizonMs, purgedIncarnation);
   }
 
   public ShardSettings getSettings() {
@@ -55,6 +59,15 @@ public final class ShardState {
 
   void raisePurgeHorizon(long thresholdMs) {
     purgeHorizonMs = Math.max(purgeHorizonMs, thresholdMs);
+  }
+
+  /** Returns the highest incarnation of any folded tombstone, or 0. */
+  long getPurgedIncarnation() {
+    return purgedIncarnation;
+  }
+
+  void raisePurgedIncarnation(long incarnation) {
+    purgedIncarnation = Math.max(purgedIncarnation, incarnation);
   }
 
   long getLastIncarnation() {

@@ -34,6 +34,9 @@ final class StreamHeader {
    */
   final long startThresholdMs;
 
+  /** The incarnation whose deletion left this tombstone, or 0 if this is none. */
+  long deletedIncarnation;
+
   /** Whether the name had a tombstone when this incarnation was created. */
   boolean replacesTombstone;
 
@@ -64,6 +67,7 @@ final class StreamHeader {
 
   StreamHeader copy() {
     StreamHeader copy = new StreamHeader(incarnation, startThresholdMs);
+    copy.deletedIncarnation = deletedIncarnation;
     copy.replacesTombstone = replacesTombstone;
     copy.writeMode = writeMode;
     copy.contentType = contentType;

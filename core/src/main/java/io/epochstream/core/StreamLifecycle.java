@@ -138,6 +138,7 @@ final class StreamLifecycle {
             Math.max(deleted.startThresholdMs, deleted.highestStartedAtMs),
             LongMath.saturatedAdd(closedAtMs, settings.clockSkewMarginMs()));
     stream.header = new StreamHeader(0, thresholdMs);
+    stream.header.deletedIncarnation = deleted.incarnation;
     stream.header.retentionDeadlineMs =
         LongMath.saturatedAdd(thresholdMs, settings.tombstoneGraceMs());
     stream.markChanged();
@@ -186,6 +187,7 @@ final class StreamLifecycle {
       stream.markChanged();
       if (!stream.exists()) {
         shard.raisePurgeHorizon(stream.header.startThresholdMs);
+        shard.raisePurgedIncarnation(stream.header.deletedIncarnation);
         stream.header = new StreamHeader(0, 0);
       } else if (stream.hasEnded()) {
         deleteStream(stream);

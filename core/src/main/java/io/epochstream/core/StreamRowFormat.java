@@ -16,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a stream row. A tombstone is a row with incarnation 0, and ends after the first
- * three fields.
+ * The fields of a stream row. A tombstone is a row with incarnation 0, in which only the deleted
+ * incarnation follows the first three fields.
  */
 final class StreamRowFormat {
   private static final ImmutableList<StreamHeader.WriteMode> WRITE_MODES =
@@ -31,6 +31,7 @@ final class StreamRowFormat {
     writeVarLong(output, header.startThresholdMs);
     writeOptionalTime(output, header.retentionDeadlineMs, StreamState.NO_DEADLINE);
     if (!stream.exists()) {
+      writeVarLong(output, header.deletedIncarnation);
       return;
     }
     output.writeBoolean(header.replacesTombstone);
@@ -69,6 +70,7 @@ final class StreamRowFormat {
     header.retentionDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
     StreamState stream = new StreamState(name, header, new ProducerTable());
     if (!stream.exists()) {
+      header.deletedIncarnation = readVarLong(input);
       return stream;
     }
     header.replacesTombstone = readBoolean(input);

@@ -54,6 +54,22 @@ class PlainWritesTest {
   }
 
   @Test
+  void createIsFencedByTheTombstoneAndAfterItsPurge() {
+    Command.Create create = new Command.Create(STREAM, 1, TEXT, Expiry.NEVER, RECORD, false);
+    Response expected = new Response.NotCreated(2);
+    replica.deleteStream();
+    replica.restart();
+    assertThat(replica.execute(create)).isEqualTo(expected);
+
+    replica.advanceTime(2 * ShardSettings.DEFAULT.tombstoneGraceMs());
+    replica.restart();
+    assertThat(RowCodec.encodeStream(replica.stream)).isNull();
+    assertThat(replica.execute(create)).isEqualTo(expected);
+    assertThat(replica.execute(create.withIncarnation(3))).isEqualTo(expected);
+    assertWritten(replica.execute(create.withIncarnation(2)), false);
+  }
+
+  @Test
   void producerSequencesAreDeduplicatedAndEpochsFence() {
     assertThat(
             assertRefused(appendAsProducer(3, 1, false), ErrorCode.SEQUENCE_GAP)

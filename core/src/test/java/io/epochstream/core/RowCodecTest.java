@@ -41,7 +41,8 @@ class RowCodecTest {
             14,
             15,
             16,
-            17);
+            17,
+            18);
 
     assertThat(RowCodec.decodeShard(RowCodec.encodeShard(shard)))
         .usingRecursiveComparison()
@@ -70,8 +71,8 @@ class RowCodecTest {
       }
     }
     byte[] newerRow = row.clone();
-    newerRow[0] = 3;
+    newerRow[0] = 4;
     assertThatThrownBy(() -> decoder.accept(newerRow))
-        .hasMessageEndingWith("format version is 3, expected 2");
+        .hasMessageEndingWith("format version is 4, expected 3");
   }
 }

@@ -22,6 +22,23 @@ public sealed interface Command extends Request {
     }
   }
 
+  /** A command that has no epoch, and is fenced by the stream's incarnation instead. */
+  sealed interface IncarnationCommand extends Command {
+    /**
+     * Matches every incarnation. A channel replaces it, so that a delayed copy matches only one.
+     */
+    long ANY = 0;
+
+    /**
+     * Matches no incarnation, so the command has no effect and its response names the right one.
+     */
+    long UNKNOWN = Epoch.MAX_COMPONENT;
+
+    long incarnation();
+
+    IncarnationCommand withIncarnation(long value);
+  }
+
   /**
    * Starts an attempt and fences its predecessors. Answered by {@link Response.Opened}.
    *
@@ -58,37 +75,87 @@ public sealed interface Command extends Request {
    *
    * @param incarnation the expected incarnation, or 0 for any
    */
-  record Close(String stream, long incarnation, String reason) implements Command {}
+  record Close(String stream, long incarnation, String reason) implements IncarnationCommand {
+    @Override
+    public Close withIncarnation(long value) {
+      return new Close(stream, value, reason);
+    }
+  }
 
   /** Deletes a stream, of any incarnation if that is 0. Answered by {@link Response.Done}. */
-  record Delete(String stream, long incarnation) implements Command {}
+  record Delete(String stream, long incarnation) implements IncarnationCommand {
+    @Override
+    public Delete withIncarnation(long value) {
+      return new Delete(stream, value);
+    }
+  }
 
   /** Drops the records below {@code offset}. Answered by {@link Response.Described}. */
-  record Trim(String stream, long incarnation, long offset) implements Command {}
+  record Trim(String stream, long incarnation, long offset) implements IncarnationCommand {
+    @Override
+    public Trim withIncarnation(long value) {
+      return new Trim(stream, value, offset);
+    }
+  }
 
   /** Restarts a stream's TTL. Answered by {@link Response.Done}. */
   record RenewTtl(String stream) implements Command {}
 
   /**
    * Creates a stream, unless an identically configured one exists. Answered by {@link
-   * Response.Written}.
+   * Response.Written} or {@link Response.NotCreated}.
+   *
+   * @param incarnation from {@link Response.NotCreated}, or 0 for any. The command creates nothing
+   *     once the name has had this incarnation or a later one deleted
    */
   record Create(
-      String stream, String contentType, Expiry expiry, RecordBatch records, boolean close)
-      implements Command {}
+      String stream,
+      long incarnation,
+      String contentType,
+      Expiry expiry,
+      RecordBatch records,
+      boolean close)
+      implements IncarnationCommand {
+    public Create(
+        String stream, String contentType, Expiry expiry, RecordBatch records, boolean close) {
+      this(stream, ANY, contentType, expiry, records, close);
+    }
+
+    @Override
+    public Create withIncarnation(long value) {
+      return new Create(stream, value, contentType, expiry, records, close);
+    }
+  }
 
   /**
    * Commits records at once, on a stream that no attempt has opened. Idempotent only with a {@code
    * producer}. Answered by {@link Response.Written}.
    *
+   * @param incarnation the expected incarnation, or 0 for any
    * @param streamSequence a value that must rise bytewise from append to append, or null
    */
   record PlainAppend(
       String stream,
+      long incarnation,
       String contentType,
       RecordBatch records,
       boolean close,
       @Nullable String streamSequence,
       @Nullable PlainProducer producer)
-      implements Command {}
+      implements IncarnationCommand {
+    public PlainAppend(
+        String stream,
+        String contentType,
+        RecordBatch records,
+        boolean close,
+        @Nullable String streamSequence,
+        @Nullable PlainProducer producer) {
+      this(stream, ANY, contentType, records, close, streamSequence, producer);
+    }
+
+    @Override
+    public PlainAppend withIncarnation(long value) {
+      return new PlainAppend(stream, value, contentType, records, close, streamSequence, producer);
+    }
+  }
 }

@@ -25,6 +25,9 @@ public sealed interface Response {
   record Written(StreamInfo stream, boolean duplicate, @Nullable PlainProducer producer)
       implements Response {}
 
+  /** A create had no effect, and must be sent again with {@code incarnation}. */
+  record NotCreated(long incarnation) implements Response {}
+
   record Records(StreamInfo stream, List<CommittedRecords> ranges) implements Response {}
 
   record StagedRecords(RecordBatch records) implements Response {}

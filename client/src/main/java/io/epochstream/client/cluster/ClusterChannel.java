@@ -15,9 +15,10 @@ import java.util.function.Consumer;
 public interface ClusterChannel {
   /**
    * Sends {@code request} and passes exactly one response to {@code callback}, never {@link
-   * Response.NotLeader}. Requests for one stream reach each leader in call order. A request is
-   * resent across failovers, unless it is not idempotent and may have been applied. In that case,
-   * or after the request timeout, it is refused with {@code UNAVAILABLE}.
+   * Response.NotLeader} or, for incarnation 0, {@link Response.NotCreated}. Requests for one stream
+   * reach each leader in call order. A request is resent across failovers, unless it is not
+   * idempotent and may have been applied. In that case, or after the request timeout, it is refused
+   * with {@code UNAVAILABLE}.
    */
   void send(Request request, Consumer<Response> callback);
 

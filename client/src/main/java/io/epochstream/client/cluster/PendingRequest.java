@@ -3,6 +3,8 @@ package io.epochstream.client.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Command.IncarnationCommand;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -20,6 +22,9 @@ final class PendingRequest {
 
   final RequestPipeline pipeline;
   final long startNanos;
+
+  /** Whether the {@link IncarnationBinder} chooses the command's incarnation. */
+  final boolean bound;
 
   // The current transmission, which NodeConnection maintains.
   @Nullable NodeConnection connection;
@@ -42,12 +47,14 @@ final class PendingRequest {
 
   PendingRequest(
       RequestPipeline pipeline,
+      IncarnationBinder binder,
       Request request,
       Consumer<Response> callback,
       long startNanos,
       long timeoutNanos) {
     this.pipeline = pipeline;
-    this.request = request;
+    this.bound = IncarnationBinder.needsBinding(request);
+    this.request = bound ? binder.bindCommand((IncarnationCommand) request) : request;
     this.callback = callback;
     this.startNanos = startNanos;
     this.deadlineNanos = startNanos + timeoutNanos;
@@ -110,8 +117,35 @@ final class PendingRequest {
     if (request instanceof Command.PlainAppend append) {
       return append.producer() != null;
     }
-    // A repeated delete could remove the name's next incarnation.
-    return !(request instanceof Command.Delete delete && delete.incarnation() == 0);
+    // A repeated delete would report that the stream which it has deleted was not found.
+    return !(bound && request instanceof Command.Delete);
+  }
+
+  /**
+   * Returns whether this request may be sent while {@code previous} is unanswered. It would
+   * otherwise overtake a command that is resent with another incarnation.
+   */
+  boolean mayFollow(PendingRequest previous) {
+    return !previous.bound
+        || (previous.request instanceof Command.PlainAppend first
+            && request instanceof Command.PlainAppend second
+            && first.incarnation() == second.incarnation());
+  }
+
+  /** Changes the incarnation, unless the command may have taken effect in the previous one. */
+  boolean tryRebind(long incarnation) {
+    IncarnationCommand command = (IncarnationCommand) request;
+    if (maybeApplied && command.incarnation() != IncarnationCommand.UNKNOWN) {
+      return false;
+    }
+    maybeApplied = false;
+    request = command.withIncarnation(incarnation);
+    return true;
+  }
+
+  /** Returns whether a delayed copy can succeed after {@code refusal}, once the tail has grown. */
+  boolean maySucceedAfter(Response.Refused refusal) {
+    return request instanceof Command.Trim && refusal.code() == ErrorCode.INVALID_REQUEST;
   }
 
   int getCostBytes() {

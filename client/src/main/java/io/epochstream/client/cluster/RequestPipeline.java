@@ -3,6 +3,7 @@ package io.epochstream.client.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -87,6 +88,7 @@ final class RequestPipeline {
     PendingRequest pending =
         new PendingRequest(
             this,
+            tracker.binder,
             request,
             callback,
             tracker.loop.nanoTime(),
@@ -110,6 +112,8 @@ final class RequestPipeline {
       updateRoute();
     } else if (relayed && !mayRelay(request)) {
       leaveRelay();
+    } else if (last != null && !pending.mayFollow(last)) {
+      resendNeeded = true;
     } else if (target != null && !resendNeeded) {
       attachedCount++;
       target.enqueueRequest(pending, isAppend);
@@ -152,6 +156,9 @@ final class RequestPipeline {
     } else if (response instanceof Response.NotLeader notLeader) {
       tracker.topology.onNotLeader(hash, source);
       retryRequest(request, notLeader.maybeApplied());
+    } else if (request.bound
+        && IncarnationBinder.findRequiredIncarnation(response) != IncarnationCommand.ANY) {
+      rebindRequest(request, IncarnationBinder.findRequiredIncarnation(response));
     } else if (response instanceof Response.Refused refusal) {
       onRefusal(request, refusal);
     } else {
@@ -160,6 +167,8 @@ final class RequestPipeline {
       }
       if (!relayed && response instanceof Response.Appended) {
         tracker.relays.offerLeader(source, request.startNanos);
+      } else if (response instanceof Response.Written written) {
+        tracker.binder.onWritten(written);
       }
       tracker.completeRequest(request, response);
     }
@@ -168,6 +177,18 @@ final class RequestPipeline {
       updateRoute();
     }
     tracker.runCallbacks();
+  }
+
+  private void rebindRequest(PendingRequest request, long incarnation) {
+    if (request.tryRebind(incarnation)) {
+      resendNeeded = true;
+    } else {
+      failRequest(
+          request,
+          new Response.Refused(
+              ErrorCode.STREAM_REPLACED,
+              "the stream was deleted while the request was unanswered"));
+    }
   }
 
   private void onRefusal(PendingRequest request, Response.Refused refusal) {
@@ -190,7 +211,8 @@ final class RequestPipeline {
     } else if (refusal.code().isRetryable()) {
       failRequest(request, refusal);
     } else {
-      request.heldRefusal = refusal;
+      request.heldRefusal =
+          request.maySucceedAfter(refusal) ? qualifyFailure(request, refusal) : refusal;
     }
   }
 
@@ -200,7 +222,7 @@ final class RequestPipeline {
       failUnanswered(request);
       return;
     }
-    if (!resendNeeded || (pacer != null && backoffTimer == null)) {
+    if (!resendNeeded || ((pacer != null || request.bound) && backoffTimer == null)) {
       resendNeeded = true;
       long delayNanos = Backoff.RESEND.drawDelayNanos(++failureCount, tracker.loop.getRandom());
       backoffTimer =
@@ -273,14 +295,25 @@ final class RequestPipeline {
         && backoffTimer == null
         && attachedCount == 0
         && !awaitsWindow) {
-      resendNeeded = pacer != null;
-      for (PendingRequest request : requests) {
-        request.heldRefusal = null;
-        if (request.finalResponse == null && (pacer == null || request == requests.peekFirst())) {
+      resendRequests(leader);
+    }
+  }
+
+  /** Sends the unfinished requests in order, up to the first that must wait for a response. */
+  private void resendRequests(NodeConnection leader) {
+    resendNeeded = false;
+    PendingRequest previous = null;
+    for (PendingRequest request : requests) {
+      request.heldRefusal = null;
+      if (request.finalResponse == null) {
+        resendNeeded |= previous != null && !request.mayFollow(previous);
+        if (!resendNeeded) {
           attachedCount++;
           leader.enqueueRequest(request, false);
         }
+        previous = request;
       }
+      resendNeeded |= pacer != null;
     }
   }
 

@@ -32,6 +32,7 @@ final class RequestTracker {
   final Topology topology;
   final ChannelOptions options;
   final RelaySelector relays;
+  final IncarnationBinder binder = new IncarnationBinder();
 
   /** The non-empty pipelines, by stream name for commands and by a unique key for queries. */
   private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();

@@ -137,6 +137,7 @@ public final class RequestCodec {
     } else if (command instanceof Command.Create create) {
       output.writeByte(CREATE);
       writeString(output, create.stream());
+      writeVarLong(output, create.incarnation());
       writeString(output, create.contentType());
       writeExpiry(output, create.expiry());
       create.records().writeTo(output);
@@ -144,6 +145,7 @@ public final class RequestCodec {
     } else if (command instanceof Command.PlainAppend append) {
       output.writeByte(PLAIN_APPEND);
       writeString(output, append.stream());
+      writeVarLong(output, append.incarnation());
       writeString(output, append.contentType());
       append.records().writeTo(output);
       output.writeBoolean(append.close());
@@ -179,6 +181,7 @@ public final class RequestCodec {
       case CREATE ->
           new Command.Create(
               readString(input),
+              readVarLong(input),
               readString(input),
               readExpiry(input),
               RecordBatch.readFrom(input),
@@ -186,6 +189,7 @@ public final class RequestCodec {
       case PLAIN_APPEND ->
           new Command.PlainAppend(
               readString(input),
+              readVarLong(input),
               readString(input),
               RecordBatch.readFrom(input),
               readBoolean(input),

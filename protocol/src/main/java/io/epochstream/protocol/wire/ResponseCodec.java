@@ -36,6 +36,7 @@ public final class ResponseCodec {
   private static final int STREAM_PAGE = 10;
   private static final int NOT_LEADER = 11;
   private static final int REFUSED = 12;
+  private static final int NOT_CREATED = 13;
 
   private ResponseCodec() {}
 
@@ -60,6 +61,9 @@ public final class ResponseCodec {
       writeStreamInfo(output, written.stream());
       output.writeBoolean(written.duplicate());
       writeOptional(output, written.producer(), ValueCodec::writePlainProducer);
+    } else if (response instanceof Response.NotCreated notCreated) {
+      output.writeByte(NOT_CREATED);
+      writeVarLong(output, notCreated.incarnation());
     } else if (response instanceof Response.Records records) {
       output.writeByte(RECORDS);
       writeStreamInfo(output, records.stream());
@@ -103,6 +107,7 @@ public final class ResponseCodec {
               readStreamInfo(input),
               readBoolean(input),
               readOptional(input, ValueCodec::readPlainProducer));
+      case NOT_CREATED -> new Response.NotCreated(readVarLong(input));
       case RECORDS ->
           new Response.Records(readStreamInfo(input), readList(input, ResponseCodec::readRange));
       case STAGED_RECORDS -> new Response.StagedRecords(RecordBatch.readFrom(input));

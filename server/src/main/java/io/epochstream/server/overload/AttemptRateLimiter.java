@@ -62,7 +62,9 @@ public final class AttemptRateLimiter {
 
   /** Returns whether {@code request} is subject to the limit. */
   public static boolean startsWork(Request request) {
-    return request instanceof Command.Open || request instanceof Command.Create;
+    return request instanceof Command.Open
+        || (request instanceof Command.Create create
+            && create.incarnation() != Command.IncarnationCommand.UNKNOWN);
   }
 
   /** Counts one new attempt and returns true, unless it exceeds the limit. */

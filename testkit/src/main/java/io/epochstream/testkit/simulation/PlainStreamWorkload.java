@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the operations that workflows do not use: create, plain append, trim and delete. One
@@ -34,23 +35,24 @@ final class PlainStreamWorkload {
   private final SimulatedClient reader;
   private final ClusterChannel writeChannel;
   private final ClusterChannel readChannel;
-  private StreamModel stream = new StreamModel(0);
+  private StreamModel stream = new StreamModel(0, "plain/0");
   private boolean stopping;
   private boolean stopped;
 
-  /** What the writer knows about one stream. A name is never reused. */
+  /** What the writer knows about one incarnation. */
   private static final class StreamModel {
     final int number;
+    final String name;
     long acknowledgedCount;
     long requestedTrimOffset;
     boolean deleteSent;
 
-    StreamModel(int number) {
-      this.number = number;
-    }
+    /** The next incarnation, if the name is reused. */
+    @Nullable StreamModel successor;
 
-    String getName() {
-      return "plain/" + number;
+    StreamModel(int number, String name) {
+      this.name = name;
+      this.number = number;
     }
 
     byte[] createRecord(long offset) {
@@ -80,7 +82,7 @@ final class PlainStreamWorkload {
   private void createStream() {
     sendCommand(
         new Command.Create(
-            stream.getName(), CONTENT_TYPE, Expiry.NEVER, RecordBatch.of(List.of()), false),
+            stream.name, CONTENT_TYPE, Expiry.NEVER, RecordBatch.of(List.of()), false),
         response ->
             response instanceof Response.Written written && written.stream().nextOffset() == 0,
         this::sendNextCommand);
@@ -92,18 +94,18 @@ final class PlainStreamWorkload {
     if (choice == 0) {
       stream.deleteSent = true;
       sendCommand(
-          new Command.Delete(stream.getName(), 0),
+          new Command.Delete(stream.name, 0),
           response ->
               response instanceof Response.Done || isRefusal(response, ErrorCode.STREAM_NOT_FOUND),
           () -> {
-            stream = new StreamModel(stream.number + 1);
+            stream = createNextModel();
             createStream();
           });
     } else if (choice < 5) {
       long trimOffset = writer.loop.getRandom().nextLong(stream.requestedTrimOffset, offset + 1);
       stream.requestedTrimOffset = trimOffset;
       sendCommand(
-          new Command.Trim(stream.getName(), 0, trimOffset),
+          new Command.Trim(stream.name, 0, trimOffset),
           response ->
               response instanceof Response.Described described
                   && described.stream().firstOffset() == trimOffset
@@ -113,7 +115,7 @@ final class PlainStreamWorkload {
       RecordBatch records = RecordBatch.of(List.of(stream.createRecord(offset)));
       sendCommand(
           new Command.PlainAppend(
-              stream.getName(),
+              stream.name,
               CONTENT_TYPE,
               records,
               false,
@@ -126,6 +128,15 @@ final class PlainStreamWorkload {
           },
           this::sendNextCommand);
     }
+  }
+
+  private StreamModel createNextModel() {
+    int number = stream.number + 1;
+    if (writer.loop.getRandom().nextBoolean()) {
+      return new StreamModel(number, "plain/" + number);
+    }
+    stream.successor = new StreamModel(number, stream.name);
+    return stream.successor;
   }
 
   private void sendCommand(Command command, Predicate<Response> isExpected, Runnable nextStep) {
@@ -165,7 +176,7 @@ final class PlainStreamWorkload {
     StreamModel target = stream;
     long minTailOffset = target.acknowledgedCount;
     Query.Read query =
-        new Query.Read(target.getName(), 0, Math.max(0, minTailOffset - READ_WINDOW), 1 << 10);
+        new Query.Read(target.name, 0, Math.max(0, minTailOffset - READ_WINDOW), 1 << 10);
     sender.accept(
         query,
         response -> {
@@ -181,6 +192,13 @@ final class PlainStreamWorkload {
 
   private static boolean isValidRead(
       StreamModel target, long fromOffset, long minTailOffset, Response response) {
+    StreamModel successor = target.successor;
+    if (successor != null
+        && (isRefusal(response, ErrorCode.INVALID_REQUEST)
+            || isValidRead(successor, fromOffset, 0, response))) {
+      // The read overlapped the creation of the successor, whose tail may be below fromOffset.
+      return true;
+    }
     if (!(response instanceof Response.Records page)) {
       return isTransient(response)
           || response instanceof Response.NotLeader

@@ -13,7 +13,7 @@ import java.util.List;
 /** A client machine with one event loop. Its monotonic clock is the scheduler's. */
 final class SimulatedClient {
   final EventLoop loop;
-  private final Network network;
+  final Network network;
   private final List<HostAndPort> seedAddresses;
 
   SimulatedClient(SimulatedCluster cluster, String host) {
