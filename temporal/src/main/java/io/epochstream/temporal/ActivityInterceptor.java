@@ -105,14 +105,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
         long attemptNumber =
             info.getCurrentAttemptScheduledTimestamp() * ATTEMPTS_PER_MILLISECOND
                 + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
-        RunReference run =
-            new RunReference(
-                info.getNamespace(),
-                requireNonNull(info.getWorkflowId()),
-                requireNonNull(info.getWorkflowRunId()));
+
         writer =
             streams.openAttempt(
-                run,
+                getRun(info),
                 position,
                 attemptNumber,
                 info.getStartedTimestamp(),
@@ -140,12 +136,22 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     }
     writer.prepare();
     completions.registerActivity(
-        ByteString.copyFrom(info.getTaskToken()), writer.getId(), info.getStartToCloseTimeout());
+        ByteString.copyFrom(info.getTaskToken()),
+        getRun(info),
+        writer.getId(),
+        info.getStartToCloseTimeout());
   }
 
   private synchronized void abortOutput() {
     if (writer != null) {
       streams.abortAttempt(writer.getId());
     }
+  }
+
+  private static RunReference getRun(ActivityInfo info) {
+    return new RunReference(
+        info.getNamespace(),
+        requireNonNull(info.getWorkflowId()),
+        requireNonNull(info.getWorkflowRunId()));
   }
 }

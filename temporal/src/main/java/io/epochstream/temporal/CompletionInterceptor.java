@@ -38,6 +38,12 @@ final class CompletionInterceptor implements ClientInterceptor {
 
   private static final Duration ACTIVITY_RETENTION_AFTER_TIMEOUT = Duration.ofHours(1);
 
+  /**
+   * Temporal answers OK to a result above its size limit, but records a failure. The limit is
+   * configurable, and 2 MiB by default, so the history decides for any result above this size.
+   */
+  private static final int MAX_TRUSTED_RESULT_BYTES = 64 << 10;
+
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
 
@@ -46,7 +52,8 @@ final class CompletionInterceptor implements ClientInterceptor {
       CacheBuilder.newBuilder().expireAfterWrite(WORKFLOW_TASK_RETENTION).build();
   private final Map<ByteString, PreparedActivity> activities = new ConcurrentHashMap<>();
 
-  private record PreparedActivity(AttemptId attempt, CompletableFuture<Void> released) {}
+  private record PreparedActivity(
+      RunReference run, AttemptId attempt, CompletableFuture<Void> released) {}
 
   CompletionInterceptor(WorkflowStreams streams, OutputRegistry outputs) {
     this.streams = streams;
@@ -56,8 +63,9 @@ final class CompletionInterceptor implements ClientInterceptor {
   /**
    * Stamps the completion of {@code taskToken}, which Temporal accepts for at most {@code timeout}.
    */
-  void registerActivity(ByteString taskToken, AttemptId attempt, Duration timeout) {
-    PreparedActivity activity = new PreparedActivity(attempt, new CompletableFuture<>());
+  void registerActivity(
+      ByteString taskToken, RunReference run, AttemptId attempt, Duration timeout) {
+    PreparedActivity activity = new PreparedActivity(run, attempt, new CompletableFuture<>());
     activities.put(taskToken, activity);
     activity
         .released()
@@ -124,7 +132,11 @@ final class CompletionInterceptor implements ClientInterceptor {
       PreparedActivity activity = activities.get(completion.getTaskToken());
       if (activity != null) {
         activity.released().complete(null);
-        streams.commitAttempt(activity.attempt());
+        if (completion.getResult().getSerializedSize() <= MAX_TRUSTED_RESULT_BYTES) {
+          streams.commitAttempt(activity.attempt());
+        } else {
+          streams.settleFromHistory(activity.run(), activity.attempt());
+        }
       }
     }
   }

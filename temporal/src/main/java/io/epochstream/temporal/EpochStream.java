@@ -18,7 +18,7 @@ public final class EpochStream {
    * update validators the call writes nothing.
    */
   public static void write(Object record) {
-    getWriter().accept(record);
+    getCurrentWriter().accept(record);
   }
 
   /**
@@ -26,6 +26,12 @@ public final class EpochStream {
    * passed to a model client's callback. A workflow's writer is for its workflow threads only.
    */
   public static Consumer<Object> getWriter() {
+    Consumer<Object> writer = getCurrentWriter();
+    // A workflow may store its writer and call it from a query or an update validator.
+    return WorkflowUnsafe.isWorkflowThread() ? EpochStream::write : writer;
+  }
+
+  private static Consumer<Object> getCurrentWriter() {
     Consumer<Object> writer = THREAD_WRITER.get();
     if (writer == null && WorkflowUnsafe.isWorkflowThread()) {
       writer = WORKFLOW_WRITER.get();

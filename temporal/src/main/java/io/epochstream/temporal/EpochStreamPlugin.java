@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstream.client.EpochStreamClient;
-import io.epochstream.client.OutcomeSource;
 import io.epochstream.client.ResolverOptions;
 import io.temporal.common.SimplePlugin;
 import io.temporal.common.WorkflowExecutionHistory;
@@ -45,7 +44,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   private EpochStreamPlugin(PluginBuilder builder) {
     super(NAME);
     HistoryReader history = new HistoryReader(this::getService);
-    OutcomeSource outcomes = new TemporalOutcomeSource(history);
+    TemporalOutcomeSource outcomes = new TemporalOutcomeSource(history);
     client = builder.clientBuilder.outcomeSource(outcomes).build();
     resolverOptions = builder.resolverOptions;
     streams =

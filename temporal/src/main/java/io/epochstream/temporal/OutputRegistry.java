@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes buffered output from workflow code to the task's completion call. Thread-safe.
@@ -39,7 +40,7 @@ final class OutputRegistry {
     return instanceCount.incrementAndGet();
   }
 
-  /** Ignores an evicted instance, whose {@code finally} blocks may still write. */
+  /** Ignores an evicted instance, whose threads may still run. */
   void setTaskOutput(String runId, WorkflowTaskOutput output) {
     outputsByRunId.merge(
         runId,
@@ -48,9 +49,8 @@ final class OutputRegistry {
             added.getInstanceNumber() >= current.getInstanceNumber() ? added : current);
   }
 
-  Optional<WorkflowTaskOutput> removeTaskOutput(String runId, long startedEventId) {
-    return Optional.ofNullable(outputsByRunId.remove(runId))
-        .filter(output -> output.getStartedEventId() == startedEventId);
+  @Nullable WorkflowTaskOutput removeTaskOutput(String runId) {
+    return outputsByRunId.remove(runId);
   }
 
   /**

@@ -43,7 +43,7 @@ final class PolledWorkflowTask {
       return request;
     }
     if (output == null) {
-      output = outputs.removeTaskOutput(execution.getRunId(), startedEventId).orElse(null);
+      output = outputs.removeTaskOutput(execution.getRunId());
     }
     if (output == null) {
       return request;
@@ -57,7 +57,7 @@ final class PolledWorkflowTask {
       writer =
           streams.openAttempt(
               new RunReference(request.getNamespace(), execution),
-              output.getPosition(),
+              output.getPosition(startedEventId),
               startedAtMicros,
               TimeUnit.MICROSECONDS.toMillis(startedAtMicros),
               Duration.ZERO);

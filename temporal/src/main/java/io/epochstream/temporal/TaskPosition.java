@@ -26,10 +26,18 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentTasks) {
   private static final int INDEX_BITS = 20;
   private static final byte FORMAT_VERSION = 1;
 
-  static long getTaskNumber(long startedEventId, int activityIndex) {
+  static long getWorkflowTask(long startedEventId) {
+    return startedEventId << INDEX_BITS;
+  }
+
+  static long getNextActivityTask(long startedEventId, long previousActivityTask) {
+    long task = Math.max(getWorkflowTask(startedEventId), previousActivityTask) + 1;
     checkArgument(
-        activityIndex >> INDEX_BITS == 0, "activityIndex is too large: %s", activityIndex);
-    return (startedEventId << INDEX_BITS) + activityIndex;
+        getStartedEventId(task) == startedEventId,
+        "startedEventId %s has no number after task %s",
+        startedEventId,
+        previousActivityTask);
+    return task;
   }
 
   static long getStartedEventId(long task) {

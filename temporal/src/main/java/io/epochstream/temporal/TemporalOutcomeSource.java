@@ -61,13 +61,13 @@ final class TemporalOutcomeSource implements OutcomeSource {
     }
   }
 
-  private Outcome findOutcome(RunReference run, AttemptId attempt) {
+  Outcome findOutcome(RunReference run, AttemptId attempt) {
     if (attempt.epoch().equals(WorkflowStreams.OWNER_REGISTRATION_EPOCH)) {
       return Outcome.FAILED;
     }
     long task = attempt.epoch().task();
     long startedEventId = TaskPosition.getStartedEventId(task);
-    boolean isWorkflowTask = task == TaskPosition.getTaskNumber(startedEventId, 0);
+    boolean isWorkflowTask = task == TaskPosition.getWorkflowTask(startedEventId);
     Set<Long> closedActivities = new HashSet<>();
     boolean taskClosed = false;
     for (Iterator<HistoryEvent> events = history.readEventsInReverse(run); events.hasNext(); ) {

@@ -11,9 +11,11 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
 import io.temporal.failure.CanceledFailure;
+import io.temporal.internal.sync.DestroyWorkflowThreadError;
+import io.temporal.internal.sync.ReadOnlyException;
 import io.temporal.workflow.Workflow;
-import io.temporal.workflow.WorkflowInfo;
 import io.temporal.workflow.unsafe.WorkflowUnsafe;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   private final RangeSet<Long> pendingActivities = TreeRangeSet.create();
 
   private @Nullable WorkflowTaskOutput taskOutput;
-  private int taskActivityCount;
+  private long lastActivityTask;
 
   WorkflowInterceptor(
       WorkflowInboundCallsInterceptor next,
@@ -45,7 +47,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   @Override
   public void init(WorkflowOutboundCallsInterceptor outboundCalls) {
     // Displaces the output of a failed execution, even if this instance writes nothing.
-    getOrCreateTaskOutput();
+    registerTaskOutput();
     EpochStream.setWorkflowWriter(this::writeRecord);
     super.init(new OutboundInterceptor(outboundCalls));
   }
@@ -68,34 +70,49 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   private void writeRecord(Object record) {
     // Replay serializes too, so that an unserializable record throws deterministically.
     byte[] bytes = serializer.apply(record);
-    if (!WorkflowUnsafe.isReplaying()) {
-      getOrCreateTaskOutput().addRecord(bytes);
+    if (!isThreadDestroyed()) {
+      updateTaskOutput(output -> output.addRecord(bytes));
     }
   }
 
   /**
-   * Call it before changing {@link #pendingActivities}. A workflow task's concurrent tasks are
-   * those pending at its start, except the completed ones: it may cancel an activity and then fail,
-   * and must not have fenced it.
+   * Returns whether the SDK is unwinding this thread, which runs its {@code finally} blocks. An
+   * eviction can do that before the current task's completion call, and a later instance runs those
+   * blocks again.
    */
-  private WorkflowTaskOutput getOrCreateTaskOutput() {
-    WorkflowInfo info = Workflow.getInfo();
-    long startedEventId = info.getHistoryLength();
-    // The task after a discarded speculative task can have the same started event id.
-    if (taskOutput == null
-        || taskOutput.isSealed()
-        || taskOutput.getStartedEventId() != startedEventId) {
-      taskActivityCount = 0;
-      taskOutput = new WorkflowTaskOutput(instanceNumber, createPosition(startedEventId, 0));
-      outputs.setTaskOutput(info.getRunId(), taskOutput);
+  private static boolean isThreadDestroyed() {
+    try {
+      Workflow.await(() -> true); // Does not yield.
+      return false;
+    } catch (DestroyWorkflowThreadError e) {
+      return true;
+    } catch (CanceledFailure | ReadOnlyException e) {
+      return false;
     }
-    return taskOutput;
   }
 
-  private TaskPosition createPosition(long startedEventId, int activityIndex) {
-    return new TaskPosition(
-        TaskPosition.getTaskNumber(startedEventId, activityIndex),
-        ImmutableRangeSet.copyOf(pendingActivities));
+  /** Does nothing in replay. Call it before changing {@link #pendingActivities}. */
+  private void updateTaskOutput(Consumer<WorkflowTaskOutput> update) {
+    if (WorkflowUnsafe.isReplaying()) {
+      return;
+    }
+    if (taskOutput == null || taskOutput.isSealed()) {
+      taskOutput = registerTaskOutput();
+    }
+    update.accept(taskOutput);
+  }
+
+  private WorkflowTaskOutput registerTaskOutput() {
+    WorkflowTaskOutput output = new WorkflowTaskOutput(instanceNumber, pendingActivities);
+    outputs.setTaskOutput(Workflow.getInfo().getRunId(), output);
+    return output;
+  }
+
+  /** Returns the same increasing numbers in every replay. */
+  private long allocateActivityTask() {
+    lastActivityTask =
+        TaskPosition.getNextActivityTask(Workflow.getInfo().getHistoryLength(), lastActivityTask);
+    return lastActivityTask;
   }
 
   private final class OutboundInterceptor extends WorkflowOutboundCallsInterceptorBase {
@@ -105,20 +122,23 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
     @Override
     public <R> ActivityOutput<R> executeActivity(ActivityInput<R> input) {
-      long startedEventId = getOrCreateTaskOutput().getStartedEventId();
-      TaskPosition position = createPosition(startedEventId, ++taskActivityCount);
+      TaskPosition position =
+          new TaskPosition(allocateActivityTask(), ImmutableRangeSet.copyOf(pendingActivities));
       input.getHeader().getValues().put(TaskPosition.HEADER_NAME, position.toPayload());
       ActivityOutput<R> output = super.executeActivity(input);
       Range<Long> task = Range.closedOpen(position.task(), position.task() + 1);
+      updateTaskOutput(schedulingTask -> schedulingTask.addScheduledActivity(task));
       pendingActivities.add(task);
       output
           .getResult()
           .handle(
               (result, failure) -> {
-                WorkflowTaskOutput receivingTask = getOrCreateTaskOutput();
-                if (failure == null) {
-                  receivingTask.addPredecessor(task);
-                }
+                updateTaskOutput(
+                    receivingTask -> {
+                      if (failure == null) {
+                        receivingTask.addPredecessor(task);
+                      }
+                    });
                 if (!isAbandoned(input.getOptions(), failure)) {
                   pendingActivities.remove(task);
                 }
@@ -149,7 +169,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
           .handle(
               (result, failure) -> {
                 if (failure == null) {
-                  getOrCreateTaskOutput().addLocalActivity(records);
+                  updateTaskOutput(receivingTask -> receivingTask.addLocalActivity(records));
                 }
                 return result;
               });

@@ -6,7 +6,6 @@ import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.EpochStreamException;
-import io.epochstream.client.OutcomeSource;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
@@ -29,30 +28,33 @@ final class WorkflowStreams implements AutoCloseable {
   static final Epoch OWNER_REGISTRATION_EPOCH = new Epoch(0, 0, 1);
 
   private static final Logger logger = LoggerFactory.getLogger(WorkflowStreams.class);
-  private static final int CLOSE_THREAD_COUNT = 4;
-  private static final int MAX_QUEUED_CLOSES = 10_000;
+  private static final int BACKGROUND_THREAD_COUNT = 4;
+  private static final int MAX_QUEUED_TASKS = 10_000;
 
   private final EpochStreamClient client;
   private final HistoryReader history;
-  private final OutcomeSource outcomes;
+  private final TemporalOutcomeSource outcomes;
   private final UnaryOperator<String> streamNamer;
   private final boolean separateChildStreams;
 
-  /** The resolver's sweep repeats a close that this executor discards. */
-  private final ExecutorService closeExecutor =
+  /** The resolver repeats the work that this executor discards. */
+  private final ExecutorService backgroundExecutor =
       new ThreadPoolExecutor(
-          CLOSE_THREAD_COUNT,
-          CLOSE_THREAD_COUNT,
+          BACKGROUND_THREAD_COUNT,
+          BACKGROUND_THREAD_COUNT,
           0,
           TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_CLOSES),
-          new ThreadFactoryBuilder().setNameFormat("epochstream-close-%d").setDaemon(true).build(),
+          new ArrayBlockingQueue<>(MAX_QUEUED_TASKS),
+          new ThreadFactoryBuilder()
+              .setNameFormat("epochstream-temporal-%d")
+              .setDaemon(true)
+              .build(),
           new ThreadPoolExecutor.DiscardPolicy());
 
   WorkflowStreams(
       EpochStreamClient client,
       HistoryReader history,
-      OutcomeSource outcomes,
+      TemporalOutcomeSource outcomes,
       UnaryOperator<String> streamNamer,
       boolean separateChildStreams) {
     this.client = client;
@@ -113,6 +115,22 @@ final class WorkflowStreams implements AutoCloseable {
     logFailure(client.getAdmin().abortAttempt(attempt, 0), attempt);
   }
 
+  /** Delivers the outcome in the background, if the history of {@code run} already shows it. */
+  void settleFromHistory(RunReference run, AttemptId attempt) {
+    backgroundExecutor.execute(
+        () -> {
+          try {
+            switch (outcomes.findOutcome(run, attempt)) {
+              case COMPLETED -> commitAttempt(attempt);
+              case FAILED -> abortAttempt(attempt);
+              case RUNNING, UNKNOWN -> {}
+            }
+          } catch (RuntimeException e) {
+            logger.debug("The outcome of {} was not read", attempt, e);
+          }
+        });
+  }
+
   private static void logFailure(CompletableFuture<?> delivery, AttemptId attempt) {
     delivery.whenComplete(
         (result, error) -> {
@@ -130,7 +148,7 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Closes the stream in the background, if {@code run} owns it and has no successor run. */
   void closeIfChainEnded(RunReference run) {
-    closeExecutor.execute(
+    backgroundExecutor.execute(
         () -> {
           try {
             // For a child that shares its root's stream, or a workflow without output, this fails
@@ -153,6 +171,6 @@ final class WorkflowStreams implements AutoCloseable {
 
   @Override
   public void close() {
-    closeExecutor.shutdownNow();
+    backgroundExecutor.shutdownNow();
   }
 }

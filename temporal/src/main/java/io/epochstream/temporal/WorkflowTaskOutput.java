@@ -2,6 +2,8 @@ package io.epochstream.temporal;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,33 +20,42 @@ final class WorkflowTaskOutput {
 
   private final long instanceNumber;
   private final List<Segment> segments = new ArrayList<>();
-  private TaskPosition position;
+
+  /**
+   * The activities pending at the task's start or scheduled by it, except the completed ones. The
+   * task may cancel an activity and then fail, and must not have fenced it.
+   */
+  private final RangeSet<Long> writableActivities;
+
   private @Nullable RecordBuffer lastBuffer;
   private boolean sealed;
 
-  WorkflowTaskOutput(long instanceNumber, TaskPosition position) {
+  WorkflowTaskOutput(long instanceNumber, RangeSet<Long> pendingActivities) {
     this.instanceNumber = instanceNumber;
-    this.position = position;
+    this.writableActivities = TreeRangeSet.create(pendingActivities);
   }
 
   long getInstanceNumber() {
     return instanceNumber;
   }
 
-  synchronized TaskPosition getPosition() {
-    return position;
+  /**
+   * Takes {@code startedEventId} from the polled task, because workflow code can run before that
+   * event: the SDK resumes it as soon as it sees that a child's cancellation was requested.
+   */
+  synchronized TaskPosition getPosition(long startedEventId) {
+    long task = TaskPosition.getWorkflowTask(startedEventId);
+    return new TaskPosition(
+        task, ImmutableRangeSet.copyOf(writableActivities.subRangeSet(Range.lessThan(task))));
+  }
+
+  synchronized void addScheduledActivity(Range<Long> activityTask) {
+    writableActivities.add(activityTask);
   }
 
   /** Orders this task's records after those of an activity whose completion the task received. */
   synchronized void addPredecessor(Range<Long> activityTask) {
-    position =
-        new TaskPosition(
-            position.task(),
-            position.concurrentTasks().difference(ImmutableRangeSet.of(activityTask)));
-  }
-
-  synchronized long getStartedEventId() {
-    return TaskPosition.getStartedEventId(position.task());
+    writableActivities.remove(activityTask);
   }
 
   synchronized void addRecord(byte[] record) {

@@ -218,4 +218,24 @@ class ActivityOutputTest extends TemporalTestBase {
         .rootCause()
         .hasMessageContaining("StreamClosedException");
   }
+
+  @Test
+  void activityWhoseResultExceedsTemporalsLimitIsWithdrawn() {
+    worker.addScript("model", () -> EpochStream.write("not completed"));
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              var options =
+                  ActivityOptions.newBuilder()
+                      .setStartToCloseTimeout(Duration.ofMinutes(1))
+                      .build();
+              Workflow.newActivityStub(TestWorker.LargeResultActivity.class, options)
+                  .runWithResult("model", 3 << 20);
+            });
+
+    assertThatThrownBy(() -> workflow.getResult(Void.class))
+        .rootCause()
+        .hasMessageContaining("exceeds size limit");
+    assertThat(readStream()).containsExactly("end:failed");
+  }
 }

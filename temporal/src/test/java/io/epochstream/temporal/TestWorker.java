@@ -10,6 +10,7 @@ import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.client.WorkflowClient;
 import io.temporal.common.RetryOptions;
+import io.temporal.internal.worker.WorkflowExecutorCache;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.worker.Worker;
@@ -22,11 +23,14 @@ import io.temporal.workflow.UpdateValidatorMethod;
 import io.temporal.workflow.Workflow;
 import io.temporal.workflow.WorkflowInterface;
 import io.temporal.workflow.WorkflowMethod;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** A worker whose workflow and activity bodies are lambdas that a test registers by name. */
 public final class TestWorker implements AutoCloseable {
@@ -60,6 +64,11 @@ public final class TestWorker implements AutoCloseable {
   }
 
   @ActivityInterface
+  public interface LargeResultActivity {
+    byte[] runWithResult(String scriptName, int resultBytes);
+  }
+
+  @ActivityInterface
   public interface ScriptedActivity {
     void runScript(String name);
   }
@@ -88,6 +97,9 @@ public final class TestWorker implements AutoCloseable {
             taskQueue,
             WorkerOptions.newBuilder()
                 .setDefaultDeadlockDetectionTimeout(60_000)
+                // Leaves the size check to the server, as with one that does not advertise its
+                // limits.
+                .setDisablePayloadErrorLimit(true)
                 // Each open poll of a paused worker holds a task until its timeout.
                 .setMaxConcurrentActivityTaskPollers(1)
                 .setMaxConcurrentWorkflowTaskPollers(2)
@@ -95,7 +107,13 @@ public final class TestWorker implements AutoCloseable {
                 .build());
     worker.registerWorkflowImplementationFactory(
         ScriptedWorkflow.class, WorkflowImplementation::new);
-    worker.registerActivitiesImplementations((ScriptedActivity) name -> scripts.get(name).run());
+    worker.registerActivitiesImplementations(
+        (ScriptedActivity) name -> scripts.get(name).run(),
+        (LargeResultActivity)
+            (name, resultBytes) -> {
+              scripts.get(name).run();
+              return new byte[resultBytes];
+            });
   }
 
   void addScript(String name, Runnable script) {
@@ -104,6 +122,12 @@ public final class TestWorker implements AutoCloseable {
 
   void start() {
     factory.start();
+  }
+
+  /** Does what a full workflow cache does at any time, without the per-run lock. */
+  void evictWorkflows() {
+    Method getCache = ReflectionSupport.findMethod(WorkerFactory.class, "getCache").orElseThrow();
+    ((WorkflowExecutorCache) ReflectionSupport.invokeMethod(getCache, factory)).invalidateAll();
   }
 
   WorkflowClient getClient() {
@@ -151,6 +175,8 @@ public final class TestWorker implements AutoCloseable {
   }
 
   public final class WorkflowImplementation implements ScriptedWorkflow {
+    private final Consumer<Object> storedWriter = EpochStream.getWriter();
+
     @Override
     public void runScript(String name) {
       scripts.get(name).run();
@@ -175,6 +201,7 @@ public final class TestWorker implements AutoCloseable {
     @Override
     public void writeInValidator(boolean valid) {
       EpochStream.write("validator");
+      storedWriter.accept("validator");
       checkArgument(valid, "invalid update");
     }
   }

@@ -7,11 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.MethodDescriptor;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowStub;
 import io.temporal.client.WorkflowUpdateException;
 import io.temporal.worker.WorkerFactory;
+import io.temporal.workflow.Async;
+import io.temporal.workflow.CancellationScope;
+import io.temporal.workflow.ChildWorkflowCancellationType;
 import io.temporal.workflow.ChildWorkflowOptions;
+import io.temporal.workflow.CompletablePromise;
+import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -100,6 +110,80 @@ class WorkflowOutputTest extends TemporalTestBase {
         });
     assertThat(readStream())
         .containsExactly("before", "child activity", "child", "after", "end:completed");
+  }
+
+  /** With this cancellation type, the SDK resumes the parent before its task's started event. */
+  @Test
+  void codeThatRunsBeforeItsTasksStartedEventKeepsItsOutput() {
+    CountDownLatch resumed = new CountDownLatch(1);
+    worker.addScript("child", () -> Workflow.await(() -> false));
+    worker.addScript(
+        "earlier",
+        () -> {
+          awaitLatch(resumed);
+          EpochStream.write("earlier activity");
+        });
+    worker.addScript("later", () -> EpochStream.write("later activity"));
+    startWorkflow(
+        () -> {
+          var options =
+              ChildWorkflowOptions.newBuilder()
+                  .setCancellationType(ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED)
+                  .build();
+          var child = Workflow.newChildWorkflowStub(TestWorker.ScriptedWorkflow.class, options);
+          CompletablePromise<Void> result = Workflow.newPromise();
+          CancellationScope scope =
+              Workflow.newCancellationScope(
+                  () -> result.completeFrom(Async.procedure(child::runScript, "child")));
+          scope.run();
+          Workflow.getWorkflowExecution(child).get();
+          Promise<Void> earlier = Async.procedure(() -> runActivity("earlier"));
+          scope.cancel();
+          result.exceptionally(failure -> null).get();
+          EpochStream.write("canceled");
+          runActivity("later");
+          earlier.get();
+        });
+
+    waitForCommit("later activity");
+    resumed.countDown();
+
+    assertThat(readStream())
+        .containsExactly("canceled", "later activity", "earlier activity", "end:completed");
+  }
+
+  @Test
+  void finallyBlockOfAnEvictedWorkflowWritesNothing() {
+    ClientInterceptor evictBeforeCompletion =
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            if ("RespondWorkflowTaskCompleted".equals(method.getBareMethodName())) {
+              worker.evictWorkflows();
+            }
+            return next.newCall(method, options);
+          }
+        };
+    worker.close();
+    worker =
+        new TestWorker(
+            servers.getTemporalTarget(),
+            createPluginBuilder().build(),
+            workflowId,
+            evictBeforeCompletion);
+
+    startWorkflow(
+        () -> {
+          try {
+            EpochStream.write("start");
+            Workflow.sleep(1);
+          } finally {
+            EpochStream.write("finally");
+          }
+        });
+
+    assertThat(readStream()).containsExactly("start", "finally", "end:completed");
   }
 
   @Test
