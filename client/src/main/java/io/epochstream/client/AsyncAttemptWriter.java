@@ -101,6 +101,7 @@ public final class AsyncAttemptWriter {
       if (!waitingForBuffer) {
         waitingForBuffer = true;
         client.getBudget().addWaiter(this::onBufferAvailable);
+        flush();
       }
       return false;
     }

@@ -187,8 +187,8 @@ public final class EpochStreamClient implements AutoCloseable {
     }
 
     /**
-     * Limits how long a command waits to share a packet while its node is loaded. The default is 25
-     * ms.
+     * Limits how long a command waits to share a packet while its node is loaded. The default is
+     * 200 ms, which only the appends to a saturated node reach.
      */
     public Builder linger(Duration linger) {
       options = options.withLinger(linger);

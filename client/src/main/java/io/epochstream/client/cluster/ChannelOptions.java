@@ -27,7 +27,7 @@ public record ChannelOptions(
     int softConnectionLimit) {
   public static final ChannelOptions DEFAULT =
       new ChannelOptions(
-          Duration.ofMillis(25),
+          Duration.ofMillis(200),
           Duration.ofSeconds(30),
           Duration.ofSeconds(30),
           Duration.ofSeconds(5),

@@ -38,6 +38,10 @@ final class FlushTimer {
     return lingerNanos;
   }
 
+  boolean isIdle(long nowNanos) {
+    return nowNanos - lastFlushNanos >= IDLE_NANOS;
+  }
+
   /** Schedules the flush of a request that was issued at {@code startNanos}. */
   void addRequest(long startNanos, boolean mayLinger) {
     if (taskQueued) {
@@ -45,9 +49,7 @@ final class FlushTimer {
     }
     long sinceFlushNanos = Math.max(0, startNanos - lastFlushNanos);
     long delayNanos =
-        mayLinger && sinceFlushNanos < IDLE_NANOS
-            ? lingerNanos
-            : frameIntervalNanos - sinceFlushNanos;
+        mayLinger && !isIdle(startNanos) ? lingerNanos : frameIntervalNanos - sinceFlushNanos;
     if (delayNanos <= 0) {
       scheduleImmediateFlush();
     } else if (timer == null || startNanos + delayNanos - deadlineNanos < 0) {

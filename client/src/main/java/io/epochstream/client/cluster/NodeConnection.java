@@ -37,6 +37,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final Connection connection;
   private final ClientMessageEncoder encoder;
   private final FlushTimer flushTimer;
+  private final HeldAppends heldAppends;
   private final OpenPacer openPacer = new OpenPacer();
 
   /** By id. Those from {@link #nextUnsentId} on form the send queue. */
@@ -65,6 +66,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     this.topology = topology;
     this.endpoint = endpoint;
     this.flushTimer = new FlushTimer(loop, this::flushMessages);
+    this.heldAppends = new HeldAppends(loop, this);
     this.connection = network.connect(endpoint.getAddress(), Service.CLIENT, this);
     this.encoder =
         new ClientMessageEncoder(new FrameWriter(connection::allocateFrame, connection::send));
@@ -96,6 +98,19 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return flushTimer.getLingerNanos();
   }
 
+  /** Holds or enqueues an append that was just issued. */
+  void addAppend(PendingRequest append) {
+    if (!append.isSmallAppend()
+        || flushTimer.isIdle(append.startNanos)
+        || !heldAppends.tryHold(append)) {
+      enqueueRequest(append, /* mayLinger= */ true);
+    }
+  }
+
+  void releaseAppend(PendingRequest append) {
+    heldAppends.releaseRequest(append);
+  }
+
   void enqueueRequest(PendingRequest request, boolean mayLinger) {
     request.connection = this;
     request.sent = false;
@@ -112,6 +127,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   /** Ends the delay of the queued requests. */
   void flushRequests() {
+    heldAppends.releaseAll();
     if (nextUnsentId < nextRequestId) {
       flushTimer.scheduleImmediateFlush();
     }
@@ -119,7 +135,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   /** Forgets {@code request}: it is not sent if still queued, and its response is ignored. */
   void removeRequest(PendingRequest request) {
-    requests.remove(request.id);
+    if (request.held) {
+      request.held = false;
+    } else {
+      requests.remove(request.id);
+    }
     request.connection = null;
     if (request.sent) {
       inFlightBytes -= request.getCostBytes();
@@ -254,6 +274,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   @Override
   public void onBatchingAdvice(BatchingAdvice advice) {
     flushTimer.setAdvice(advice);
+    heldAppends.setAdvice(advice);
   }
 
   @Override

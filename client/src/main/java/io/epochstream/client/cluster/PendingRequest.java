@@ -21,7 +21,7 @@ final class PendingRequest {
   private static final int MAX_MERGED_BYTES = 16 << 10;
 
   final RequestPipeline pipeline;
-  final long startNanos;
+  long startNanos;
 
   /** Whether the {@link IncarnationBinder} chooses the command's incarnation. */
   final boolean bound;
@@ -30,6 +30,9 @@ final class PendingRequest {
   @Nullable NodeConnection connection;
   long id;
   boolean sent;
+
+  /** Whether the request is among the {@link HeldAppends} of its connection, and has no id yet. */
+  boolean held;
 
   // The resend state, which RequestPipeline maintains.
   long deadlineNanos;
@@ -88,6 +91,16 @@ final class PendingRequest {
     costBytes += next.records().getSizeBytes();
     callCount++;
     return true;
+  }
+
+  /** Returns whether waiting for more records could at least double this append. */
+  boolean isSmallAppend() {
+    return request instanceof Command.Append && costBytes <= MAX_MERGED_BYTES / 2;
+  }
+
+  void restartTimeouts(long nowNanos) {
+    deadlineNanos += nowNanos - startNanos;
+    startNanos = nowNanos;
   }
 
   Request buildRequest() {

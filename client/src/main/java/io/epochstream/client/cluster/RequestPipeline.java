@@ -80,10 +80,13 @@ final class RequestPipeline {
     if (last != null
         && request instanceof Command.Append append
         && last.tryMergeAppend(append, callback)) {
-      if (last.connection != null) {
+      if (last.connection != null && !last.held) {
         last.connection.addLingeringBytes(append.records().getSizeBytes());
       }
       return false;
+    }
+    if (last != null && last.held) {
+      requireNonNull(last.connection).releaseAppend(last);
     }
     PendingRequest pending =
         new PendingRequest(
@@ -116,7 +119,11 @@ final class RequestPipeline {
       resendNeeded = true;
     } else if (target != null && !resendNeeded) {
       attachedCount++;
-      target.enqueueRequest(pending, isAppend);
+      if (isAppend) {
+        target.addAppend(pending);
+      } else {
+        target.enqueueRequest(pending, /* mayLinger= */ false);
+      }
     }
     return true;
   }
@@ -333,7 +340,7 @@ final class RequestPipeline {
 
   /** Applies the timeouts, and returns whether the oldest request is late. */
   boolean checkProgress(long nowNanos) {
-    if (requests.isEmpty()) {
+    if (requests.isEmpty() || requests.element().held) {
       return false;
     }
     long waitNanos = nowNanos - requests.element().startNanos;

@@ -58,7 +58,8 @@ public final class ServerMessageDecoder {
         case WireProtocol.ROUTING_TABLE ->
             handler.onRoutingTable(ValueCodec.readRoutingTable(frame));
         case WireProtocol.BATCHING_ADVICE ->
-            handler.onBatchingAdvice(new BatchingAdvice(readVarInt(frame), readVarInt(frame)));
+            handler.onBatchingAdvice(
+                new BatchingAdvice(readVarInt(frame), readVarInt(frame), readVarInt(frame)));
         case WireProtocol.MESSAGE_LIMIT -> handler.onMessageLimit(readVarLong(frame));
         case WireProtocol.WELCOME -> handler.onWelcome(readString(frame));
         case WireProtocol.REJECT -> {

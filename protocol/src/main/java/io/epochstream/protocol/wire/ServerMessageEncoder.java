@@ -70,6 +70,7 @@ public final class ServerMessageEncoder {
     ByteBuf output = startMessage(WireProtocol.BATCHING_ADVICE);
     writeVarLong(output, advice.lingerMs());
     writeVarLong(output, advice.frameIntervalMs());
+    writeVarLong(output, advice.mergeWindowMs());
   }
 
   public void writePong() {

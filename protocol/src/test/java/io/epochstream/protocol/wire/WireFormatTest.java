@@ -201,7 +201,7 @@ class WireFormatTest {
     clearState();
     server.writeMessageLimit(expectCall("onMessageLimit", 1L << 24));
     server.writeWelcome(expectCall("onWelcome", "cluster"));
-    server.writeBatchingAdvice(expectCall("onBatchingAdvice", new BatchingAdvice(25, 3)));
+    server.writeBatchingAdvice(expectCall("onBatchingAdvice", new BatchingAdvice(25, 3, 200)));
     server.writeRoutingTable(expectCall("onRoutingTable", values.createValue(RoutingTable.class)));
     server.writeLeader(expectCall("onLeader", values.createValue(ShardLeader.class)));
     server.writeReject(expectCall("onReject", values.createValue(Response.Refused.class)));

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class BatchingAdvisor {
   /** Half of the 50 ms within which an append should be acknowledged. */
-  private static final int MAX_LINGER_MS = 25;
+  static final int MAX_LINGER_MS = 25;
 
   private static final int LINGER_STEP_MS = 3;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -27,6 +27,8 @@ final class BatchingAdvisor {
 
   /** The linger grows above this rate. */
   private int targetFramesPerSecond = 2000;
+
+  final MergeWindow mergeWindow = new MergeWindow();
 
   private BatchingAdvice advice = BatchingAdvice.NONE;
   private long windowStartNanos;
@@ -86,7 +88,9 @@ final class BatchingAdvisor {
             0,
             Math.min(lingerMs, responseMs));
     boolean lingerChanged = lingerMs != advice.lingerMs();
-    advice = new BatchingAdvice((int) lingerMs, (int) intervalMs);
+    int mergeWindowMs =
+        mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);
+    advice = new BatchingAdvice((int) lingerMs, (int) intervalMs, mergeWindowMs);
     windowStartNanos = nowNanos;
     frameCount = 0;
     urgentFrameCount = 0;

@@ -154,7 +154,11 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onRequest(long requestId, Request request, int handle, boolean relayed) {
-    frameUrgent |= !(request instanceof Command.Append) && request instanceof Command;
+    if (request instanceof Command.Append) {
+      group.advisor.mergeWindow.countAppend();
+    } else {
+      frameUrgent |= request instanceof Command;
+    }
     requests.submitRequest(requestId, request, handle, relayed, frameReceivedNanos);
   }
 

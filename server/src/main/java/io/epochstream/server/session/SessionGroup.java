@@ -145,6 +145,13 @@ public final class SessionGroup {
   }
 
   /**
+   * Sets the append rate above which clients are advised to merge. Must be called on the I/O loop.
+   */
+  public void setTargetAppendRate(int appendsPerSecond) {
+    advisor.mergeWindow.setTargetAppendRate(appendsPerSecond);
+  }
+
+  /**
    * Lets clients relay requests through this node. Must be called before the first connection is
    * accepted.
    */

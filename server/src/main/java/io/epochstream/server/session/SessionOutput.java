@@ -27,7 +27,10 @@ final class SessionOutput extends FlushScheduler.Target {
   }
 
   int getAckDelayMs() {
-    return (int) Math.min(group.advisor.getAckDelayMs(), 2L * maxDelayMs / 3);
+    return (int)
+        Math.min(
+            group.advisor.getAckDelayMs(),
+            2L * Math.min(maxDelayMs, BatchingAdvisor.MAX_LINGER_MS) / 3);
   }
 
   BatchingAdvice getAdvice() {

@@ -242,8 +242,10 @@ final class SimulatedNode {
               .startWatchdog(watchdogLoop, cluster.network.createEndpoint(process, watchdogLoop));
           SessionGroup sessions =
               new SessionGroup(ioLoop, loop, started.getDirectory(), Limits.DEFAULT);
-          // Low enough for the simulated load to cause lingering and relaying on some nodes.
+          // Low enough for the simulated load to cause lingering, merging and relaying on some
+          // nodes.
           sessions.setTargetFrameRate(scheduler.getRandom().nextInt(40));
+          sessions.setTargetAppendRate(scheduler.getRandom().nextInt(1, 100));
           sessions.enableRelay(cluster.network.createEndpoint(process, ioLoop), info.address());
           cluster.network.listen(process, Service.PEER, loop, started.getReplication()::acceptPeer);
           cluster.network.listen(process, Service.CLIENT, ioLoop, sessions::acceptConnection);

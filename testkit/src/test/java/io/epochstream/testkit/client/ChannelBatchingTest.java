@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.AsyncClient;
 import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
@@ -41,25 +42,13 @@ class ChannelBatchingTest extends ChannelFixture {
   @Test
   void flushAndPrepareEndTheLinger() {
     openAttemptUnderLoad();
-    sendRequests(createAppend(0));
-    client.getChannel().flush();
-    cluster.runForMillis(2);
-    assertThat(responses).hasSize(1);
-
-    sendRequests(createAppend(1), new Command.Prepare(ATTEMPT, 2, false));
-    cluster.runForMillis(2);
-    assertThat(responses).hasSize(3).endsWith(new Response.Done());
+    assertFlushAndPrepareSendAtOnce();
   }
 
   @Test
   void lingerEndsWithTheLoad() {
     openAttemptUnderLoad();
-    cluster.runForMillis(2000);
-    for (int sequence = 0; sequence < 3; sequence++) {
-      sendRequests(createAppend(sequence));
-      cluster.runForMillis(2);
-    }
-    assertThat(responses).hasSize(3);
+    assertIdleNodeDelaysNothing();
   }
 
   @Test
@@ -80,6 +69,64 @@ class ChannelBatchingTest extends ChannelFixture {
     cluster.responseDelayNanos = 20_000_000;
     generateLoad(new Command.Commit(ATTEMPT));
     assertThat(cluster.clientFrameCount).isLessThan(9_000);
+  }
+
+  @Test
+  void saturatedNodeGetsMergedAppendsWhileOtherCommandsAreSent() {
+    openAttemptOnSaturatedNode();
+    Command otherCommit =
+        new Command.Commit(new AttemptId("other", "workflow", ATTEMPT.epoch(), "w"));
+
+    sendRequests(createAppend(0), otherCommit);
+    cluster.runForMillis(60);
+    sendRequests(createAppend(1));
+    assertThat(cluster.requests).containsExactly(otherCommit);
+
+    cluster.runForMillis(140);
+    assertThat(cluster.requests)
+        .containsExactly(
+            otherCommit, new Command.Append(ATTEMPT, 0, RecordBatch.ofStrings("0", "1")));
+    assertThat(responses).endsWith(new Response.Appended(2), new Response.Appended(2));
+  }
+
+  @Test
+  void flushAndPrepareEndTheMergeWindow() {
+    openAttemptOnSaturatedNode();
+    assertFlushAndPrepareSendAtOnce();
+  }
+
+  @Test
+  void mergeWindowClosesWithTheLoad() {
+    openAttemptOnSaturatedNode();
+    assertIdleNodeDelaysNothing();
+  }
+
+  private void assertFlushAndPrepareSendAtOnce() {
+    sendRequests(createAppend(0));
+    client.getChannel().flush();
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(1);
+
+    sendRequests(createAppend(1), new Command.Prepare(ATTEMPT, 2, false));
+    cluster.runForMillis(2);
+    assertThat(responses).hasSize(3).endsWith(new Response.Done());
+  }
+
+  private void assertIdleNodeDelaysNothing() {
+    cluster.runForMillis(2000);
+    for (int sequence = 0; sequence < 3; sequence++) {
+      sendRequests(createAppend(sequence));
+      cluster.runForMillis(2);
+    }
+    assertThat(responses).hasSize(3);
+  }
+
+  private void openAttemptOnSaturatedNode() {
+    cluster.nodes.forEach(node -> node.sessions.setTargetAppendRate(2000));
+    openAttemptUnderLoad();
+    // The other clients still hold appends.
+    cluster.runForMillis(120);
+    cluster.requests.clear();
   }
 
   private void openAttemptUnderLoad() {
