@@ -8,9 +8,9 @@ import io.epochstream.runtime.ConnectionHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -32,6 +32,12 @@ public final class FramedConnection implements Connection {
   private final ArrayDeque<ByteBuf> framesBeforeConnect = new ArrayDeque<>(1);
   private @Nullable ConnectionHandler handler;
   private @Nullable Channel channel;
+  private @Nullable Socket socket;
+
+  /** Whether the channel is known to hold no output, not even a preamble. */
+  private boolean drained;
+
+  private int incompleteWriteCount;
   private boolean closed;
 
   FramedConnection(NettyEventLoop loop, ConnectionHandler handler) {
@@ -67,6 +73,7 @@ public final class FramedConnection implements Connection {
       return;
     }
     channel = connectedChannel;
+    socket = DirectSocket.findSocket(connectedChannel);
     connectedChannel.pipeline().addLast(decoder, new FailureHandler());
     connectedChannel.closeFuture().addListener(future -> close());
     while (!framesBeforeConnect.isEmpty()) {
@@ -86,28 +93,50 @@ public final class FramedConnection implements Connection {
     checkArgument(
         frame.readerIndex() == Integer.BYTES,
         "the frame must be an unread buffer from allocateFrame");
-    pendingBytes.addAndGet(frame.readableBytes());
-    if (loop.isCurrentThread()) {
+    int size = frame.readableBytes();
+    frame.setInt(0, size).readerIndex(0);
+    boolean onLoop = loop.isCurrentThread();
+    if (onLoop && trySendDirectly(frame)) {
+      return;
+    }
+    pendingBytes.addAndGet(size);
+    if (onLoop) {
       writeFrame(frame);
     } else {
       loop.execute(() -> writeFrame(frame));
     }
   }
 
+  /** Consumes what the socket accepts of {@code frame}, and returns whether that is all of it. */
+  private boolean trySendDirectly(ByteBuf frame) {
+    if (socket == null || !drained || !frame.isDirect()) {
+      return false;
+    }
+    frame.skipBytes(DirectSocket.trySend(socket, frame.internalNioBuffer(0, frame.writerIndex())));
+    if (frame.isReadable()) {
+      return false;
+    }
+    frame.release();
+    return true;
+  }
+
   private void writeFrame(ByteBuf frame) {
-    int size = frame.readableBytes();
+    int size = frame.writerIndex() - Integer.BYTES;
     if (closed) {
       pendingBytes.addAndGet(-size);
       frame.release();
     } else if (channel == null) {
       framesBeforeConnect.add(frame);
     } else {
-      ChannelFuture write = channel.writeAndFlush(frame.setInt(0, size).readerIndex(0));
-      if (write.isDone()) {
-        pendingBytes.addAndGet(-size);
-      } else {
-        write.addListener(future -> pendingBytes.addAndGet(-size));
-      }
+      drained = false;
+      incompleteWriteCount++;
+      channel
+          .writeAndFlush(frame)
+          .addListener(
+              write -> {
+                pendingBytes.addAndGet(-size);
+                drained = --incompleteWriteCount == 0 && write.isSuccess();
+              });
     }
   }
 

@@ -44,8 +44,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Queues {@code task}, or drops it if the loop has terminated. */
   @Override
   public void execute(Runnable task) {
+    executeWithin(0, task);
+  }
+
+  @Override
+  public void executeWithin(long maxDelayNanos, Runnable task) {
     try {
-      delegate.execute(() -> runGuarded(task));
+      delegate.executeWithin(maxDelayNanos, () -> runGuarded(task));
     } catch (RejectedExecutionException e) {
       LOG.trace("Dropped a task that was submitted after termination", e);
     }

@@ -30,8 +30,7 @@ final class PacedExecutor implements Executor {
   }
 
   private void scheduleTasks() {
-    // Unlike a task, a timer lets the loop poll its sockets first.
-    loop.schedule(0, this::submitTasks);
+    loop.executeAfterPoll(this::submitTasks);
   }
 
   private void submitTasks() {

@@ -17,6 +17,11 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** A shorter wait costs more than the wake-ups that it saves. */
   private static final long MIN_WAIT_NANOS = 100_000;
 
+  private static final long NO_DEADLINE = -1;
+
+  /** The deadline of the first timer before the latest poll, on Netty's clock. */
+  private volatile long pollDeadlineNanos = NO_DEADLINE;
+
   private long minPollIntervalNanos;
   private long lastPollNanos = System.nanoTime();
 
@@ -28,6 +33,19 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
         /* maxPendingTasks= */ Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MS);
+  }
+
+  void executeWithin(long maxDelayNanos, Runnable task) {
+    if (maxDelayNanos == 0) {
+      execute(task);
+      return;
+    }
+    lazyExecute(task);
+    // If this deadline is outdated, the loop has yet to check for tasks before it blocks.
+    long deadlineNanos = pollDeadlineNanos;
+    if (deadlineNanos == NO_DEADLINE || deadlineNanos - ticker().nanoTime() > maxDelayNanos) {
+      wakeup(inEventLoop());
+    }
   }
 
   void setMinPollInterval(long nanos) {
@@ -43,6 +61,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
       }
       lastPollNanos = System.nanoTime();
     }
+    pollDeadlineNanos = nextScheduledTaskDeadlineNanos();
     return super.runIo();
   }
 }

@@ -12,7 +12,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.server.http.FlushScheduler.Priority;
+import io.epochstream.server.flush.FlushPriority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,10 +36,10 @@ final class EventsResponse {
   private int readyCount;
   private int endedCount;
 
-  EventsResponse(HttpExchange exchange, FlushScheduler flushScheduler, EventEncoder encoder) {
+  EventsResponse(HttpExchange exchange, SseContext sseContext, EventEncoder encoder) {
     IncomingRequest request = exchange.getRequest();
     this.exchange = exchange;
-    this.writer = new SseWriter(exchange, flushScheduler);
+    this.writer = new SseWriter(exchange, sseContext);
     this.encoder = encoder;
     this.streams = parseStreams(exchange);
     this.eventId = new EventId(streams);
@@ -191,13 +191,13 @@ final class EventsResponse {
       if (event instanceof TailEvent.Provisional) {
         writeId();
         writer.requestCoalescedFlush(
-            encoder.hasManyReaders() ? Priority.BULK : Priority.PROVISIONAL);
+            encoder.hasManyReaders() ? FlushPriority.BULK : FlushPriority.PROVISIONAL);
         return;
       }
       boolean ended = event instanceof TailEvent.End;
       eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), ended);
       writeId();
-      writer.requestFlush(encoder.hasManyReaders() ? Priority.BULK : Priority.URGENT);
+      writer.requestFlush(encoder.hasManyReaders() ? FlushPriority.BULK : FlushPriority.URGENT);
       if (ended && ++endedCount == cursors.size()) {
         writer.finish();
       }

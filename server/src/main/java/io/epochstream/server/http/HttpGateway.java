@@ -9,6 +9,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.ReceiveBudget;
+import io.epochstream.server.flush.FlushScheduler;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -38,13 +39,17 @@ public final class HttpGateway {
   private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
   private boolean closed;
 
-  public HttpGateway(EventLoop loop, ClusterChannel channel, HttpSettings settings) {
+  public HttpGateway(
+      EventLoop loop,
+      FlushScheduler flushScheduler,
+      ClusterChannel channel,
+      HttpSettings settings) {
     this.loop = loop;
     this.channel = channel;
     this.settings = settings;
     this.isolationGuard = new IsolationGuard(loop);
     TailHub hub = new TailHub(loop, channel);
-    FlushScheduler flushScheduler = new FlushScheduler(loop, settings.maxProvisionalDelay());
+    SseContext sseContext = new SseContext(loop, flushScheduler, settings.maxProvisionalDelay());
     EventEncoder encoder = new EventEncoder(loop);
 
     AttemptEndpoint attempts = new AttemptEndpoint(new ContentKindCache(loop, channel));
@@ -62,10 +67,10 @@ public final class HttpGateway {
     putRoute(
         HttpMethod.GET,
         "/v1/events",
-        exchange -> new EventsResponse(exchange, flushScheduler, encoder).start(hub));
+        exchange -> new EventsResponse(exchange, sseContext, encoder).start(hub));
 
     String streamPath = StreamHeaders.PATH_PREFIX;
-    putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(hub, flushScheduler)::readStream);
+    putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(hub, sseContext)::readStream);
     putRoute(HttpMethod.HEAD, streamPath, StreamReadEndpoint::describeStream);
     putRoute(HttpMethod.PUT, streamPath, StreamWriteEndpoint::createStream);
     putRoute(HttpMethod.POST, streamPath, StreamWriteEndpoint::appendRecords);

@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.server.http.FlushScheduler.Priority;
+import io.epochstream.runtime.netty.DirectSocket;
+import io.epochstream.server.flush.FlushPriority;
+import io.epochstream.server.flush.FlushScheduler;
+import io.epochstream.server.flush.FlushTarget;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,10 +23,9 @@ import org.jspecify.annotations.Nullable;
  * comments.
  *
  * <p>At most one write is in progress in the channel, and the cursors pause meanwhile. Otherwise
- * the channel holds no output, so a plaintext chunk goes straight to the socket. That skips a
- * buffer and a dozen objects of the channel, which are rarely in the CPU cache.
+ * the channel holds no output, so a chunk can use {@link DirectSocket}.
  */
-final class SseWriter {
+final class SseWriter extends FlushTarget {
   /** The cursors also pause while this much waits for the {@link FlushScheduler}. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
@@ -42,7 +41,7 @@ final class SseWriter {
   private final ByteQueue output = new ByteQueue();
   private final HttpExchange exchange;
   private final EventLoop loop;
-  private final FlushScheduler scheduler;
+  private final SseContext shared;
 
   /** Writes bypass the HTTP encoder, because they are already framed. */
   private final ChannelHandlerContext context;
@@ -54,25 +53,20 @@ final class SseWriter {
   private List<TailCursor> cursors = List.of();
   private Cancellable keepAliveTimer = () -> {};
   private State state = State.OPEN;
-  private @Nullable Priority queuedPriority;
+
   private long lastFlushNanos;
   private long lastProvisionalNanos;
   private boolean chunked;
   private boolean headersFlushed;
   private boolean writeInProgress;
   private boolean cursorsPaused = true;
-  private boolean delayed;
 
-  SseWriter(HttpExchange exchange, FlushScheduler scheduler) {
+  SseWriter(HttpExchange exchange, SseContext shared) {
     this.exchange = exchange;
     this.loop = exchange.getLoop();
-    this.scheduler = scheduler;
+    this.shared = shared;
     this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
-    this.socket =
-        context.channel() instanceof UnixChannel channel
-                && context.pipeline().get(SslHandler.class) == null
-            ? (Socket) channel.fd()
-            : null;
+    this.socket = DirectSocket.findSocket(context.channel());
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
     this.keepAliveNanos =
         TimeUnit.MILLISECONDS.toNanos(
@@ -93,7 +87,7 @@ final class SseWriter {
     lastFlushNanos = loop.nanoTime();
     checkKeepAlive();
     exchange.cancelOnFinish(() -> keepAliveTimer.cancel());
-    requestFlush(Priority.URGENT);
+    requestFlush(FlushPriority.URGENT);
   }
 
   /** Appends {@code bytes}, which must never change. The caller then requests a flush. */
@@ -106,40 +100,21 @@ final class SseWriter {
   }
 
   /** Ends an event that must not be held back. */
-  void requestFlush(Priority priority) {
+  void requestFlush(FlushPriority priority) {
     updateBackpressure();
-    if (queuedPriority == null || priority.compareTo(queuedPriority) < 0) {
-      queuedPriority = priority;
-      scheduler.scheduleFlush(this, priority);
-    }
+    shared.flushScheduler.scheduleFlush(this, priority);
   }
 
   /** Ends a provisional event. */
-  void requestCoalescedFlush(Priority priority) {
+  void requestCoalescedFlush(FlushPriority priority) {
     long nowNanos = loop.nanoTime();
     long delayNanos =
-        scheduler
-            .getProvisionalDelay()
-            .computeDelayNanos(nowNanos, nowNanos - lastProvisionalNanos);
+        shared.provisionalDelay.computeDelayNanos(nowNanos, nowNanos - lastProvisionalNanos);
     lastProvisionalNanos = nowNanos;
-    if (delayNanos == 0 || output.getSizeBytes() >= FlushScheduler.MAX_WRITE_BYTES) {
+    if (delayNanos == 0 || output.getSizeBytes() >= SseContext.MAX_WRITE_BYTES) {
       requestFlush(priority);
-    } else if (!delayed && queuedPriority == null) {
-      delayed = true;
-      scheduler.scheduleDelayedFlush(this, priority, nowNanos + delayNanos);
-    }
-  }
-
-  void onDelayEnded(Priority priority) {
-    delayed = false;
-    requestFlush(priority);
-  }
-
-  void onFlushDue(Priority priority, long nowNanos) {
-    // An entry of another queue was superseded by a higher priority.
-    if (priority == queuedPriority) {
-      queuedPriority = null;
-      flushChunk(nowNanos);
+    } else {
+      shared.flushScheduler.scheduleFlushAt(this, priority, nowNanos + delayNanos);
     }
   }
 
@@ -148,11 +123,12 @@ final class SseWriter {
     if (state == State.OPEN) {
       state = State.FINISHING;
       exchange.markFinished();
-      flushChunk(loop.nanoTime());
+      flushOutput(loop.nanoTime());
     }
   }
 
-  private void flushChunk(long nowNanos) {
+  @Override
+  protected void flushOutput(long nowNanos) {
     if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed)) {
       lastFlushNanos = nowNanos;
       sendChunk(removeChunk());
@@ -162,7 +138,7 @@ final class SseWriter {
       return;
     }
     if (output.getSizeBytes() > 0) {
-      requestFlush(Priority.BULK);
+      requestFlush(FlushPriority.BULK);
     } else if (state == State.FINISHING) {
       state = State.FINISHED;
       exchange.endStreamingResponse();
@@ -170,8 +146,8 @@ final class SseWriter {
   }
 
   private ByteBuffer removeChunk() {
-    ByteBuffer chunk = scheduler.getWriteBuffer();
-    int size = (int) Math.min(output.getSizeBytes(), FlushScheduler.MAX_WRITE_BYTES);
+    ByteBuffer chunk = shared.getWriteBuffer();
+    int size = (int) Math.min(output.getSizeBytes(), SseContext.MAX_WRITE_BYTES);
     if (chunked && size > 0) {
       for (int shift = (31 - Integer.numberOfLeadingZeros(size)) & ~3; shift >= 0; shift -= 4) {
         chunk.put((byte) Character.forDigit((size >> shift) & 15, 16));
@@ -186,7 +162,7 @@ final class SseWriter {
 
   private void sendChunk(ByteBuffer chunk) {
     if (socket != null && headersFlushed) {
-      chunk.position(trySend(socket, chunk));
+      chunk.position(DirectSocket.trySend(socket, chunk));
       if (!chunk.hasRemaining()) {
         return;
       }
@@ -201,21 +177,11 @@ final class SseWriter {
           result -> {
             if (result.isSuccess()) {
               writeInProgress = false;
-              requestFlush(Priority.BULK);
+              requestFlush(FlushPriority.BULK);
             } else {
               context.close();
             }
           });
-    }
-  }
-
-  /** Returns the number of bytes sent. A failure is left to the channel's own write to handle. */
-  private static int trySend(Socket socket, ByteBuffer chunk) {
-    try {
-      // Only this loop closes the descriptor, after which its number may name another connection.
-      return socket.isOpen() ? socket.send(chunk, 0, chunk.limit()) : 0;
-    } catch (IOException e) {
-      return 0;
     }
   }
 
@@ -229,16 +195,14 @@ final class SseWriter {
 
   private void checkKeepAlive() {
     long nowNanos = loop.nanoTime();
-    if (lastFlushNanos + keepAliveNanos - nowNanos <= 2 * CoarseTimers.SLOT_NANOS) {
+    if (lastFlushNanos + keepAliveNanos - nowNanos <= 2 * SseContext.KEEP_ALIVE_SLOT_NANOS) {
       lastFlushNanos = nowNanos;
       if (output.getSizeBytes() == 0) {
         writeBytes(KEEP_ALIVE);
-        requestFlush(Priority.BULK);
+        requestFlush(FlushPriority.BULK);
       }
     }
     keepAliveTimer =
-        scheduler
-            .getKeepAliveTimers()
-            .scheduleAt(lastFlushNanos + keepAliveNanos, this::checkKeepAlive);
+        shared.keepAliveTimers.scheduleAt(lastFlushNanos + keepAliveNanos, this::checkKeepAlive);
   }
 }

@@ -25,11 +25,11 @@ final class StreamReadEndpoint {
   private static final long MAX_LONG_POLL_TIMEOUT_MS = 300_000;
 
   private final TailHub hub;
-  private final FlushScheduler flushScheduler;
+  private final SseContext sseContext;
 
-  StreamReadEndpoint(TailHub hub, FlushScheduler flushScheduler) {
+  StreamReadEndpoint(TailHub hub, SseContext sseContext) {
     this.hub = hub;
-    this.flushScheduler = flushScheduler;
+    this.sseContext = sseContext;
   }
 
   static void describeStream(HttpExchange exchange) {
@@ -63,7 +63,7 @@ final class StreamReadEndpoint {
     }
     TailPosition start = TextValues.parseOffset(offset);
     if (mode.equals("sse")) {
-      new StreamSseResponse(exchange, flushScheduler).start(hub, name, start);
+      new StreamSseResponse(exchange, sseContext).start(hub, name, start);
       return;
     }
     long timeoutMs =

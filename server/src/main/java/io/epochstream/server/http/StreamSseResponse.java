@@ -15,7 +15,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.server.http.FlushScheduler.Priority;
+import io.epochstream.server.flush.FlushPriority;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -37,9 +37,9 @@ final class StreamSseResponse implements TailListener {
   private ContentKind kind = ContentKind.JSON;
   private boolean upToDateSent;
 
-  StreamSseResponse(HttpExchange exchange, FlushScheduler flushScheduler) {
+  StreamSseResponse(HttpExchange exchange, SseContext sseContext) {
     this.exchange = exchange;
-    this.writer = new SseWriter(exchange, flushScheduler);
+    this.writer = new SseWriter(exchange, sseContext);
     this.cacheCursor = StreamHeaders.createCacheCursor(exchange);
   }
 
@@ -93,7 +93,7 @@ final class StreamSseResponse implements TailListener {
     if (ended) {
       writer.finish();
     } else {
-      writer.requestFlush(Priority.URGENT);
+      writer.requestFlush(FlushPriority.URGENT);
     }
   }
 

@@ -63,7 +63,9 @@ final class IoWorker implements AutoCloseable {
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);
     channel = new RoutingChannel(loop, network, List.of(ownAddress), GATEWAY_OPTIONS);
-    gateway = new HttpGateway(loop, channel, HttpSettings.withLimits(limits));
+    gateway =
+        new HttpGateway(
+            loop, sessions.getFlushScheduler(), channel, HttpSettings.withLimits(limits));
     gateway.setReceiveBudget(security.getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
     gateway.setAccessPolicy(security.createHttpPolicy());

@@ -19,6 +19,7 @@ final class BatchingExecutor implements Executor {
   private final Consumer<List<Runnable>> batchRunner;
   private List<Runnable> batch = new ArrayList<>();
   private boolean handOffScheduled;
+  private long maxDelayNanos;
 
   BatchingExecutor(EventLoop source, EventLoop target) {
     this(source, target, tasks -> tasks.forEach(Runnable::run));
@@ -29,6 +30,11 @@ final class BatchingExecutor implements Executor {
     this.batchRunner = batchRunner;
     this.source = source;
     this.target = target;
+  }
+
+  /** Sets the delay for {@link EventLoop#executeWithin}. */
+  void setMaxDelay(long nanos) {
+    maxDelayNanos = nanos;
   }
 
   @Override
@@ -50,7 +56,7 @@ final class BatchingExecutor implements Executor {
     List<Runnable> tasks = batch;
     if (!tasks.isEmpty()) {
       batch = new ArrayList<>(tasks.size());
-      target.execute(() -> batchRunner.accept(tasks));
+      target.executeWithin(maxDelayNanos, () -> batchRunner.accept(tasks));
     }
   }
 }

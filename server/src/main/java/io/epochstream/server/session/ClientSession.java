@@ -13,10 +13,12 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.server.flush.FlushPriority;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.Collection;
@@ -214,13 +216,15 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   void pushChange(long subscriptionId, StreamChange change) {
-    if (!closed) {
-      // Provisional records wait for a part of the linger, whatever the client's own requests
-      // accept.
-      int delayMs =
-          change instanceof StreamChange.Staged ? group.advisor.getAdvice().lingerMs() / 2 : 0;
-      output.getEncoder(delayMs).writeChange(subscriptionId, change);
+    if (closed) {
+      return;
     }
+    // Provisional records wait for a part of the linger, whatever the client's own requests accept.
+    ServerMessageEncoder encoder =
+        change instanceof StreamChange.Staged
+            ? output.getEncoder(FlushPriority.PROVISIONAL, group.advisor.getAdvice().lingerMs() / 2)
+            : output.getUrgentEncoder();
+    encoder.writeChange(subscriptionId, change);
   }
 
   void endSubscription(long subscriptionId, Response cause) {

@@ -12,6 +12,7 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
+import io.epochstream.server.flush.FlushScheduler;
 import io.epochstream.server.overload.AttemptRateLimiter;
 import io.epochstream.server.overload.LoopDelayProbe;
 import io.epochstream.server.shard.ShardService;
@@ -46,6 +47,12 @@ public final class SessionGroup {
   /** 0.5 ms at the longest linger. See journal/node-threads.md. */
   private static final long POLL_NANOS_PER_LINGER_MS = 20_000;
 
+  /**
+   * 2 ms at the longest linger. A request waits for the next group commit anyway, whose timer wakes
+   * the shard loop.
+   */
+  private static final long HAND_OFF_NANOS_PER_LINGER_MS = 80_000;
+
   final EventLoop ioLoop;
   final ShardDirectory directory;
   final Limits limits;
@@ -53,7 +60,7 @@ public final class SessionGroup {
   final FlushScheduler flushScheduler;
   final BatchingAdvisor advisor;
   final RequestBudget budget = new RequestBudget();
-  final Executor toShardLoop;
+  final BatchingExecutor toShardLoop;
   final Executor toIoLoop;
 
   // Owned by the I/O loop.
@@ -78,6 +85,11 @@ public final class SessionGroup {
     this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, new PrefetchingRunner());
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop);
     shardLoop.execute(this::followDirectory);
+  }
+
+  /** Returns the I/O loop's scheduler, which its other connections must share. */
+  public FlushScheduler getFlushScheduler() {
+    return flushScheduler;
   }
 
   /** Returns the handler for a trusted connection. Must be called on the I/O loop. */
@@ -121,7 +133,9 @@ public final class SessionGroup {
   /** Updates the advice, and paces the I/O loop in proportion to the linger. */
   void adaptToLoad(long nowNanos) {
     if (advisor.updateAdvice(nowNanos)) {
-      ioLoop.setMinPollInterval(advisor.getAdvice().lingerMs() * POLL_NANOS_PER_LINGER_MS);
+      int lingerMs = advisor.getAdvice().lingerMs();
+      ioLoop.setMinPollInterval(lingerMs * POLL_NANOS_PER_LINGER_MS);
+      toShardLoop.setMaxDelay(lingerMs * HAND_OFF_NANOS_PER_LINGER_MS);
     }
   }
 

@@ -4,9 +4,12 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
+import io.epochstream.server.flush.FlushPriority;
+import io.epochstream.server.flush.FlushTarget;
+import java.util.concurrent.TimeUnit;
 
 /** The messages that a session has yet to send, and their deadline. Owned by the I/O loop. */
-final class SessionOutput extends FlushScheduler.Target {
+final class SessionOutput extends FlushTarget {
   private final SessionGroup group;
   private final ServerMessageEncoder encoder;
   private int maxDelayMs;
@@ -39,12 +42,17 @@ final class SessionOutput extends FlushScheduler.Target {
 
   /** Returns the encoder, for a message that is sent after the loop's current tasks. */
   ServerMessageEncoder getUrgentEncoder() {
-    return getEncoder(0);
+    return getEncoder(FlushPriority.URGENT, 0);
   }
 
   /** Returns the encoder, for a message that may wait {@code delayMs} to share a frame. */
-  ServerMessageEncoder getEncoder(int delayMs) {
-    group.flushScheduler.scheduleFlush(this, delayMs);
+  ServerMessageEncoder getEncoder(FlushPriority priority, int delayMs) {
+    if (delayMs == 0) {
+      group.flushScheduler.scheduleFlush(this, priority);
+    } else {
+      group.flushScheduler.scheduleFlushAt(
+          this, priority, group.ioLoop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs));
+    }
     return encoder;
   }
 
@@ -56,7 +64,7 @@ final class SessionOutput extends FlushScheduler.Target {
 
   /** Changed advice joins the frame, so that it never costs a packet of its own. */
   @Override
-  void flushMessages() {
+  protected void flushOutput(long nowNanos) {
     BatchingAdvice advice = getAdvice();
     if (!advice.equals(sentAdvice)) {
       encoder.writeBatchingAdvice(advice);

@@ -9,6 +9,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.server.flush.FlushPriority;
 import io.epochstream.server.overload.AttemptRateLimiter;
 import io.epochstream.server.shard.AttemptHandle;
 import io.epochstream.server.shard.CachePrefetcher;
@@ -37,6 +38,10 @@ final class SessionRequests {
   private int inFlightCount;
   private long inFlightBytes;
   private long delayedBytes;
+
+  /** Whether a caller waits for one of the delayed responses. */
+  private boolean delayedUrgent;
+
   private boolean closed;
 
   SessionRequests(SessionGroup group, SessionOutput output, Permissions permissions) {
@@ -124,15 +129,18 @@ final class SessionRequests {
             ? Math.max(output.getAckDelayMs(), advice.frameIntervalMs())
             : advice.frameIntervalMs();
     delayedBytes += call.costBytes;
+    delayedUrgent |= !isAck;
+    FlushPriority priority = delayedUrgent ? FlushPriority.URGENT : FlushPriority.ACKNOWLEDGEMENT;
     // A response waits only for other responses, so the last one ends the delay.
     if (delayMs == 0 || inFlightCount == 0 || delayedBytes >= MAX_DELAYED_BYTES) {
       delayMs = 0;
       delayedBytes = 0;
+      delayedUrgent = false;
     }
     if (isAck) {
-      output.getEncoder(delayMs).writeAppendAck(call.requestId);
+      output.getEncoder(priority, delayMs).writeAppendAck(call.requestId);
     } else {
-      output.getEncoder(delayMs).writeResponse(call.requestId, response);
+      output.getEncoder(priority, delayMs).writeResponse(call.requestId, response);
     }
     if (response instanceof Response.Committed) {
       group.advisor.recordResponseTime(group.ioLoop.nanoTime() - call.receivedNanos);

@@ -13,6 +13,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ReceiveBudget;
+import io.epochstream.server.flush.FlushScheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -41,7 +42,8 @@ class HttpConnectionTest {
 
   private final EmbeddedChannel socket = new EmbeddedChannel();
   private final ScriptedCluster cluster = new ScriptedCluster();
-  private final HttpGateway gateway = new HttpGateway(cluster, cluster, SETTINGS);
+  private final HttpGateway gateway =
+      new HttpGateway(cluster, new FlushScheduler(cluster), cluster, SETTINGS);
   private long stagedCount;
 
   @BeforeEach
@@ -345,7 +347,7 @@ class HttpConnectionTest {
         new StreamChange.Committed("workflow", EPOCH, 0, 1, RecordBatch.ofStrings(record)));
     subscriber.onFailure(NO_LEADER);
     assertThat(readText()).isEmpty();
-    assertThat(socket.bytesBeforeWritable()).isLessThan(FlushScheduler.MAX_WRITE_BYTES);
+    assertThat(socket.bytesBeforeWritable()).isLessThan(SseContext.MAX_WRITE_BYTES);
 
     socket.pipeline().removeFirst();
     socket.flush();

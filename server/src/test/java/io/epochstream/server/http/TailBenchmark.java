@@ -14,6 +14,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.PortListener;
+import io.epochstream.server.flush.FlushScheduler;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +61,9 @@ final class TailBenchmark implements ClusterChannel {
 
   private void runRounds(int readerCount, int streamCount, long gapNanos, int recordBytes)
       throws Exception {
-    HttpGateway gateway = new HttpGateway(loop, this, HttpSettings.withLimits(Limits.DEFAULT));
+    HttpGateway gateway =
+        new HttpGateway(
+            loop, new FlushScheduler(loop), this, HttpSettings.withLimits(Limits.DEFAULT));
     int port =
         PortListener.bind(
                 new NettyEventLoop("accept"),

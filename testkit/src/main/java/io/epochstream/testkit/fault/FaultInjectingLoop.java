@@ -18,6 +18,11 @@ record FaultInjectingLoop(EventLoop delegate, Supplier<NodeFaults> faults) imple
   }
 
   @Override
+  public void executeWithin(long maxDelayNanos, Runnable task) {
+    delegate.executeWithin(maxDelayNanos, task);
+  }
+
+  @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
     return delegate.schedule(delayNanos, task);
   }

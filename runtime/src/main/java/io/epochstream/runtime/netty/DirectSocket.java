@@ -1,0 +1,39 @@
+package io.epochstream.runtime.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends to a channel's socket past its pipeline and outbound buffer. That skips a dozen objects,
+ * which are rarely in the CPU cache on a loop with thousands of connections.
+ */
+public final class DirectSocket {
+  private DirectSocket() {}
+
+  /** Returns the socket of {@code channel}, or null with TLS or without epoll. */
+  public static @Nullable Socket findSocket(Channel channel) {
+    return channel instanceof UnixChannel unixChannel
+            && channel.pipeline().get(SslHandler.class) == null
+        ? (Socket) unixChannel.fd()
+        : null;
+  }
+
+  /**
+   * Sends a prefix of the direct buffer {@code bytes}, and returns its length. The caller writes
+   * the remainder through the channel, which also handles any failure. Must be called on the
+   * channel's loop, while the channel holds no output.
+   */
+  public static int trySend(Socket socket, ByteBuffer bytes) {
+    try {
+      // Only this loop closes the descriptor, after which its number may name another connection.
+      return socket.isOpen() ? socket.send(bytes, bytes.position(), bytes.limit()) : 0;
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+}
