@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * block.
  *
  * <p>A write is atomic and immediately visible, but durable only after {@link #flush}. A crash
- * retains a prefix of the writes. Keys compare as unsigned bytes.
+ * retains a prefix of the writes. Keys are not empty, and compare as unsigned bytes.
  */
 public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   void write(List<Mutation> mutations);

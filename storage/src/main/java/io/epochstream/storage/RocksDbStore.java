@@ -36,6 +36,7 @@ import org.rocksdb.WriteOptions;
  * CorruptionMarker}.
  */
 public final class RocksDbStore implements KeyValueStore {
+  private static final byte[] UNUSED_KEY = {};
 
   private final Path directory;
   private final RocksDbOptions options;
@@ -180,6 +181,14 @@ public final class RocksDbStore implements KeyValueStore {
 
   @Override
   public void flush() {
+    // RocksDB 11.8 can wait for one family's memtable id in another family, and return early. With
+    // every
+    // family in one atomic flush, waiting for any of them suffices. See
+    // journal/library-assumptions.md.
+    write(
+        families.keySet().stream()
+            .<Mutation>map(table -> new Mutation.Delete(table, UNUSED_KEY))
+            .toList());
     callDatabase(
         () -> {
           try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,14 +148,44 @@ class KeyValueStoreTest {
         writeBothTables(store, "a", "");
         store.flush();
         writeBothTables(store, "b", "");
-        for (String name : new FileDisk(directory).listFiles()) {
-          Files.copy(directory.resolve(name), copyDirectory.resolve(name));
-        }
+        copyFiles(copyDirectory);
         assertThat(directory.resolve("native")).doesNotExist();
       }
       try (KeyValueStore copy = RocksDbStore.open(copyDirectory, RocksDbStore.Settings.DEFAULT)) {
         assertThat(scanKeys(copy, Table.STATE, "a", "z", 9)).isEqualTo("a");
         assertThat(scanKeys(copy, Table.CHUNKS, "a", "z", 9)).isEqualTo("a");
+      }
+    }
+
+    @Test
+    void flushIsDurableWhileTheOtherTableIsBeingFlushed(@TempDir Path copyDirectory)
+        throws IOException {
+      byte[] largeValue = new byte[8 << 20];
+      try (KeyValueStore store = openStore()) {
+        store.write(List.of(createPut(Table.STATE, "a", "")));
+        store.flush();
+        int fileCount = listTableFiles().size();
+        store.write(List.of(new Mutation.Put(Table.CHUNKS, toBytes("a"), largeValue)));
+        CompletableFuture<Void> otherFlush = CompletableFuture.runAsync(store::flush);
+        while (listTableFiles().size() == fileCount && !otherFlush.isDone()) {
+          Thread.onSpinWait();
+        }
+
+        store.write(List.of(new Mutation.Put(Table.STATE, toBytes("b"), largeValue)));
+        store.flush();
+
+        copyFiles(copyDirectory);
+        otherFlush.join();
+      }
+      try (KeyValueStore copy = RocksDbStore.open(copyDirectory, RocksDbStore.Settings.DEFAULT)) {
+        assertThat(scanKeys(copy, Table.STATE, "a", "z", 9)).isEqualTo("a,b");
+      }
+    }
+
+    /** Copies the manifest before the numbered files, so that the copy has no later flush. */
+    private void copyFiles(Path targetDirectory) throws IOException {
+      for (String name : Lists.reverse(new FileDisk(directory).listFiles())) {
+        Files.copy(directory.resolve(name), targetDirectory.resolve(name));
       }
     }
 
