@@ -33,6 +33,7 @@ final class EventsResponse {
   private final TailView view;
   private final boolean reportsCaughtUp;
   private final List<TailCursor> cursors = new ArrayList<>(1);
+  private @Nullable String lastEventId;
   private int readyCount;
   private int endedCount;
 
@@ -74,7 +75,7 @@ final class EventsResponse {
     var initialEntry =
         new EventId.Entry(TextValues.parseOffset(request.getParameter("offset")), false);
     String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
-    String lastEventId =
+    lastEventId =
         header != null ? header : Strings.emptyToNull(request.getParameter("lastEventId"));
     List<EventId.Entry> entries =
         lastEventId == null
@@ -138,7 +139,8 @@ final class EventsResponse {
     if (readyCount == cursors.size()) {
       writeId();
     } else {
-      writer.writeText("\n");
+      // Without an id, the first event of a response resets the reader's position.
+      writer.writeText(lastEventId == null ? "\n" : "id: " + lastEventId + "\n\n");
     }
     writer.finish();
   }

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,7 +120,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void receiveContent(IncomingRequest request, HttpContent content) {
     continueExpected = false;
     int size = content.content().readableBytes();
-    if (size > 0 && request.getBodySize() == 0 && !checkAuthentication(request)) {
+    if (size > 0
+        && request.getBodySize() == 0
+        && !(checkAuthentication(request) && checkEncoding(request))) {
       return;
     }
     if (!checkBodySize(request, (long) request.getBodySize() + size)) {
@@ -157,6 +160,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       refuseRequest(request, failure.code(), failure.detail());
     }
     return failure == null;
+  }
+
+  /** Netty removes only the chunking, so any other coding would end up in the records. */
+  private boolean checkEncoding(IncomingRequest request) {
+    for (String name : List.of("Content-Encoding", "Transfer-Encoding")) {
+      for (String coding : request.getHead().headers().getAll(name)) {
+        if (!coding.equalsIgnoreCase("identity") && !coding.equalsIgnoreCase("chunked")) {
+          refuseRequest(
+              request,
+              ErrorCode.INVALID_REQUEST,
+              "%s is \"%s\", expected an uncompressed body".formatted(name, coding));
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private boolean checkBodySize(IncomingRequest request, long size) {

@@ -14,6 +14,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.ssl.SslHandler;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -46,7 +47,7 @@ final class StreamWriteEndpoint {
               exchange.getResponseHeaders().set("Content-Type", written.stream().contentType());
           setTail(exchange, written.stream());
           if (!written.duplicate()) {
-            headers.set("Location", getLocation(request));
+            headers.set("Location", getLocation(exchange));
           }
           exchange.sendEmpty(written.duplicate() ? 200 : 201);
         });
@@ -137,9 +138,12 @@ final class StreamWriteEndpoint {
         exchange.getResponseHeaders(), stream, stream.nextOffset(), stream.closed());
   }
 
-  private static String getLocation(IncomingRequest request) {
+  private static String getLocation(HttpExchange exchange) {
+    IncomingRequest request = exchange.getRequest();
     String host = request.getHeader("Host");
-    String scheme = "https".equals(request.getHeader("X-Forwarded-Proto")) ? "https://" : "http://";
+    boolean usesTls = exchange.getContext().pipeline().get(SslHandler.class) != null;
+    String scheme =
+        usesTls || "https".equals(request.getHeader("X-Forwarded-Proto")) ? "https://" : "http://";
     return (host == null ? "" : scheme + host) + request.getRawPath();
   }
 

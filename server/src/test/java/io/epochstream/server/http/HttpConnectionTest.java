@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives one connection with a manual clock and a scripted cluster. */
 class HttpConnectionTest {
@@ -248,6 +250,50 @@ class HttpConnectionTest {
         .startsWith("HTTP/1.1 " + expectedStatus)
         .contains("UNAVAILABLE")
         .doesNotContain("\nid:");
+  }
+
+  /**
+   * By the SSE specification, a response's first event resets Last-Event-ID unless it has an id.
+   */
+  @Test
+  void failedResumeRepeatsTheReadersEventId() {
+    EventId id = new EventId(List.of("s"));
+    id.setEntry(0, new TailPosition(1, 7), false);
+    sendText(
+        "GET /v1/events?stream=s HTTP/1.1\r\nAccept: text/event-stream\r\nLast-Event-ID: "
+            + id.getText()
+            + "\r\n\r\n");
+
+    cluster.sendResponse(NO_LEADER);
+
+    assertThat(readText()).containsSubsequence("event: failure", "}\nid: " + id.getText() + "\n\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Transfer-Encoding: chunked\r\nContent-Encoding: gzip",
+        "Transfer-Encoding: gzip, chunked"
+      })
+  void compressedBodyIsRefusedInsteadOfStored(String headers) {
+    assertThat(sendText("POST /v1/stream/s HTTP/1.1\r\n" + headers + "\r\n\r\n1\r\nx\r\n0\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains("gzip");
+    assertThat(cluster.callbacks).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Content-Length: 2\r\n\r\nx",
+        "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n",
+        "Stream-Closed: true\r\n"
+      })
+  void requestThatADisconnectTruncatesHasNoEffect(String remainder) {
+    sendText("POST /v1/stream/s HTTP/1.1\r\n" + remainder);
+    socket.close();
+
+    assertThat(cluster.callbacks).isEmpty();
   }
 
   @Test

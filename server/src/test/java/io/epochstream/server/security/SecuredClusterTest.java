@@ -150,6 +150,16 @@ class SecuredClusterTest {
   }
 
   @Test
+  void locationOfACreatedStreamUsesTls() throws Exception {
+    var response =
+        sendRequest(
+            "PUT", "/v1/stream/located", createToken(600, Grant.forStream(WRITE, "located")));
+
+    assertThat(response.headers().firstValue("Location"))
+        .hasValue("https://" + cluster.getAddresses().get(0) + "/v1/stream/located");
+  }
+
+  @Test
   void tokenNeedsKnownKeyAudienceExpiryAndGrants() throws Exception {
     Grant grant = Grant.forPrefix(ADMIN, "");
     JWTClaimsSet claims = SignedJWT.parse(createToken(600, grant)).getJWTClaimsSet();
