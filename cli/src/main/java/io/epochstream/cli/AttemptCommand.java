@@ -2,12 +2,10 @@ package io.epochstream.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstream.client.EpochStreamClient;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Response;
-import io.epochstream.protocol.ScanCursor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Lists undecided attempts and delivers outcomes by hand. */
+/** Lists undecided attempts and delivers outcomes manually. */
 @Command(name = "attempt", description = "List, commit and abort undecided attempts.")
 final class AttemptCommand {
   /** The arguments that name one attempt. */
@@ -59,15 +57,12 @@ final class AttemptCommand {
               defaultValue = "0",
               description = "Only attempts idle for this long.")
           long minIdleMs) {
-    try (EpochStreamClient client = options.createClient()) {
-      ScanCursor cursor = ScanCursor.START;
-      while (cursor != null) {
-        Response.AttemptPage page =
-            client.getAdmin().listAttempts(Duration.ofMillis(minIdleMs), cursor).join();
-        page.attempts().forEach(attempt -> printAttempt(options, attempt));
-        cursor = page.next();
-      }
-    }
+    options.forEachPage(
+        (admin, cursor) -> admin.listAttempts(Duration.ofMillis(minIdleMs), cursor),
+        page -> {
+          page.attempts().forEach(attempt -> printAttempt(options, attempt));
+          return page.next();
+        });
   }
 
   @Command(

@@ -19,7 +19,7 @@ import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
-import io.epochstream.server.node.CommandLines;
+import io.epochstream.client.cluster.NodeUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -265,7 +265,7 @@ final class BenchCommand implements Callable<Integer> {
     checkEmpty("--data-dir", dataDirectory);
     return new RunOptions(
         target,
-        addresses.stream().map(CommandLines::parseUrl).distinct().toList(),
+        addresses.stream().map(NodeUrl::parse).map(NodeUrl::toUri).distinct().toList(),
         eventHosts,
         credentialOptions.getCredentials(),
         new Target.Topology(machineCount, nodeCount),

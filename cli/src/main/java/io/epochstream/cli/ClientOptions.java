@@ -12,9 +12,11 @@ import io.epochstream.bench.backend.Credentials;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ScanCursor;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -61,6 +63,20 @@ final class ClientOptions {
   <T> T callAdmin(Function<StreamAdmin, CompletableFuture<T>> request) {
     try (EpochStreamClient client = createClient()) {
       return request.apply(client.getAdmin()).join();
+    }
+  }
+
+  /**
+   * Passes each page of a listing to {@code visitor}, which returns the next page's cursor or null.
+   */
+  <P> void forEachPage(
+      BiFunction<StreamAdmin, ScanCursor, CompletableFuture<P>> request,
+      Function<P, @Nullable ScanCursor> visitor) {
+    try (EpochStreamClient client = createClient()) {
+      ScanCursor cursor = ScanCursor.START;
+      while (cursor != null) {
+        cursor = visitor.apply(request.apply(client.getAdmin(), cursor).join());
+      }
     }
   }
 

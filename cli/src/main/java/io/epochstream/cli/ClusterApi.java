@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.epochstream.bench.backend.Credentials;
+import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.ClusterStatus;
-import io.epochstream.server.node.CommandLines;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -47,7 +47,7 @@ final class ClusterApi {
     for (String url : listUrls()) {
       HttpRequest.Builder request =
           credentials
-              .createHttpRequest(CommandLines.parseUrl(url).resolve(path))
+              .createHttpRequest(NodeUrl.parse(url).toUri().resolve(path))
               .timeout(Duration.ofSeconds(15))
               .method(method, HttpRequest.BodyPublishers.noBody());
       try {

@@ -2,7 +2,7 @@ package io.epochstream.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstream.server.node.CommandLines;
+import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
 import io.epochstream.testkit.cluster.NodeProcess;
@@ -38,7 +38,7 @@ final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       description = "Port of the first node; the others follow it. 0 selects free ports.")
-  int port = CommandLines.DEFAULT_PORT;
+  int port = NodeUrl.DEFAULT_PORT;
 
   @Option(
       names = "--data-dir",

@@ -1,9 +1,6 @@
 package io.epochstream.cli;
 
-import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamAdmin;
-import io.epochstream.protocol.Response;
-import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -23,14 +20,12 @@ final class StreamCommand {
               defaultValue = "",
               description = "Only names that start with this.")
           String prefix) {
-    try (EpochStreamClient client = options.createClient()) {
-      ScanCursor cursor = ScanCursor.START;
-      while (cursor != null) {
-        Response.StreamPage page = client.getAdmin().listStreams(prefix, cursor).join();
-        page.streams().forEach(stream -> printStream(options, stream));
-        cursor = page.next();
-      }
-    }
+    options.forEachPage(
+        (admin, cursor) -> admin.listStreams(prefix, cursor),
+        page -> {
+          page.streams().forEach(stream -> printStream(options, stream));
+          return page.next();
+        });
   }
 
   @Command(name = "describe", description = "Print a stream's metadata.")

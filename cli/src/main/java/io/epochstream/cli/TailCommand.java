@@ -95,7 +95,7 @@ final class TailCommand implements Runnable {
     options.printResult(fields, "");
   }
 
-  /** Returns JSON records as their text and all others in base64, as {@code /v1/events} does. */
+  /** Returns binary records in base64 and all others as text, as {@code /v1/events} does. */
   private List<String> formatRecords(EpochStreamClient client, RecordBatch records) {
     if (contentKind == null) {
       contentKind = ContentKind.of(client.getAdmin().describeStream(stream).join().contentType());
@@ -103,9 +103,9 @@ final class TailCommand implements Runnable {
     return records.toList().stream()
         .map(
             record ->
-                contentKind == ContentKind.JSON
-                    ? new String(record, UTF_8)
-                    : Base64.getEncoder().encodeToString(record))
+                contentKind == ContentKind.BINARY
+                    ? Base64.getEncoder().encodeToString(record)
+                    : new String(record, UTF_8))
         .toList();
   }
 }

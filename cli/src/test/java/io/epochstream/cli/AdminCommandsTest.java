@@ -3,7 +3,11 @@ package io.epochstream.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.node.EmbeddedCluster;
 import java.io.IOException;
@@ -15,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminCommandsTest {
   private static EmbeddedCluster cluster;
@@ -68,5 +74,19 @@ class AdminCommandsTest {
     assertThat(runCommand(0, "stream list --prefix=chat/")).startsWith("chat/1 ");
     runCommand(0, "stream delete chat/1");
     assertThat(runCommand(1, "stream describe chat/1")).startsWith("error: STREAM_NOT_FOUND");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text/plain, café", "application/octet-stream, Y2Fmw6k="})
+  void tailEncodesOnlyBinaryRecords(String contentType, String expectedLine) {
+    try (EpochStreamClient client =
+        EpochStreamClient.builder().url(cluster.getUrls().get(0)).build()) {
+      var create =
+          new Command.Create(
+              contentType, contentType, Expiry.NEVER, RecordBatch.ofStrings("café"), true);
+      client.getAdmin().sendRequest(create, Response.Written.class).join();
+    }
+
+    assertThat(runCommand(0, "tail " + contentType).lines()).containsExactly(expectedLine);
   }
 }

@@ -9,6 +9,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
@@ -134,7 +135,7 @@ public final class EpochStreamClient implements AutoCloseable {
 
   /** Collects the settings of a client. Only {@link #url} is required. */
   public static final class Builder {
-    private static final int DEFAULT_PORT = 4437;
+
     private static final long MAX_BUFFER_BYTES_LIMIT = 128 << 20;
 
     private final List<HostAndPort> seeds = new ArrayList<>();
@@ -152,7 +153,7 @@ public final class EpochStreamClient implements AutoCloseable {
      * host:port}, with commas between several. For TLS, all must start with {@code https://}.
      */
     public Builder url(String url) {
-      Splitter.on(',').trimResults().split(url).forEach(item -> seeds.add(parseSeed(item)));
+      Splitter.on(',').splitToStream(url).map(NodeUrl::parse).forEach(this::addSeed);
       return this;
     }
 
@@ -165,19 +166,13 @@ public final class EpochStreamClient implements AutoCloseable {
       return this;
     }
 
-    private HostAndPort parseSeed(String url) {
-      boolean isHttps = url.startsWith("https://");
+    private void addSeed(NodeUrl url) {
       checkArgument(
-          seeds.isEmpty() || isHttps == usesTls,
+          seeds.isEmpty() || url.usesTls() == usesTls,
           "either all URLs or none must start with https://: '%s'",
-          url);
-      usesTls = isHttps;
-      String authority = url.replaceFirst("^https?://", "").replaceFirst("/$", "");
-      checkArgument(
-          authority.matches("[^/?#@:\\s][^/?#@\\s]*"),
-          "url must have the form http://host:port: '%s'",
-          url);
-      return HostAndPort.fromString(authority).withDefaultPort(DEFAULT_PORT);
+          url.toUri());
+      usesTls = url.usesTls();
+      seeds.add(url.address());
     }
 
     /** Sets the engine adapter. Without one, only another client can settle a lost outcome. */

@@ -1,7 +1,7 @@
 package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
-import java.net.URI;
+import io.epochstream.client.cluster.NodeUrl;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -9,7 +9,6 @@ import picocli.CommandLine;
 
 /** The parsing and error reporting that all commands share. */
 public final class CommandLines {
-  public static final int DEFAULT_PORT = 4437;
 
   private static final Logger LOG = LoggerFactory.getLogger(CommandLines.class);
 
@@ -18,7 +17,7 @@ public final class CommandLines {
   /** Returns a parser for {@code command} that reports a failure in one line, with exit code 1. */
   public static CommandLine createCommandLine(Object command) {
     return new CommandLine(command)
-        .registerConverter(HostAndPort.class, CommandLines::parseAddress)
+        .registerConverter(HostAndPort.class, text -> NodeUrl.parse(text).address())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(
@@ -34,17 +33,5 @@ public final class CommandLines {
                   .println("error: " + message.replaceAll("[\\p{Cc}&&[^\\n]]", "?"));
               return 1;
             });
-  }
-
-  /** Like {@link #parseAddress}, but keeps the scheme, which defaults to {@code http}. */
-  public static URI parseUrl(String text) {
-    return URI.create(
-        (text.strip().startsWith("https://") ? "https://" : "http://") + parseAddress(text));
-  }
-
-  /** Parses {@code host}, {@code host:port} or the URL of a node. */
-  public static HostAndPort parseAddress(String text) {
-    return HostAndPort.fromString(text.strip().replaceAll("^https?://|/$", ""))
-        .withDefaultPort(DEFAULT_PORT);
   }
 }

@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.security.SecurityOptions;
 import io.epochstream.server.shard.ReplicaSettings;
@@ -22,7 +23,7 @@ public final class ServerOptions {
   String host = "127.0.0.1";
 
   @Option(names = "--port", description = "Port for HTTP, clients and peers.")
-  int port = CommandLines.DEFAULT_PORT;
+  int port = NodeUrl.DEFAULT_PORT;
 
   @Option(
       names = "--advertise",

@@ -1,0 +1,30 @@
+package io.epochstream.client.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import java.net.URI;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The location of a node, as users give it to clients, commands and other nodes. */
+public record NodeUrl(boolean usesTls, HostAndPort address) {
+  public static final int DEFAULT_PORT = 4437;
+
+  /** {@link URI} is not used for parsing, because it rejects host names with an underscore. */
+  private static final Pattern SYNTAX =
+      Pattern.compile("(?i)(?:http(?<tls>s)?://)?(?<address>[^/?#@:\\s][^/?#@\\s]*)/?");
+
+  /** Parses {@code [http[s]://]host[:port][/]}, or throws {@link IllegalArgumentException}. */
+  public static NodeUrl parse(String text) {
+    Matcher url = SYNTAX.matcher(text.strip());
+    checkArgument(url.matches(), "url must have the form http://host:port: '%s'", text);
+    return new NodeUrl(
+        url.group("tls") != null,
+        HostAndPort.fromString(url.group("address")).withDefaultPort(DEFAULT_PORT));
+  }
+
+  public URI toUri() {
+    return URI.create((usesTls ? "https://" : "http://") + address);
+  }
+}
