@@ -13,6 +13,7 @@ import com.google.common.math.Quantiles;
 import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.server.usage.ProcessUsage;
 import io.epochstream.testkit.cluster.NodeProcess;
+import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -112,6 +113,11 @@ class BoundedMemoryTest {
 
     writeTasks(1, TASK_COUNT / 2);
     Memory halfway = measureMemory("0.5 GB");
+    // The third node reaches no peer meanwhile, and must keep its tails.
+    Fault pause = cluster.pauseNodes(cluster.getNodes().subList(0, 2));
+    try (pause) {
+      Thread.sleep(1000);
+    }
     writeTasks(TASK_COUNT / 2, TASK_COUNT);
     Memory end = measureMemory("1 GB");
     // Meanwhile the readers of each node have fallen behind by another 1.7 GB.

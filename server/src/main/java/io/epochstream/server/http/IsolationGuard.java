@@ -22,10 +22,13 @@ final class IsolationGuard {
   /** A tail of this age may still be waiting for its first read, and ends at the first poll. */
   private static final long NEW_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
-  /** Established tails end between 0.25 s and 2.25 s of isolation. */
-  private static final int GRACE_POLL_COUNT = 5;
+  /**
+   * Established tails end between 2 s and 4 s of isolation. A shorter silence is usually a stall of
+   * the peers, during which no other node could serve the readers either.
+   */
+  private static final int GRACE_POLL_COUNT = 40;
 
-  private static final int LAST_POLL_COUNT = 45;
+  private static final int LAST_POLL_COUNT = 80;
 
   private final EventLoop loop;
   private final Map<HttpExchange, Long> startNanosByTail = new LinkedHashMap<>();

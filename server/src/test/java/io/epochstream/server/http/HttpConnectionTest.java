@@ -216,7 +216,7 @@ class HttpConnectionTest {
     advancePolls(20);
     for (boolean isolated : List.of(true, false, true, false)) {
       gateway.setIsolationCheck(() -> isolated);
-      advancePolls(4);
+      advancePolls(39);
     }
     assertThat(readText()).isEmpty();
 
