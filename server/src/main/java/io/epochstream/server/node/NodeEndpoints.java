@@ -6,6 +6,7 @@ import io.epochstream.server.http.Access;
 import io.epochstream.server.http.HttpExchange;
 import io.epochstream.server.http.HttpGateway;
 import io.epochstream.server.shard.ShardCounters;
+import io.epochstream.server.usage.JvmMemory;
 import io.epochstream.server.usage.ProcessUsage;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.file.Path;
@@ -32,7 +33,14 @@ final class NodeEndpoints {
 
   /** Reads {@code /proc} and the data directory, which blocks, off the event loops. */
   private void sendUsage(HttpExchange exchange) {
-    CompletableFuture.supplyAsync(() -> ProcessUsage.readCurrentJvm(dataDirectory))
+    boolean liveHeap = "live".equals(exchange.getRequest().getParameter("heap"));
+    CompletableFuture.supplyAsync(
+            () ->
+                ProcessUsage.readCurrentJvm(
+                    dataDirectory,
+                    liveHeap
+                        ? JvmMemory.measureLiveHeapBytes()
+                        : JvmMemory.readRetainedHeapBytes()))
         .thenAcceptAsync(usage -> exchange.sendJson(200, usage), exchange.getLoop());
   }
 

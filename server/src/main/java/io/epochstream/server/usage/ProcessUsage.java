@@ -3,19 +3,12 @@ package io.epochstream.server.usage;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
-import com.sun.management.GarbageCollectorMXBean;
-import com.sun.management.GcInfo;
 import java.io.File;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,28 +37,30 @@ public record ProcessUsage(
                     process.pid(),
                     cpu.toNanos() / 1e9,
                     readMachineCpuSeconds(),
-                    readAnonymousBytes(process.pid()),
+                    readStatusBytes(process.pid(), "RssAnon:", "RssShmem:"),
                     sumFileSizes(dataDirectory)))
         .orElse(null);
   }
 
   /**
-   * Reads the usage of this JVM. Memory is the heap in use after the latest collection plus native
-   * memory, which is exact only if the committed heap is resident ({@code -XX:+AlwaysPreTouch}).
+   * Reads the usage of this JVM, with {@code heapBytes} plus the resident native memory. The latter
+   * is exact with ZGC, and with other collectors if the committed heap is resident ({@code
+   * -XX:+AlwaysPreTouch}).
    */
-  public static ProcessUsage readCurrentJvm(Path dataDirectory) {
-    MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+  public static ProcessUsage readCurrentJvm(Path dataDirectory, long heapBytes) {
     ProcessUsage usage =
         Objects.requireNonNull(readProcess(ProcessHandle.current(), dataDirectory));
     if (usage.memoryBytes == 0) {
       return usage;
     }
-    long nativeBytes = Math.max(0, usage.memoryBytes - heap.getCommitted());
+    // ZGC maps its heap from a shared memory file, which RssAnon excludes.
+    long anonymousHeapBytes = JvmMemory.usesZgc() ? 0 : Runtime.getRuntime().totalMemory();
+    long nativeBytes = Math.max(0, readStatusBytes(usage.pid, "RssAnon:") - anonymousHeapBytes);
     return new ProcessUsage(
         usage.pid,
         usage.cpuSeconds,
         usage.machineCpuSeconds,
-        nativeBytes + readHeapBytesAfterCollection().orElse(heap.getUsed()),
+        nativeBytes + heapBytes,
         usage.diskBytes);
   }
 
@@ -85,28 +80,10 @@ public record ProcessUsage(
     }
   }
 
-  private static Optional<Long> readHeapBytesAfterCollection() {
-    return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
-        // Only the cycles of a concurrent collector record the heap usage.
-        .filter(collector -> !collector.getName().endsWith("Pauses"))
-        .map(GarbageCollectorMXBean::getLastGcInfo)
-        .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(GcInfo::getEndTime))
-        .map(
-            collection ->
-                ManagementFactory.getMemoryPoolMXBeans().stream()
-                    .filter(pool -> pool.getType() == MemoryType.HEAP)
-                    .map(pool -> collection.getMemoryUsageAfterGc().get(pool.getName()))
-                    .filter(Objects::nonNull)
-                    .mapToLong(MemoryUsage::getUsed)
-                    .sum());
-  }
-
-  private static long readAnonymousBytes(long pid) {
+  private static long readStatusBytes(long pid, String... keys) {
     try {
       return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-          // ZGC maps its heap from an anonymous shared file.
-          .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
+          .filter(line -> Stream.of(keys).anyMatch(line::startsWith))
           .mapToLong(line -> 1024 * Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)))
           .sum();
     } catch (IOException e) {

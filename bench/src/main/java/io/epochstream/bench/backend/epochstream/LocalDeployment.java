@@ -51,7 +51,7 @@ final class LocalDeployment implements Deployment {
                         : settings.mainClass(),
                     cpus::getMachinePrefix)
                 .withOptions(
-                    measuresLiveHeap ? List.of("-XX:+AlwaysPreTouch") : List.of(),
+                    List.of(),
                     List.of("--retention-ms=" + Math.round(workload.retentionSeconds() * 1000))));
     injector = new FaultInjector(cluster);
     events = new ServerEvents(workload, cluster, injector, api);
@@ -80,7 +80,7 @@ final class LocalDeployment implements Deployment {
   @Override
   public synchronized @Nullable ServerUsage readUsage() {
     if (measuresLiveHeap) {
-      api.fetchUsage(getUrls(), usage);
+      api.fetchUsage(getUrls(), NodeApi.LIVE_HEAP_USAGE_PATH, usage);
     } else {
       for (NodeProcess node : cluster.getNodes()) {
         ProcessUsage nodeUsage =

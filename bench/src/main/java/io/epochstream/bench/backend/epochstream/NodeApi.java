@@ -22,8 +22,9 @@ import java.util.concurrent.CompletableFuture;
 /** Reads what nodes report about themselves. Thread-safe. */
 final class NodeApi {
   static final String STATUS_PATH = "/v1/node";
+  static final String USAGE_PATH = "/v1/node/usage";
+  static final String LIVE_HEAP_USAGE_PATH = USAGE_PATH + "?heap=live";
 
-  private static final String USAGE_PATH = "/v1/node/usage";
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final Credentials credentials;
@@ -59,8 +60,8 @@ final class NodeApi {
   }
 
   /** Passes the usage that each reachable node reports to {@code accumulator}. */
-  void fetchUsage(List<URI> urls, UsageAccumulator accumulator) {
-    fetchJson(urls, USAGE_PATH)
+  void fetchUsage(List<URI> urls, String path, UsageAccumulator accumulator) {
+    fetchJson(urls, path)
         .forEach(
             (url, usage) ->
                 accumulator.updateUsage(url, MAPPER.convertValue(usage, ProcessUsage.class)));

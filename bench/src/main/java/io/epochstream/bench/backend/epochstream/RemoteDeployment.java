@@ -36,7 +36,7 @@ final class RemoteDeployment implements Deployment {
 
   @Override
   public synchronized @Nullable ServerUsage readUsage() {
-    api.fetchUsage(urls, usage);
+    api.fetchUsage(urls, NodeApi.USAGE_PATH, usage);
     return usage.getTotal(urls.size());
   }
 
