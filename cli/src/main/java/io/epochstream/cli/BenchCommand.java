@@ -83,6 +83,12 @@ final class BenchCommand implements Callable<Integer> {
   private List<Double> startRates = new ArrayList<>();
 
   @Option(
+      names = "--max-probes",
+      paramLabel = "N",
+      description = "Ends the search of --find-max after N probes per target.")
+  private int maxProbeCount = 20;
+
+  @Option(
       names = "--rate",
       paramLabel = "RATES",
       split = ",",
@@ -198,7 +204,7 @@ final class BenchCommand implements Callable<Integer> {
     for (int i = 0; i < series.size(); i++) {
       results.add(
           findsMax
-              ? series.get(i).findMaxRate(givenRates.get(i % givenRates.size()))
+              ? series.get(i).findMaxRate(givenRates.get(i % givenRates.size()), maxProbeCount)
               : series.get(i).runRates(givenRates));
     }
     return publishResults(results);
@@ -210,6 +216,7 @@ final class BenchCommand implements Callable<Integer> {
 
   private void checkSeriesOptions() {
     checkArgument(!findsMax || rates.isEmpty(), "--find-max takes --start-rate instead of --rate");
+    checkArgument(maxProbeCount > 0, "--max-probes must be positive, but is %s", maxProbeCount);
     checkArgument(findsMax || startRates.isEmpty(), "--start-rate needs --find-max");
     checkArgument(
         startRates.size() <= 1 || startRates.size() == targets.size(),

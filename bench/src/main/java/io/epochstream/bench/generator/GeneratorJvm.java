@@ -22,6 +22,7 @@ final class GeneratorJvm {
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UnlockDiagnosticVMOptions",
           // A collector pause would count as scheduling lag.
           "-XX:+UseZGC",
           "-XX:+UseTransparentHugePages",
@@ -30,6 +31,8 @@ final class GeneratorJvm {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000",
           "-XX:MaxInlineLevel=8",
+          "-XX:CICompilerCount=4",
+          "-XX:-UseDynamicNumberOfCompilerThreads",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+DisplayVMOutputToStderr",
           "-Xlog:disable",
@@ -46,10 +49,13 @@ final class GeneratorJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_OPTIONS);
 
-    // The default follows the machine's cores, and the surplus threads only spin.
-    int collectorThreadCount = (plan.partitionIndexes().size() + 3) / 4;
-    command.add("-XX:ConcGCThreads=" + collectorThreadCount);
-    command.add("-XX:ParallelGCThreads=" + Math.max(2, plan.partitionIndexes().size()));
+    // The defaults follow the machine's cores, and the surplus threads only spin. The old
+    // generation's threads also touch the heap at the start.
+    int threadCount = Math.max(2, plan.partitionIndexes().size());
+    command.add("-XX:ParallelGCThreads=" + threadCount);
+    command.add("-XX:ConcGCThreads=" + threadCount);
+    command.add("-XX:ZOldGCThreads=" + threadCount);
+    command.add("-XX:ZYoungGCThreads=" + (threadCount + 3) / 4);
     command.addAll(createHeapOptions(plan, processCount));
     command.addAll(
         Splitter.on(' ')

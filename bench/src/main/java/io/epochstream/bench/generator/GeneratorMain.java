@@ -4,6 +4,7 @@ import static io.epochstream.bench.measure.Json.MAPPER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Futures;
+import io.epochstream.bench.measure.Timeline;
 import io.epochstream.bench.reader.Readers;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import java.io.BufferedReader;
@@ -11,7 +12,9 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * standard input, one JSON value per line, and exits when that input ends.
  */
 public final class GeneratorMain {
+
+  /** A shorter warm-up leaves most compilation to the measured period. */
+  private static final double MIN_COMPILING_WARMUP_SECONDS = 5;
 
   private GeneratorMain() {}
 
@@ -52,6 +58,7 @@ public final class GeneratorMain {
       if (command instanceof GeneratorCommand.StartLoad start) {
         long nanos = WallClock.toNanoTime(start.warmupEpochMicros());
         threads.forEach(thread -> thread.execute(partition -> partition.startLoad(nanos)));
+        schedulePriorityChange(plan, nanos);
       } else if (command instanceof GeneratorCommand.MarkOutage outage) {
         threads.forEach(
             thread -> thread.execute(partition -> markOutage(partition.getReaders(), outage)));
@@ -64,6 +71,17 @@ public final class GeneratorMain {
         replies.println();
         replies.flush();
       }
+    }
+  }
+
+  /** Waits for half of the warm-up, because uncompiled partitions would starve the compiler. */
+  private static void schedulePriorityChange(GeneratorPlan plan, long warmupStartNanos) {
+    double warmupSeconds = plan.workload().warmupSeconds();
+    if (warmupSeconds >= MIN_COMPILING_WARMUP_SECONDS) {
+      long delayNanos =
+          warmupStartNanos + Timeline.secondsToNanos(warmupSeconds / 2) - System.nanoTime();
+      CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS)
+          .execute(JvmThreads::lowerPriority);
     }
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The progress of one or more partitions.
  *
  * @param recentVisibility commit visibility since the previous status
+ * @param recentLag scheduling lag since the previous status
  * @param result null until all of the partitions have finished
  */
 public record GeneratorStatus(
@@ -17,10 +18,13 @@ public record GeneratorStatus(
     long sessionCount,
     long violationCount,
     LatencyHistogram recentVisibility,
+    LatencyHistogram recentLag,
     @Nullable GeneratorResult result) {
   static GeneratorStatus mergeAll(List<GeneratorStatus> statuses) {
     LatencyHistogram visibility = new LatencyHistogram();
     statuses.forEach(status -> visibility.addAll(status.recentVisibility));
+    LatencyHistogram lag = new LatencyHistogram();
+    statuses.forEach(status -> lag.addAll(status.recentLag));
     List<GeneratorResult> results =
         statuses.stream().map(GeneratorStatus::result).filter(Objects::nonNull).toList();
     return new GeneratorStatus(
@@ -29,6 +33,7 @@ public record GeneratorStatus(
         statuses.stream().mapToLong(GeneratorStatus::sessionCount).sum(),
         statuses.stream().mapToLong(GeneratorStatus::violationCount).sum(),
         visibility,
+        lag,
         results.size() == statuses.size() ? GeneratorResult.mergeAll(results) : null);
   }
 }

@@ -159,6 +159,7 @@ final class Partition implements EngineListener {
         readers.getSessionCount(),
         history.getViolationCount() + readerViolationCount,
         recorder.takeRecentVisibility(),
+        recorder.takeRecentLag(),
         result);
   }
 
@@ -293,6 +294,6 @@ final class Partition implements EngineListener {
 
   @Override
   public void onTimerLag(long scheduledNanos, long lagNanos) {
-    recorder.recordLatency(Latency.GENERATOR_LAG, scheduledNanos, lagNanos);
+    recorder.recordLag(scheduledNanos, lagNanos);
   }
 }

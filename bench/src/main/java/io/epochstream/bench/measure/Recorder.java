@@ -14,6 +14,7 @@ public final class Recorder {
 
   private final Measurements measurements = Measurements.createEmpty();
   private LatencyHistogram recentVisibility = new LatencyHistogram();
+  private LatencyHistogram recentLag = new LatencyHistogram();
   private @Nullable Timeline timeline;
 
   /** Starts the recording. Earlier samples, from the preload, are dropped. */
@@ -25,6 +26,13 @@ public final class Recorder {
   public LatencyHistogram takeRecentVisibility() {
     LatencyHistogram samples = recentVisibility;
     recentVisibility = new LatencyHistogram();
+    return samples;
+  }
+
+  /** Returns the scheduling lag samples since the previous call. */
+  public LatencyHistogram takeRecentLag() {
+    LatencyHistogram samples = recentLag;
+    recentLag = new LatencyHistogram();
     return samples;
   }
 
@@ -45,6 +53,11 @@ public final class Recorder {
     if (latency.isLimitedAt(timeline, scheduledNanos)) {
       measurements.total().getHistogram(latency).recordNanos(latencyNanos);
     }
+  }
+
+  public void recordLag(long scheduledNanos, long lagNanos) {
+    recentLag.recordNanos(lagNanos);
+    recordLatency(Latency.GENERATOR_LAG, scheduledNanos, lagNanos);
   }
 
   public void recordCommitVisibility(String readerGroup, long scheduledNanos, long latencyNanos) {

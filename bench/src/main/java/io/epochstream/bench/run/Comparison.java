@@ -32,9 +32,8 @@ public final class Comparison {
   private static String formatRatio(RateSeries.Result first, RateSeries.Result result) {
     Report report = getSustainedRun(result);
     if (report == null) {
-      return result.target() + " sustained no rate";
+      return formatUnsustainedRatio(first, result);
     }
-    Report firstReport = getSustainedRun(first);
     String line =
         "%s sustained %s%d appends/s on %s cores"
             .formatted(
@@ -42,18 +41,43 @@ public final class Comparison {
                 isLowerBound(result, report) ? "at least " : "",
                 Math.round(report.appendsPerSecond()),
                 Summary.formatNumber(report.serverCoresUsed()));
-    if (firstReport != null && !result.target().equals(first.target())) {
-      line +=
-          String.format(
-              Locale.ROOT,
-              "; %s / %s = %.2f",
-              first.target(),
-              result.target(),
-              firstReport.appendsPerSecond() / report.appendsPerSecond());
-    }
+    line += formatQuotient(first, result, "=", report.appendsPerSecond());
     return report.unsupported().isEmpty()
         ? line
         : line + "; unsupported: " + String.join(", ", report.unsupported());
+  }
+
+  /** Credits a target that missed a limit in every trial with its highest acknowledged rate. */
+  private static String formatUnsustainedRatio(RateSeries.Result first, RateSeries.Result result) {
+    return result.target()
+        + " sustained no rate"
+        + result.trials().stream()
+            .filter(trial -> trial.appendsPerSecond() > 0)
+            .max(Comparator.comparingDouble(Trial::appendsPerSecond))
+            .map(
+                trial ->
+                    "; it acknowledged at most %d appends/s, at a worst p99 of %s ms%s"
+                        .formatted(
+                            Math.round(trial.appendsPerSecond()),
+                            Summary.formatNumber(trial.worstWindowP99Ms()),
+                            trial.isLimitedByLoad()
+                                ? ""
+                                : formatQuotient(first, result, ">", trial.appendsPerSecond())))
+            .orElse("");
+  }
+
+  private static String formatQuotient(
+      RateSeries.Result first, RateSeries.Result result, String relation, double appendsPerSecond) {
+    Report firstReport = getSustainedRun(first);
+    return firstReport == null || result.target().equals(first.target())
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "; %s / %s %s %.2f",
+            first.target(),
+            result.target(),
+            relation,
+            firstReport.appendsPerSecond() / appendsPerSecond);
   }
 
   private static @Nullable Report getSustainedRun(RateSeries.Result result) {

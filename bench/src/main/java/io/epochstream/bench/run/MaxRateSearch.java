@@ -21,14 +21,20 @@ final class MaxRateSearch {
 
   private MaxRateSearch() {}
 
-  /** Returns a sustained rate within {@link #PRECISION} of one that is not, or 0 without any. */
-  static double probeMaxRate(double startRate, TrialRunner runner)
+  /**
+   * Returns the highest sustained rate, or 0 without any. It is within {@link #PRECISION} of a rate
+   * that is not sustained, unless that needs more than {@code maxProbeCount} probes.
+   */
+  static double probeMaxRate(double startRate, int maxProbeCount, TrialRunner runner)
       throws IOException, InterruptedException {
     double passingRate = 0;
     double failingRate = Double.POSITIVE_INFINITY;
     double rate = startRate;
     double step = FIRST_STEP;
-    while (failingRate > passingRate * PRECISION && rate >= startRate * MIN_SHARE_OF_START_RATE) {
+    int probeCount = 0;
+    while (probeCount++ < maxProbeCount
+        && failingRate > passingRate * PRECISION
+        && rate >= startRate * MIN_SHARE_OF_START_RATE) {
       if (runner.runTrial(rate)) {
         passingRate = rate;
       } else {

@@ -12,6 +12,7 @@ final class ProgressPrinter {
   private final Timeline timeline;
   private final Consumer<String> output;
   private LatencyHistogram visibility = new LatencyHistogram();
+  private LatencyHistogram lag = new LatencyHistogram();
   private long lastLineNanos;
   private long nextLineNanos;
   private long lastAppendCount;
@@ -25,6 +26,7 @@ final class ProgressPrinter {
 
   void addStatus(GeneratorStatus status, long nowNanos) {
     visibility.addAll(status.recentVisibility());
+    lag.addAll(status.recentLag());
     if (nowNanos < nextLineNanos) {
       return;
     }
@@ -35,14 +37,16 @@ final class ProgressPrinter {
     output.accept(
         String.format(
             Locale.ROOT,
-            "%-7s %4.0f s: %.0f appends/s, %d readers, visibility p99 %s ms, %d violations",
+            "%-7s %4.0f s: %.0f appends/s, %d readers, visibility p99 %s ms, lag p99 %s ms, %d violations",
             phase,
             (nowNanos - timeline.getStartNanos()) / 1e9,
             (status.acknowledgedAppendCount() - lastAppendCount) * 1e9 / (nowNanos - lastLineNanos),
             status.sessionCount(),
             Summary.formatNumber(visibility.getPercentileMs(99)),
+            Summary.formatNumber(lag.getPercentileMs(99)),
             status.violationCount()));
     visibility = new LatencyHistogram();
+    lag = new LatencyHistogram();
     lastAppendCount = status.acknowledgedAppendCount();
     lastLineNanos = nowNanos;
     nextLineNanos += Timeline.secondsToNanos(Timeline.WINDOW_SECONDS);

@@ -82,12 +82,13 @@ public final class RateSeries {
   }
 
   /** Runs a {@link MaxRateSearch} from {@code startRate}, in appends per second. */
-  public Result findMaxRate(double startRate) throws IOException, InterruptedException {
+  public Result findMaxRate(double startRate, int maxProbeCount)
+      throws IOException, InterruptedException {
     double fullSeconds = baseWorkload.durationSeconds();
     try {
       double probedRate =
           MaxRateSearch.probeMaxRate(
-              startRate, createSearchRunner(Math.min(PROBE_SECONDS, fullSeconds)));
+              startRate, maxProbeCount, createSearchRunner(Math.min(PROBE_SECONDS, fullSeconds)));
       if (fullSeconds > PROBE_SECONDS) {
         MaxRateSearch.confirmRate(probedRate, createSearchRunner(fullSeconds));
       }

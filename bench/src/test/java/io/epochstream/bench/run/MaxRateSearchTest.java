@@ -26,9 +26,15 @@ class MaxRateSearchTest {
   @ParameterizedTest
   @CsvSource({"90, 4", "110, 4", "30, 8", "1100, 10"})
   void probesConvergeOnTheCapacity(double capacity, int maxTrialCount) throws Exception {
-    assertThat(MaxRateSearch.probeMaxRate(100, createRunner(capacity)))
+    assertThat(MaxRateSearch.probeMaxRate(100, 20, createRunner(capacity)))
         .isBetween(capacity / MaxRateSearch.PRECISION, capacity);
     assertThat(triedRates).hasSizeLessThanOrEqualTo(maxTrialCount);
+  }
+
+  @Test
+  void probeLimitReturnsTheBestRateSoFar() throws Exception {
+    assertThat(MaxRateSearch.probeMaxRate(100, 3, createRunner(130))).isEqualTo(120);
+    assertThat(triedRates).hasSize(3);
   }
 
   @Test
@@ -39,7 +45,7 @@ class MaxRateSearchTest {
 
   @Test
   void searchEndsIfNoRateIsSustained() throws Exception {
-    assertThat(MaxRateSearch.probeMaxRate(100, createRunner(0))).isZero();
+    assertThat(MaxRateSearch.probeMaxRate(100, 20, createRunner(0))).isZero();
     assertThat(MaxRateSearch.confirmRate(100, createRunner(0))).isZero();
     triedRates.clear();
     assertThat(MaxRateSearch.confirmRate(0, createRunner(0))).isZero();
@@ -72,7 +78,8 @@ class MaxRateSearchTest {
       visibility.recordNanos(Timeline.millisToNanos(latencyMs));
       detector.onStatus(
           timeline,
-          new GeneratorStatus(0, 700L * second, 1, violationCount, visibility, null),
+          new GeneratorStatus(
+              0, 700L * second, 1, violationCount, visibility, new LatencyHistogram(), null),
           Timeline.secondsToNanos(second));
     }
   }

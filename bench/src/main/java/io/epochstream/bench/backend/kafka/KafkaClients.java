@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,13 +85,12 @@ final class KafkaClients {
     if (transactional) {
       transactionalProducers =
           new TransactionalProducers(executor, this::createTransactionalProducer);
+      partitionProducers.addAll(
+          Collections.nCopies(partitionCount, createSharedProducer(Map.of())));
     } else {
       transactionalProducers = null;
       for (int partition = 0; partition < partitionCount; partition++) {
-        partitionProducers.add(
-            new PartitionWriter.SharedProducer(
-                createProducer(SHARED_PRODUCER_SETTINGS),
-                MoreExecutors.newSequentialExecutor(executor)));
+        partitionProducers.add(createSharedProducer(SHARED_PRODUCER_SETTINGS));
       }
     }
     int consumerCount = Math.min(MAX_CONSUMER_COUNT, partitionCount);
@@ -117,12 +117,14 @@ final class KafkaClients {
   /** Returns the function that starts the attempts of {@code loop}. */
   BiFunction<KafkaStream, Epoch, KafkaAttempt> createAttemptFactory(EventLoop loop) {
     TransactionalProducers pool = transactionalProducers;
-    if (pool != null) {
-      return (stream, epoch) -> new TransactionalAttempt(loop, stream, epoch, pool);
-    }
+
     List<PartitionWriter> writers =
         partitionProducers.stream().map(producer -> new PartitionWriter(loop, producer)).toList();
-    return (stream, epoch) -> new PlainAttempt(loop, stream, epoch, writers.get(stream.partition));
+    // A stream's first attempt is its preload, which would take minutes with a transaction each.
+    return (stream, epoch) ->
+        pool == null || stream.nextOffset == 0
+            ? new PlainAttempt(loop, stream, epoch, writers.get(stream.partition))
+            : new TransactionalAttempt(loop, stream, epoch, pool);
   }
 
   /** Returns a producer callback that continues on {@code loop}. */
@@ -137,6 +139,11 @@ final class KafkaClients {
         loop.execute(onAcknowledged);
       }
     };
+  }
+
+  private PartitionWriter.SharedProducer createSharedProducer(Map<String, Object> settings) {
+    return new PartitionWriter.SharedProducer(
+        createProducer(settings), MoreExecutors.newSequentialExecutor(executor));
   }
 
   private Producer<byte[], byte[]> createTransactionalProducer() {

@@ -1,0 +1,39 @@
+package io.epochstream.bench.generator;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The collector and compiler threads of this process. */
+final class JvmThreads {
+  private static final Logger LOG = LoggerFactory.getLogger(JvmThreads.class);
+  private static final Pattern THREAD_NAME = Pattern.compile("ZWorker|C[12] Compiler");
+
+  private JvmThreads() {}
+
+  /**
+   * Moves the threads to Linux's idle scheduling class, which needs no privilege and is permanent.
+   * Otherwise a waking partition waits for the end of their time slice, which is about the whole
+   * limit on scheduling lag. See journal/load-generator.md.
+   */
+  static void lowerPriority() {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (THREAD_NAME.matcher(Files.readString(thread.resolve("comm"))).lookingAt()) {
+          new ProcessBuilder("chrt", "--idle", "--pid", "0", thread.getFileName().toString())
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start()
+              .onExit()
+              .join();
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("The collector and compiler threads keep their scheduling class", e);
+    }
+  }
+}
