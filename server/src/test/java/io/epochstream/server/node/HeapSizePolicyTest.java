@@ -1,0 +1,56 @@
+package io.epochstream.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HeapSizePolicyTest {
+  private static final long MIB = 1 << 20;
+
+  private final HeapSizePolicy policy = new HeapSizePolicy(1024 * MIB, 32_768 * MIB);
+
+  @ParameterizedTest
+  @CsvSource({
+    "1024, 32768, 0, 228",
+    "1024, 32768, 50, 1100",
+    "1024, 32768, 1000, 4096",
+    "1024, 2048, 1000, 1536",
+    "1, 32768, 1000, 1024",
+    "32, 128, 1000, 96"
+  })
+  void limitFollowsTheAllocationRateWithinBounds(
+      long streamMemoryMib, long maxHeapMib, long mibPerSecond, long expectedMib) {
+    var sizedPolicy = new HeapSizePolicy(streamMemoryMib * MIB, maxHeapMib * MIB);
+    for (int second = 0; second < 60; second++) {
+      sizedPolicy.recordAllocationRate(mibPerSecond * MIB);
+    }
+
+    assertThat(sizedPolicy.computeLimitBytes(100 * MIB)).isEqualTo(expectedMib * MIB);
+  }
+
+  @Test
+  void burstIsCollectedAndItsHeadroomReleased() {
+    assertThat(countBurstEnds(500, 30)).isZero();
+    assertThat(countBurstEnds(0, 70)).isEqualTo(2);
+    assertThat(policy.computeLimitBytes(0)).isEqualTo(128 * MIB);
+    assertThat(countBurstEnds(0, 3600)).isZero();
+  }
+
+  @Test
+  void periodicAllocationIsNoBurst() {
+    for (int period = 0; period < 100; period++) {
+      assertThat(countBurstEnds(100, 1) + countBurstEnds(1, 9)).isZero();
+    }
+  }
+
+  private int countBurstEnds(long mibPerSecond, int seconds) {
+    int count = 0;
+    for (int second = 0; second < seconds; second++) {
+      policy.recordAllocationRate(mibPerSecond * MIB);
+      count += policy.pollBurstEnd() ? 1 : 0;
+    }
+    return count;
+  }
+}
