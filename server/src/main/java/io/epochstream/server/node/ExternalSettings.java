@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 
@@ -42,11 +42,12 @@ final class ExternalSettings {
             file,
             entry.getKey());
         JsonNode value = entry.getValue();
-        settings.put(
-            "--" + entry.getKey(),
-            value.isArray()
-                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
-                : value.asText());
+        String source = "'%s' in %s".formatted(entry.getKey(), file);
+        (value.isArray() ? value.valueStream() : Stream.of(value))
+            .map(item -> checkNotEmpty(source, item.asText()))
+            .forEach(
+                text ->
+                    settings.merge("--" + entry.getKey(), text, (head, next) -> head + "," + next));
       }
     }
     environment.forEach(
@@ -59,10 +60,16 @@ final class ExternalSettings {
                         .replace('_', '-');
             checkArgument(
                 optionNames.contains(option), "the environment variable %s names no setting", name);
-            settings.put(option, value);
+            settings.put(option, checkNotEmpty(name, value));
           }
         });
     return settings;
+  }
+
+  /** An empty path would select the working directory. A TOML table also has no text. */
+  private static String checkNotEmpty(String source, String text) {
+    checkArgument(!text.isBlank(), "%s has no value; remove it to use the default", source);
+    return text;
   }
 
   private static JsonNode parseFile(Path file) throws IOException {

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerCommandTest {
   @TempDir Path directory;
@@ -44,6 +46,15 @@ class ServerCommandTest {
         .hasMessageContaining("'prot'");
     assertThatThrownBy(() -> resolveOptions(Map.of("EPOCHSTREAM_PROT", "1")))
         .hasMessageContaining("EPOCHSTREAM_PROT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data-dir = \"\"", "[data-dir]\npath = \"data\""})
+  void refusesASettingWithoutAValue(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("node.toml"), text);
+
+    assertThatThrownBy(() -> resolveOptions(Map.of(), "--config=" + file))
+        .hasMessageContainingAll("'data-dir'", "has no value");
   }
 
   @Test
