@@ -1,14 +1,7 @@
 import { type AppendBatcher, MAX_BATCH_LENGTH } from "./append-batcher.js";
 import { EpochStreamError } from "./error.js";
-import type { AttemptId, Epoch } from "./events.js";
+import type { Epoch, PreparedAttempt } from "./events.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
-
-/** An attempt that may have completed, and whose outcome has not reached the stream. */
-export interface PreparedAttempt extends AttemptId {
-  stream: string;
-  writer: string;
-  reference: string;
-}
 
 /** `failed` means that the attempt certainly did not complete and never will. */
 export type Outcome = "completed" | "failed" | "unknown";

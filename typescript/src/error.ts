@@ -1,4 +1,4 @@
-import type { PreparedAttempt } from "./attempt-writer.js";
+import type { PreparedAttempt } from "./events.js";
 
 /** The body of an error response or a `failure` event. */
 export interface Problem {

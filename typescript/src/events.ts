@@ -7,6 +7,13 @@ export interface AttemptId {
   epoch: Epoch;
 }
 
+/** An attempt that may have completed, and whose outcome has not reached the stream. */
+export interface PreparedAttempt extends AttemptId {
+  stream: string;
+  writer: string;
+  reference: string;
+}
+
 /** An event of `GET /v1/events`. Pass `id` as `lastEventId` to resume after it, on any node. */
 export type StreamEvent<T = unknown> = { stream: string; id: string } & (
   | ({ type: "records"; offset: number; records: T[] } & AttemptId)

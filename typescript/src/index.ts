@@ -1,7 +1,7 @@
-export type { AttemptOptions, AttemptWriter, Outcome, PreparedAttempt } from "./attempt-writer.js";
+export type { AttemptOptions, AttemptWriter, Outcome } from "./attempt-writer.js";
 export { EpochStreamClient } from "./client.js";
 export { EpochStreamError } from "./error.js";
-export type { AttemptId, Epoch, StreamEvent } from "./events.js";
+export type { AttemptId, Epoch, PreparedAttempt, StreamEvent } from "./events.js";
 export type { ClientOptions } from "./node-pool.js";
 export type { ReadOptions } from "./reader.js";
 export { StreamState } from "./stream-state.js";

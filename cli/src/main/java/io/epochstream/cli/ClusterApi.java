@@ -39,7 +39,7 @@ final class ClusterApi {
   }
 
   ClusterStatus fetchStatus() throws IOException, InterruptedException {
-    return ClientOptions.MAPPER.treeToValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
+    return OutputOptions.MAPPER.treeToValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
   }
 
   JsonNode sendRequest(String method, String path) throws IOException, InterruptedException {
@@ -53,7 +53,7 @@ final class ClusterApi {
       try {
         HttpResponse<String> response =
             client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-        JsonNode body = ClientOptions.MAPPER.readTree(response.body());
+        JsonNode body = OutputOptions.MAPPER.readTree(response.body());
         checkState(
             response.statusCode() == 200,
             "%s (HTTP %s)",

@@ -65,7 +65,7 @@ final class TailCommand implements Runnable {
 
   private void printEvent(EpochStreamClient client, TailEvent event) {
     String eventName = event.getClass().getSimpleName().toLowerCase(Locale.ROOT);
-    ObjectNode fields = ClientOptions.MAPPER.<ObjectNode>valueToTree(event).put("event", eventName);
+    ObjectNode fields = OutputOptions.MAPPER.<ObjectNode>valueToTree(event).put("event", eventName);
     if (event instanceof TailEvent.Records committed) {
       printRecords(fields, "", formatRecords(client, committed.records()));
     } else if (event instanceof TailEvent.Provisional staged) {

@@ -25,7 +25,7 @@ final class TokenCommand {
       name = "create",
       description = "Sign a token and print it, without contacting the cluster.")
   static final class Create implements Runnable {
-    @Mixin ClientOptions client = new ClientOptions();
+    @Mixin OutputOptions output = new OutputOptions();
 
     @Option(
         names = "--token-secret-file",
@@ -65,7 +65,7 @@ final class TokenCommand {
       String token =
           AccessTokens.createToken(
               SecretFiles.readSecrets(requireNonNull(secretFile)).get(0), expiresAt, grants);
-      client.printResult(new CreatedToken(token, expiresAt.toEpochMilli()), token);
+      output.printResult(new CreatedToken(token, expiresAt.toEpochMilli()), token);
     }
   }
 }

@@ -57,7 +57,7 @@ class AdminCommandsTest {
       writer.prepare();
     }
     String writerId =
-        ClientOptions.MAPPER
+        OutputOptions.MAPPER
             .readTree(runCommand(0, "attempt list --json"))
             .at("/id/writer")
             .asText();

@@ -117,7 +117,7 @@ final class ClusterCommandsTest {
   }
 
   private ClusterStatus fetchStatus() throws IOException {
-    return ClientOptions.MAPPER.readValue(
+    return OutputOptions.MAPPER.readValue(
         runCommand(0, "status", getUrlOption(), "--json"), ClusterStatus.class);
   }
 

@@ -150,7 +150,7 @@ final class ControllerProcessesTest {
   }
 
   private ClusterStatus fetchStatus(NodeProcess node) throws IOException, InterruptedException {
-    return ClientOptions.MAPPER.readValue(
+    return OutputOptions.MAPPER.readValue(
         sendRequest("GET", node.getUrl().resolve("/v1/cluster"), "").body(), ClusterStatus.class);
   }
 

@@ -1,5 +1,6 @@
 package io.epochstream.cli.demo;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.NodeProcess;
 import io.epochstream.testkit.cluster.ShardLeaders;
@@ -49,7 +50,8 @@ final class DemoRun {
     this.terminal = terminal;
     this.duration = duration;
     wordGapMs =
-        Math.max(MIN_WORD_GAP_MS, Math.min(MAX_WORD_GAP_MS, duration.toMillis() / TOTAL_WORD_GAPS));
+        Longs.constrainToRange(
+            duration.toMillis() / TOTAL_WORD_GAPS, MIN_WORD_GAP_MS, MAX_WORD_GAP_MS);
   }
 
   ScenarioResult playScenes(Duration visibilityLimit) throws IOException, InterruptedException {
