@@ -24,4 +24,9 @@ public record PlannerSettings(int shardsPerNode, Duration repairDelay, Duration 
     checkArgument(!repairDelay.isNegative(), "repairDelay %s is negative", repairDelay);
     checkArgument(!batchDelay.isNegative(), "batchDelay %s is negative", batchDelay);
   }
+
+  /** Returns the mean time between the starts of two planned changes on one machine. */
+  public Duration getChangeSpacing() {
+    return batchDelay.dividedBy(2);
+  }
 }

@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.controller.ChangePacer;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.MembershipSteps;
 import io.epochstream.controller.metadata.ClusterMapFile;
@@ -24,11 +25,17 @@ final class PlanExecutor {
   private final ControlContext context;
   private final LocalReplicas replicas;
   private final LearnerAdmission admission;
+  private final ChangePacer pacer;
 
   PlanExecutor(ControlContext context, LocalReplicas replicas, ClusterMapFile mapFile) {
     this.context = context;
     this.replicas = replicas;
     admission = new LearnerAdmission(context, mapFile);
+    pacer =
+        new ChangePacer(
+            context.map(),
+            context.loop().getRandom(),
+            context.settings().planner().getChangeSpacing());
   }
 
   /**
@@ -40,14 +47,18 @@ final class PlanExecutor {
     ShardDescriptor actual = publishDescriptor(status, shard);
     ShardPlan plan = context.map().findPlan(status.shardId());
     if (plan == null || plan.isFulfilledBy(actual) || plan.endHash() > actual.endHash()) {
+      pacer.resetGroup(status.shardId());
       return false;
+    }
+    boolean moving =
+        !status.membership().learners().isEmpty()
+            || status.membership().voters().size() != plan.voters().size();
+    if (!moving && !pacer.isChangeDue(plan, context.loop().nanoTime())) {
+      return true;
     }
     // Splitting first halves the data that a move copies. The child must not inherit a move in
     // progress.
-    if (shard != null
-        && plan.endHash() < actual.endHash()
-        && status.membership().learners().isEmpty()
-        && status.membership().voters().size() == plan.voters().size()) {
+    if (shard != null && plan.endHash() < actual.endHash() && !moving) {
       context.map().getPlans().stream()
           .filter(
               child ->
@@ -64,6 +75,11 @@ final class PlanExecutor {
       }
     }
     return true;
+  }
+
+  /** Drops the state for a group that this node does not lead. */
+  void releaseGroup(int groupId) {
+    pacer.resetGroup(groupId);
   }
 
   private Membership computeNextMembership(GroupStatus status, ShardPlan plan) {

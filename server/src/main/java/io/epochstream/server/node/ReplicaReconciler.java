@@ -112,6 +112,7 @@ final class ReplicaReconciler {
       if (status.leaderId() == context.nodeId()) {
         busy |= planExecutor.advanceGroup(status);
       } else {
+        planExecutor.releaseGroup(status.shardId());
         deleteIfRemoved(status.shardId());
       }
     }
