@@ -66,7 +66,7 @@ final class IoWorker implements AutoCloseable {
     gateway =
         new HttpGateway(
             loop, sessions.getFlushScheduler(), channel, HttpSettings.withLimits(limits));
-    gateway.setReceiveBudget(security.getBodyBudget());
+    gateway.setReceiveBudget(security.getLimits().getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
     gateway.setAccessPolicy(security.createHttpPolicy());
     gateway.addRoute(
@@ -90,11 +90,11 @@ final class IoWorker implements AutoCloseable {
     return new Endpoint(
         loop,
         socket -> {
-          if (security.tryAdmitConnection(socket)) {
+          if (security.getLimits().tryAdmitConnection(socket)) {
             FramedConnection.accept(
                 loop,
                 socket,
-                security.getFrameBudget(),
+                security.getLimits().getFrameBudget(),
                 connection ->
                     sessions.acceptConnection(connection, security.getAuthenticator(socket)));
           } else {
@@ -107,7 +107,7 @@ final class IoWorker implements AutoCloseable {
     return new Endpoint(
         loop,
         socket -> {
-          if (security.tryAdmitConnection(socket)) {
+          if (security.getLimits().tryAdmitConnection(socket)) {
             gateway.installHandlers(socket.pipeline());
           } else {
             PortListener.refuseHttpConnection(

@@ -113,7 +113,7 @@ final class MetricsEndpoint {
         text,
         "heap_used_bytes",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
-    appendGauge(text, "connections", security.getConnectionCount());
+    appendGauge(text, "connections", security.getLimits().getConnectionCount());
     appendCounter(
         text,
         "cpu_seconds",

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.nimbusds.jose.jwk.JWKSet;
 import io.epochstream.runtime.netty.PortListener;
-import io.epochstream.runtime.netty.ReceiveBudget;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.server.http.Access;
 import io.epochstream.server.session.Permissions;
@@ -20,7 +19,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -29,25 +27,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's keys, and its limits on connections and their memory. It rereads the secret and JWKS
- * files periodically. Thread-safe.
+ * Applies a node's {@link SecurityOptions}. It rereads the secret and JWKS files periodically.
+ * Thread-safe.
  */
 public final class NodeSecurity implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
   private static final long RELOAD_INTERVAL_SECONDS = 5;
 
-  /**
-   * A small part of the heap, because a request is copied several times on its way to the store.
-   */
-  private static final long RECEIVE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 32;
-
   private final SecurityOptions options;
   private final TransportSecurity transport;
-  private final Semaphore connectionPermits;
-  private final ReceiveBudget frameBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
-
-  /** Separate, because a body stays reserved while its request travels in a frame. */
-  private final ReceiveBudget bodyBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
+  private final ConnectionLimits limits;
 
   private final ScheduledExecutorService reloadExecutor =
       Executors.newSingleThreadScheduledExecutor(
@@ -60,7 +49,7 @@ public final class NodeSecurity implements AutoCloseable {
   public NodeSecurity(SecurityOptions options, String listenHost) {
     options.checkSafety(listenHost);
     this.options = options;
-    connectionPermits = new Semaphore(options.maxConnections);
+    limits = new ConnectionLimits(options.maxConnections);
     keys = readKeys(options);
     boolean hasSecrets = options.clusterSecretFile != null;
     transport =
@@ -92,33 +81,8 @@ public final class NodeSecurity implements AutoCloseable {
         : token -> Permissions.UNRESTRICTED;
   }
 
-  /**
-   * Counts {@code socket} until it closes, or returns false at the limit. Authenticated nodes are
-   * exempt.
-   */
-  public boolean tryAdmitConnection(Channel socket) {
-    if (PortListener.isAuthenticatedNode(socket)) {
-      return true;
-    }
-    if (!connectionPermits.tryAcquire()) {
-      return false;
-    }
-    socket.closeFuture().addListener(closed -> connectionPermits.release());
-    return true;
-  }
-
-  /** Returns the budget for the incomplete frames of binary clients. */
-  public ReceiveBudget getFrameBudget() {
-    return frameBudget;
-  }
-
-  /** Returns the budget for unanswered HTTP requests. */
-  public ReceiveBudget getBodyBudget() {
-    return bodyBudget;
-  }
-
-  public int getConnectionCount() {
-    return options.maxConnections - connectionPermits.availablePermits();
+  public ConnectionLimits getLimits() {
+    return limits;
   }
 
   private TokenPermissions verifyToken(String token) {
