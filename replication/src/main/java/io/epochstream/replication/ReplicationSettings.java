@@ -13,7 +13,8 @@ import java.time.Duration;
  * @param checkpointBytes log growth that triggers a checkpoint, and so bounds the replay after a
  *     restart. A log that grows this much within seconds uses {@code retainedLogBytes} instead
  * @param retainedLogBytes log kept on disk so that a lagging replica needs no snapshot
- * @param logCacheBytes entries kept on the heap per group, beside a leader's unapplied proposals
+ * @param logCacheBytes the limit on entries that a group keeps on the heap to apply or send, beside
+ *     a leader's unapplied proposals
  * @param catchUpBytesPerSecond limit on the snapshots and on-disk log that this node sends
  */
 public record ReplicationSettings(
@@ -29,7 +30,7 @@ public record ReplicationSettings(
           Duration.ofMillis(1000),
           128L << 20,
           512L << 20,
-          4L << 20,
+          32L << 20,
           128L << 20);
 
   public ReplicationSettings {

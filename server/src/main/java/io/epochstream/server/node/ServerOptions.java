@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.security.SecurityOptions;
@@ -100,7 +101,7 @@ public final class ServerOptions {
         defaults.withLogLimits(
             checkpointBytes,
             4 * checkpointBytes,
-            Math.min(checkpointBytes, defaults.logCacheBytes())),
+            Longs.min(checkpointBytes, defaults.logCacheBytes(), streamMemoryBytes / 32)),
         cluster.createSettings(seeds),
         Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES));
   }

@@ -37,6 +37,8 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   private long capturedEndSequence;
 
+  record OpenRun(int lastFragment, int sizeBytes, int recordCount) {}
+
   AttemptBuffer(long attemptNumber, long firstSequence) {
     super(attemptNumber);
     this.firstSequence = firstSequence;
@@ -65,7 +67,16 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     fragments = table;
   }
 
-  void addFragment(RecordBatch records) {
+  /**
+   * Records that fill most of a large log entry stay there, because a copy would delay the loop.
+   */
+  void addRecords(RecordBatch records) {
+    if (records.getSizeBytes() >= Math.max(RUN_BYTES, records.getArray().length / 4 * 3)) {
+      closeRun();
+      addRun(RecordRun.of(records));
+      requireNonNull(fragments).addExternalBytes(records.getArray().length);
+      return;
+    }
     lastFragment = requireNonNull(fragments).addFragment(records, lastFragment);
     openRunBytes += records.getSizeBytes();
     openRunRecordCount += records.getRecordCount();
@@ -74,10 +85,22 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     }
   }
 
-  /** Adds records after all closed runs. */
-  void addRun(RecordRun run) {
+  private void addRun(RecordRun run) {
     runs = appendRun(runs, run);
     runBytes += run.getSizeBytes();
+  }
+
+  boolean hasClosedRuns() {
+    return runBytes > 0;
+  }
+
+  /** Leaves only the closed runs in this buffer. */
+  OpenRun removeOpenRun() {
+    OpenRun run = new OpenRun(lastFragment, openRunBytes, openRunRecordCount);
+    lastFragment = FragmentTable.NO_FRAGMENT;
+    openRunBytes = 0;
+    openRunRecordCount = 0;
+    return run;
   }
 
   long getSizeBytes() {
@@ -111,7 +134,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     BufferedRecords records =
         new BufferedRecords(capturedEndSequence, runs.subList(capturedCount, runs.size()));
     for (; capturedCount < runs.size(); capturedCount++) {
-      capturedEndSequence += runs.get(capturedCount).getRecordCount();
+      capturedEndSequence += runs.get(capturedCount).recordCount();
     }
     return records;
   }
@@ -141,14 +164,13 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   private void closeRun() {
     if (openRunRecordCount > 0) {
       addRun(createOpenRun());
-      lastFragment = FragmentTable.NO_FRAGMENT;
-      openRunBytes = 0;
-      openRunRecordCount = 0;
+      removeOpenRun();
     }
   }
 
   private RecordRun createOpenRun() {
-    return requireNonNull(fragments).createRun(lastFragment, openRunBytes, openRunRecordCount);
+    return new RecordRun(
+        requireNonNull(fragments).createChain(lastFragment, openRunBytes), openRunRecordCount);
   }
 
   private static ImmutableList<RecordRun> appendRun(ImmutableList<RecordRun> list, RecordRun run) {

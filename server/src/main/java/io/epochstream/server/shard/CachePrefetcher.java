@@ -23,7 +23,7 @@ public final class CachePrefetcher {
   private final List<AttemptHandle> appendHandles = new ArrayList<>();
   private final List<AttemptHandle> otherHandles = new ArrayList<>();
   private final List<ActiveAttempt> attempts = new ArrayList<>();
-  private final List<UnwrittenCommit> commits = new ArrayList<>();
+  private final List<UnwrittenCommits> commits = new ArrayList<>();
 
   /** Streams of which the object itself is needed, and streams that are needed with their state. */
   private final List<CachedStream> pinnedStreams = new ArrayList<>();
@@ -98,21 +98,11 @@ public final class CachePrefetcher {
     streams.addAll(sealedStreams);
     long sum = loadNames();
     for (CachedStream stream : streams) {
-      sum += readReference(requireNonNull(stream.sealedChanges).commits);
+      sum += readReference(requireNonNull(stream.sealedChanges).lastCommits);
     }
     for (CachedStream stream : streams) {
-      sum += requireNonNull(stream.sealedChanges).commits.size();
+      addIfPresent(commits, requireNonNull(stream.sealedChanges).lastCommits);
     }
-    for (CachedStream stream : streams) {
-      commits.addAll(requireNonNull(stream.sealedChanges).commits);
-    }
-    for (UnwrittenCommit commit : commits) {
-      sum += commit.offset + readReference(commit.buffer);
-    }
-    for (UnwrittenCommit commit : commits) {
-      sum += commit.buffer.getSizeBytes();
-    }
-    commits.clear();
     checksum = sum + loadStreamState();
   }
 
@@ -156,8 +146,17 @@ public final class CachePrefetcher {
     long sum = loadStreams(pinnedStreams) + loadStreams(streams);
     pinnedStreams.clear();
     for (CachedStream stream : streams) {
-      sum += stream.openChanges == null ? 0 : readReference(stream.openChanges.commits);
+      sum += stream.openChanges == null ? 0 : readReference(stream.openChanges.lastCommits);
     }
+    for (CachedStream stream : streams) {
+      if (stream.openChanges != null) {
+        addIfPresent(commits, stream.openChanges.lastCommits);
+      }
+    }
+    for (UnwrittenCommits row : commits) {
+      sum += row.endOffset;
+    }
+    commits.clear();
     for (CachedStream stream : streams) {
       if (stream.state != null) {
         states.addStream(stream.state);

@@ -17,17 +17,15 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.server.shard.Subscriptions.Subscription;
 import io.epochstream.server.shard.store.CommitRow;
 import io.epochstream.server.shard.store.Garbage;
-import io.epochstream.server.shard.store.RecordRun;
 import io.epochstream.server.shard.store.StreamId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs committed operations, and turns their effects into unwritten changes and notifications. */
 final class ChangeRecorder implements StreamEffects {
-  /** The heap that a buffered batch, a commit or a changed producer takes until it is written. */
-  private static final int BATCH_BYTES = 32;
+  /** The heap that a commit row or a changed producer takes until it is written. */
+  private static final int COMMIT_ROW_BYTES = 256;
 
-  private static final int COMMIT_BYTES = 256;
   private static final int PRODUCER_BYTES = 512;
 
   private final ShardState shard;
@@ -77,7 +75,7 @@ final class ChangeRecorder implements StreamEffects {
         "attempt %s differs from the leader's: it refused the logged sequence %s",
         append.attemptNumber,
         append.sequence);
-    active.addFragment(append.records);
+    active.addRecords(append.records);
     if (append.callback != null) {
       append.response = new Response.Appended(attempt.getRecordCount());
     }
@@ -171,9 +169,8 @@ final class ChangeRecorder implements StreamEffects {
   public void onPlainRecordsCommitted(
       StreamState state, long attemptNumber, long offset, RecordBatch records) {
     AttemptBuffer buffer = new AttemptBuffer(attemptNumber, 0);
-    buffer.addRun(RecordRun.of(records.compact()));
-
-    writer.addUnwrittenBytes(BATCH_BYTES + records.getSizeBytes());
+    buffer.attachTo(writer.getFragments());
+    buffer.addRecords(records);
     recordCommit(
         new CommitRow(offset, records.getRecordCount(), attemptNumber, "", new Epoch(0, 0, 0)),
         buffer,
@@ -224,12 +221,16 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   private void recordCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
-    RecordBatch records = RecordBatch.EMPTY;
-    if (row.recordCount() > 0) {
-      writer.openChanges(getStream()).addCommit(new UnwrittenCommit(row, buffer));
-      writer.addUnwrittenBytes(COMMIT_BYTES);
-      records = null;
+    // First, because the commit row takes records out of the buffer.
+    notifyCommit(row, buffer, stagedVisibly);
+    if (row.recordCount() > 0
+        && writer.openChanges(getStream()).addCommit(writer.getFragments(), row, buffer)) {
+      writer.addUnwrittenBytes(COMMIT_ROW_BYTES);
     }
+  }
+
+  private void notifyCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
+    RecordBatch records = row.recordCount() == 0 ? RecordBatch.EMPTY : null;
     for (Subscription subscription : getSubscriptions()) {
       boolean needsRecords = !(stagedVisibly && subscription.isProvisional());
       if (needsRecords && records == null && buffer.fitsNotification()) {

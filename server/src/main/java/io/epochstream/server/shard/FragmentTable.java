@@ -4,13 +4,18 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.epochstream.server.shard.SlabPool.SLAB_BYTES;
 
 import io.epochstream.protocol.RecordBatch;
-import io.epochstream.server.shard.store.RecordRun;
+import io.epochstream.server.shard.store.ScatteredBytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * The records that one write batch has staged, in the order of their arrival. A <em>fragment</em>
- * is the range of one append. An attempt lists its fragments in a chain of blocks, each of which
- * starts with a link to the previous fragment. An append thus leaves no object for the collector.
+ * is the range of one append or commit header. An attempt or a commit row lists its fragments in a
+ * chain of blocks, each of which starts with a link to the previous fragment. An append thus leaves
+ * no object for the collector.
  *
  * <p>Only the shard loop adds fragments. Any thread may gather them while the table is pinned. Its
  * creator holds the first pin.
@@ -34,6 +39,8 @@ final class FragmentTable {
   private long[][] pages = new long[4][];
   private int slotCount;
   private int pinCount = 1;
+  private final ByteBuf encoding = Unpooled.buffer(0);
+  private final LongArrayList reversedSlots = new LongArrayList(0);
 
   /** Charges {@code memory} for each added fragment. */
   FragmentTable(SlabPool pool, MemoryAccount memory) {
@@ -43,27 +50,67 @@ final class FragmentTable {
 
   /** Returns the new fragment, which follows {@code previous} or {@link #NO_FRAGMENT}. */
   int addFragment(RecordBatch records, int previous) {
-    int length = records.getSizeBytes();
+    return addBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes(), previous);
+  }
+
+  /** Like {@link #addFragment}, for the bytes that {@code encoder} writes. */
+  int addEncoding(Consumer<ByteBuf> encoder, int previous) {
+    encoder.accept(encoding.clear());
+    return addBytes(encoding.array(), 0, encoding.writerIndex(), previous);
+  }
+
+  /**
+   * Repeats the chain that ends with {@code lastFragment} after {@code previous}, and returns the
+   * new end. Both share their bytes.
+   */
+  int appendChain(int lastFragment, int previous) {
+    for (int fragment = lastFragment;
+        fragment != NO_FRAGMENT;
+        fragment = getPrevious(pages, fragment)) {
+      reversedSlots.push(getSlot(pages, fragment));
+    }
+    int end = previous;
+    while (!reversedSlots.isEmpty()) {
+      end = addSlot(reversedSlots.popLong(), end);
+    }
+    return end;
+  }
+
+  int getLength(int fragment) {
+    return decodeLength(getSlot(pages, fragment));
+  }
+
+  private int addBytes(byte[] source, int sourceOffset, int length, int previous) {
     checkState(
         length <= MAX_FRAGMENT_BYTES && sizeBytes <= POSITION_MASK,
         "cannot add %s bytes to a write batch of %s bytes",
         length,
         sizeBytes);
+    int fragment = addSlot(((long) length << POSITION_BITS) | sizeBytes, previous);
+    appendBytes(source, sourceOffset, length);
+    memory.addBytes(length);
+    return fragment;
+  }
+
+  private int addSlot(long slot, int previous) {
     int fragment = previous + 1;
     if (fragment % BLOCK_SLOTS == 0) {
       fragment = allocateBlock() + 1;
       setSlot(fragment - 1, previous);
     }
-    setSlot(fragment, ((long) length << POSITION_BITS) | sizeBytes);
-    appendBytes(records.getArray(), records.getArrayOffset(), length);
-    memory.addBytes(length);
+    setSlot(fragment, slot);
     return fragment;
   }
 
-  /** Returns the records of the chain that ends with {@code lastFragment}. */
-  RecordRun createRun(int lastFragment, int runBytes, int recordCount) {
+  /** Returns the bytes of the chain that ends with {@code lastFragment}. */
+  ScatteredBytes createChain(int lastFragment, int chainBytes) {
     checkState(pinCount > 0, "the table's slabs are recycled");
-    return new Chain(this, lastFragment, runBytes, recordCount);
+    return new Chain(this, lastFragment, chainBytes);
+  }
+
+  /** Accounts for an array that the write batch keeps in memory instead of copying it here. */
+  void addExternalBytes(int length) {
+    memory.addBytes(length);
   }
 
   void addPin() {
@@ -107,6 +154,18 @@ final class FragmentTable {
     }
   }
 
+  private static int decodeLength(long slot) {
+    return (int) (slot >>> POSITION_BITS);
+  }
+
+  private static int getPrevious(long[][] pages, int fragment) {
+    return fragment % BLOCK_SLOTS == 1 ? (int) getSlot(pages, fragment - 1) : fragment - 1;
+  }
+
+  private static long getSlot(long[][] pages, int slot) {
+    return pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
+  }
+
   /** Returns {@code array}, or a larger copy if {@code index} is its length. */
   private static <T> T[] setElement(T[] array, int index, T element) {
     T[] result = index < array.length ? array : Arrays.copyOf(array, 2 * index);
@@ -115,28 +174,36 @@ final class FragmentTable {
   }
 
   /** Holds the table's arrays as of its creation, because the shard loop replaces them to grow. */
-  private static final class Chain extends RecordRun {
+  private static final class Chain implements ScatteredBytes {
     private final byte[][] slabs;
     private final long[][] pages;
     private final int lastFragment;
+    private final int sizeBytes;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetch.
     private int checksum;
 
-    Chain(FragmentTable table, int lastFragment, int sizeBytes, int recordCount) {
-      super(sizeBytes, recordCount);
+    Chain(FragmentTable table, int lastFragment, int sizeBytes) {
+      this.sizeBytes = sizeBytes;
       slabs = table.slabs;
       pages = table.pages;
       this.lastFragment = lastFragment;
     }
 
     @Override
+    public int getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
     public void copyTo(byte[] target, int targetOffset) {
       prefetchFragments();
       int targetEnd = targetOffset + getSizeBytes();
-      for (int fragment = lastFragment; fragment != NO_FRAGMENT; fragment = getPrevious(fragment)) {
-        long start = getSlot(fragment) & POSITION_MASK;
-        int length = getLength(fragment);
+      for (int fragment = lastFragment;
+          fragment != NO_FRAGMENT;
+          fragment = getPrevious(pages, fragment)) {
+        long start = getSlot(pages, fragment) & POSITION_MASK;
+        int length = decodeLength(getSlot(pages, fragment));
         targetEnd -= length;
         copyBytes(start, target, targetEnd, length);
       }
@@ -145,9 +212,11 @@ final class FragmentTable {
     /** Overlaps the cache misses of the fragments, as {@link CachePrefetcher} does for streams. */
     private void prefetchFragments() {
       int sum = 0;
-      for (int fragment = lastFragment; fragment != NO_FRAGMENT; fragment = getPrevious(fragment)) {
-        long start = getSlot(fragment) & POSITION_MASK;
-        long last = start + getLength(fragment) - 1;
+      for (int fragment = lastFragment;
+          fragment != NO_FRAGMENT;
+          fragment = getPrevious(pages, fragment)) {
+        long start = getSlot(pages, fragment) & POSITION_MASK;
+        long last = start + decodeLength(getSlot(pages, fragment)) - 1;
         sum += getByte(start) + getByte((start + last) / 2) + getByte(last);
       }
       checksum = sum;
@@ -155,18 +224,6 @@ final class FragmentTable {
 
     private byte getByte(long position) {
       return slabs[(int) (position / SLAB_BYTES)][(int) (position % SLAB_BYTES)];
-    }
-
-    private int getLength(int fragment) {
-      return (int) (getSlot(fragment) >>> POSITION_BITS);
-    }
-
-    private int getPrevious(int fragment) {
-      return fragment % BLOCK_SLOTS == 1 ? (int) getSlot(fragment - 1) : fragment - 1;
-    }
-
-    private long getSlot(int slot) {
-      return pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
     }
 
     private void copyBytes(long start, byte[] target, int targetOffset, int length) {

@@ -121,9 +121,8 @@ final class QueryHandler {
       return;
     }
     int maxBytes = Math.min(query.maxBytes(), MAX_READ_BYTES);
-    List<RecordReader.BufferedCommit> commits =
-        copyUnwrittenCommits(stream, query.offset(), maxBytes);
-    long storedEndOffset = commits.isEmpty() ? info.nextOffset() : commits.get(0).row().offset();
+    List<RecordReader.BufferedRow> commits = copyUnwrittenCommits(stream, query.offset(), maxBytes);
+    long storedEndOffset = commits.isEmpty() ? info.nextOffset() : commits.get(0).offset();
     RecordReader reader = new RecordReader(store, stream.getId(), maxBytes);
     submitRead(
         () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
@@ -140,21 +139,19 @@ final class QueryHandler {
         });
   }
 
-  /** Returns the unwritten commits that end after {@code offset}, as far as a read can get. */
-  private static List<RecordReader.BufferedCommit> copyUnwrittenCommits(
+  /** Returns the unwritten commit rows that end after {@code offset}, as far as a read can get. */
+  private static List<RecordReader.BufferedRow> copyUnwrittenCommits(
       CachedStream stream, long offset, int maxBytes) {
-    List<RecordReader.BufferedCommit> copies = new ArrayList<>();
+    List<UnwrittenCommits> rows = new ArrayList<>();
+    stream.listUnwrittenChanges().forEach(changes -> changes.forEachCommitRow(rows::add));
+    List<RecordReader.BufferedRow> copies = new ArrayList<>();
     long bytes = 0;
-    for (StreamChanges changes : stream.listUnwrittenChanges()) {
-      List<Long> endOffsets = Lists.transform(changes.commits, commit -> commit.endOffset);
-      int match = Collections.binarySearch(endOffsets, offset + 1);
-      for (int i = match < 0 ? ~match : match; i < endOffsets.size() && bytes <= maxBytes; i++) {
-        UnwrittenCommit commit = changes.commits.get(i);
-        AttemptBuffer buffer = commit.buffer;
-        boolean isReadWhole = commit.offset >= offset;
-        bytes += RecordReader.RANGE_OVERHEAD_BYTES + (isReadWhole ? buffer.getSizeBytes() : 0);
-        copies.add(new RecordReader.BufferedCommit(commit.toRow(), buffer.copyRecords()));
-      }
+    int match = Collections.binarySearch(Lists.transform(rows, row -> row.endOffset), offset + 1);
+    for (int i = match < 0 ? ~match : match; i < rows.size() && bytes <= maxBytes; i++) {
+      UnwrittenCommits row = rows.get(i);
+      boolean isReadWhole = row.offset >= offset;
+      bytes += isReadWhole ? row.getSizeBytes() : 0;
+      copies.add(row.copyRow());
     }
     return copies;
   }

@@ -54,7 +54,7 @@ final class StoreWriter {
   private static final class Batch {
     final WriteBatch rows;
     final FragmentTable fragments;
-    final List<CachedStream> streams = new ArrayList<>();
+    final HashOrderedStreams streams;
 
     /** The attempts that were undecided when the batch captured their records. */
     final List<ActiveAttempt> attempts = new ArrayList<>();
@@ -69,6 +69,7 @@ final class StoreWriter {
     Batch(ShardRoute route, FragmentTable fragments) {
       this.fragments = fragments;
       rows = new WriteBatch(route);
+      streams = new HashOrderedStreams(route);
     }
   }
 
@@ -125,7 +126,7 @@ final class StoreWriter {
   StreamChanges openChanges(CachedStream stream) {
     if (stream.openChanges == null) {
       stream.openChanges = new StreamChanges();
-      openBatch.streams.add(stream);
+      openBatch.streams.addStream(stream);
       openMemory.addBytes(CHANGED_STREAM_BYTES);
     }
     return stream.openChanges;
@@ -170,9 +171,9 @@ final class StoreWriter {
 
   /** Returns the streams whose stored rows may be stale. A stream may occur twice. */
   List<CachedStream> listUnwrittenStreams() {
-    List<CachedStream> streams = new ArrayList<>(openBatch.streams);
+    List<CachedStream> streams = openBatch.streams.listStreams();
     if (sealedBatch != null) {
-      streams.addAll(sealedBatch.streams);
+      streams.addAll(sealedBatch.streams.listStreams());
     }
     return streams;
   }
@@ -245,12 +246,13 @@ final class StoreWriter {
       sealedIndex = appliedIndex;
       batch.rows.putShard(new ShardRow(route, rangeIndex, appliedIndex, shard));
     }
-    for (CachedStream stream : batch.streams) {
+    List<CachedStream> streams = batch.streams.listStreams();
+    for (CachedStream stream : streams) {
       stream.sealedChanges = stream.openChanges;
       stream.openChanges = null;
       stream.awaitsCapture = true;
     }
-    slices.forEachSlice(batch.streams, this::captureStreams, () -> writeBatch(batch));
+    slices.forEachSlice(streams, this::captureStreams, () -> writeBatch(batch, streams));
   }
 
   private void captureStreams(List<CachedStream> streams) {
@@ -258,7 +260,7 @@ final class StoreWriter {
     streams.forEach(this::captureStream);
   }
 
-  private void writeBatch(Batch batch) {
+  private void writeBatch(Batch batch, List<CachedStream> streams) {
     writeExecutor.submit(
         () -> batch.rows.writeTo(context.store),
         rowCount -> {
@@ -266,9 +268,7 @@ final class StoreWriter {
           slices.forEachSlice(
               batch.attempts,
               attempts -> attempts.forEach(this::releaseWrittenRecords),
-              () ->
-                  slices.forEachSlice(
-                      batch.streams, this::finishStreams, () -> finishBatch(batch)));
+              () -> slices.forEachSlice(streams, this::finishStreams, () -> finishBatch(batch)));
         });
   }
 

@@ -4,6 +4,7 @@ import io.epochstream.core.Attempt;
 import io.epochstream.core.ProducerState;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
+import io.epochstream.server.shard.store.CommitRow;
 import io.epochstream.server.shard.store.StreamId;
 import io.epochstream.server.shard.store.WriteBatch;
 import java.util.ArrayList;
@@ -19,17 +20,37 @@ final class StreamChanges {
   private @Nullable ProducerState owner;
   private @Nullable Map<String, ProducerState> otherProducers;
 
-  /** Consecutive commits in offset order. */
-  List<UnwrittenCommit> commits = List.of();
+  /** The latest commit row. Most streams have no other. */
+  @Nullable UnwrittenCommits lastCommits;
+
+  private @Nullable List<UnwrittenCommits> earlierCommits;
 
   /** The captured rows of evicted producers. They serve loads until the batch is in the store. */
   @Nullable Map<String, byte[]> evictedProducerRows;
 
-  void addCommit(UnwrittenCommit commit) {
-    if (commits.isEmpty()) {
-      commits = new ArrayList<>(2);
+  /** Returns whether {@code commit} starts a new row. */
+  boolean addCommit(FragmentTable fragments, CommitRow commit, AttemptBuffer buffer) {
+    if (lastCommits != null) {
+      if (lastCommits.tryAddCommit(commit, buffer)) {
+        return false;
+      }
+      if (earlierCommits == null) {
+        earlierCommits = new ArrayList<>(2);
+      }
+      earlierCommits.add(lastCommits);
     }
-    commits.add(commit);
+    lastCommits = new UnwrittenCommits(fragments, commit, buffer);
+    return true;
+  }
+
+  /** Passes the commit rows to {@code action} in offset order. */
+  void forEachCommitRow(Consumer<UnwrittenCommits> action) {
+    if (earlierCommits != null) {
+      earlierCommits.forEach(action);
+    }
+    if (lastCommits != null) {
+      action.accept(lastCommits);
+    }
   }
 
   /** Returns whether {@code producer} is new in this batch, and needs memory of its own. */
@@ -57,9 +78,7 @@ final class StreamChanges {
     if (state.exists() && !state.hasEnded()) {
       captureProducers(stream, id, rows);
     }
-    for (UnwrittenCommit commit : commits) {
-      rows.putCommit(id, commit.toRow(), commit.buffer.captureRecords());
-    }
+    forEachCommitRow(commits -> commits.captureRows(id, rows));
     forEachProducer(producer -> producer.getAttempts().forEach(attemptListener));
     owner = null;
     otherProducers = null;
@@ -109,6 +128,7 @@ final class StreamChanges {
   }
 
   void discardRecords() {
-    commits = List.of();
+    lastCommits = null;
+    earlierCommits = null;
   }
 }

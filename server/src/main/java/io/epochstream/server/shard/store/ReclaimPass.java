@@ -88,10 +88,10 @@ public final class ReclaimPass {
     for (int i = 0; i < rows.size() && offset < toOffset; i++) {
       ByteBuf input = ValueFormat.openValue(rows.get(i).value());
       while (input.isReadable()) {
-        RecordReader.BufferedCommit stored = RecordRows.readCommit(input);
-        CommitRow commit = stored.row();
+        CommitRow commit = CommitRow.readFrom(input);
+        boolean hasChunks = RecordRows.readRecords(input).getRecordCount() < commit.recordCount();
         offset = commit.getEndOffset();
-        if (commit.offset() < toOffset && stored.records().firstSequence() > 0) {
+        if (commit.offset() < toOffset && hasChunks) {
           deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toOffset - commit.offset()));
         }
       }

@@ -4,6 +4,7 @@ import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.storage.KeyValueReader;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,8 +32,12 @@ public final class RecordReader {
   private long nextSequence;
   private long endSequence;
 
-  /** A commit, with those of its records that need not be read from chunks. */
-  public record BufferedCommit(CommitRow row, BufferedRecords records) {}
+  /**
+   * A commit row that is not in the store yet.
+   *
+   * @param firstRecords the unwritten chunks of the row's first commit
+   */
+  public record BufferedRow(long offset, ScatteredBytes commits, BufferedRecords firstRecords) {}
 
   public RecordReader(KeyValueReader reader, StreamId stream, int maxBytes) {
     this.reader = reader;
@@ -44,18 +49,24 @@ public final class RecordReader {
    * Reads committed records from {@code offset} on.
    *
    * @param storedEndOffset the offset below which all commit rows are in the store
-   * @param bufferedCommits consecutive commits, from the later of the two offsets on
+   * @param bufferedRows consecutive rows, from the later of the two offsets on
    */
   public List<CommittedRecords> readCommitted(
-      long offset, long storedEndOffset, List<BufferedCommit> bufferedCommits) {
+      long offset, long storedEndOffset, List<BufferedRow> bufferedRows) {
     nextOffset = offset;
     if (offset < storedEndOffset) {
       stream
           .getCommitRange(offset)
-          .scan(reader, (key, value) -> countRow(addCommitRow(value, storedEndOffset)));
+          .scan(
+              reader,
+              (key, value) ->
+                  countRow(
+                      addCommitRow(
+                          ValueFormat.openValue(value), BufferedRecords.NONE, storedEndOffset)));
     }
-    for (BufferedCommit commit : bufferedCommits) {
-      if (!addCommit(commit.row(), commit.records())) {
+    for (BufferedRow row : bufferedRows) {
+      ByteBuf input = row.commits().writeTo(Unpooled.buffer(row.commits().getSizeBytes()));
+      if (!addCommitRow(input, row.firstRecords(), Long.MAX_VALUE)) {
         break;
       }
     }
@@ -71,12 +82,15 @@ public final class RecordReader {
   }
 
   /** Returns whether the read continues with the next row. */
-  private boolean addCommitRow(byte[] value, long endOffset) {
-    ByteBuf input = ValueFormat.openValue(value);
-    while (input.isReadable()) {
-      BufferedCommit commit = RecordRows.readCommit(input);
-      if (commit.row().getEndOffset() > nextOffset
-          && !(addCommit(commit.row(), commit.records()) && nextOffset < endOffset)) {
+  private boolean addCommitRow(ByteBuf input, BufferedRecords firstRecords, long endOffset) {
+    for (BufferedRecords earlier = firstRecords;
+        input.isReadable();
+        earlier = BufferedRecords.NONE) {
+      CommitRow commit = CommitRow.readFrom(input);
+      RecordBatch records = RecordRows.readRecords(input);
+      if (commit.getEndOffset() > nextOffset
+          && !(addCommit(commit, earlier.appendRecords(records, commit.recordCount()))
+              && nextOffset < endOffset)) {
         return false;
       }
     }

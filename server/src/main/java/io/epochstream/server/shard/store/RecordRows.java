@@ -8,10 +8,9 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the commit rows and chunks of one write batch, on the write executor.
+ * The format of commit rows and chunks.
  *
  * <pre>
  * chunk:      version records
@@ -23,29 +22,11 @@ import org.jspecify.annotations.Nullable;
  * attempt. Only the records before those are in chunks: the ones that an earlier batch stored, and
  * most of a large attempt. A short attempt therefore needs no row of its own.
  */
-final class RecordRows {
+public final class RecordRows {
   /** A row ends once it reaches this size. */
-  private static final int ROW_BYTES = 64 << 10;
+  public static final int ROW_BYTES = 64 << 10;
 
-  /** The typical size of a commit without its producer name and records. */
-  private static final int COMMIT_BYTES = 32;
-
-  private final List<Mutation> mutations;
-  private final List<InlineCommit> commits = new ArrayList<>();
-  private @Nullable StreamId commitStream;
-  private long commitRowBytes;
-
-  private record InlineCommit(CommitRow commit, List<RecordRun> runs) {}
-
-  /** A commit from a commit row, with the records that are stored beside it. */
-  static RecordReader.BufferedCommit readCommit(ByteBuf input) {
-    CommitRow commit = CommitRow.readFrom(input);
-    RecordBatch records = readRecords(input);
-    return new RecordReader.BufferedCommit(
-        commit,
-        new BufferedRecords(
-            commit.recordCount() - records.getRecordCount(), List.of(RecordRun.of(records))));
-  }
+  private RecordRows() {}
 
   /** Returns a view of the array that {@code input} wraps. */
   static RecordBatch readRecords(ByteBuf input) {
@@ -55,55 +36,22 @@ final class RecordRows {
     return RecordBatch.wrap(input.array(), input.readerIndex() - sizeBytes, sizeBytes, recordCount);
   }
 
-  RecordRows(List<Mutation> mutations) {
-    this.mutations = mutations;
+  /** Writes the part of a commit row that precedes the bytes of {@code commit}'s last records. */
+  public static void writeCommitHeader(
+      CommitRow commit, int recordCount, int sizeBytes, ByteBuf output) {
+    commit.writeTo(output);
+    writeRecordsHeader(recordCount, sizeBytes, output);
   }
 
-  /** A stream's commits must be added consecutively, in offset order. */
-  void addCommit(StreamId stream, CommitRow commit, BufferedRecords unwritten) {
-    List<RecordRun> runs = unwritten.runs();
-    int chunkedCount = runs.size();
-    long inlineBytes = 0;
-    while (chunkedCount > 0
-        && inlineBytes + runs.get(chunkedCount - 1).getSizeBytes() <= ROW_BYTES) {
-      inlineBytes += runs.get(--chunkedCount).getSizeBytes();
-    }
-    if (chunkedCount > 0) {
-      addChunks(
-          stream,
-          commit.attemptNumber(),
-          new BufferedRecords(unwritten.firstSequence(), runs.subList(0, chunkedCount)));
-    }
-    if (!stream.equals(commitStream)
-        || chunkedCount > 0
-        || commitRowBytes + inlineBytes > ROW_BYTES) {
-      finishCommitRow();
-      commitStream = stream;
-    }
-    commits.add(new InlineCommit(commit, runs.subList(chunkedCount, runs.size())));
-    commitRowBytes += COMMIT_BYTES + commit.producer().length() + inlineBytes;
+  static Mutation createCommitRow(StreamId stream, long endOffset, ScatteredBytes commits) {
+    return new Mutation.LazyPut(
+        Table.CHUNKS,
+        stream.getCommitKey(endOffset),
+        output -> commits.writeTo(ValueFormat.startValue(output)));
   }
 
-  /** Must follow the last commit. */
-  void finishCommitRow() {
-    if (commitStream == null) {
-      return;
-    }
-    List<InlineCommit> row = List.copyOf(commits);
-    addRow(
-        commitStream.getCommitKey(row.get(row.size() - 1).commit().getEndOffset()),
-        output -> {
-          for (InlineCommit inline : row) {
-            inline.commit().writeTo(output);
-            writeRecords(inline.runs(), output);
-          }
-        });
-    commits.clear();
-    commitStream = null;
-    commitRowBytes = 0;
-  }
-
-  void addChunks(StreamId stream, long attemptNumber, BufferedRecords records) {
+  static void addChunks(
+      StreamId stream, long attemptNumber, BufferedRecords records, Consumer<Mutation> rows) {
     List<RecordRun> runs = new ArrayList<>(records.runs().size());
     for (RecordRun run : records.runs()) {
       if (run.getSizeBytes() <= 2 * ROW_BYTES) {
@@ -118,37 +66,34 @@ final class RecordRows {
     long sizeBytes = 0;
     for (int i = 0; i < runs.size(); i++) {
       sizeBytes += runs.get(i).getSizeBytes();
-      endSequence += runs.get(i).getRecordCount();
+      endSequence += runs.get(i).recordCount();
       if (sizeBytes >= ROW_BYTES || i == runs.size() - 1) {
         List<RecordRun> chunk = runs.subList(firstIndex, i + 1);
-        addRow(
-            stream.getChunkKey(attemptNumber, endSequence), output -> writeRecords(chunk, output));
+        rows.accept(
+            new Mutation.LazyPut(
+                Table.CHUNKS,
+                stream.getChunkKey(attemptNumber, endSequence),
+                output -> writeRecords(chunk, ValueFormat.startValue(output))));
         firstIndex = i + 1;
         sizeBytes = 0;
       }
     }
   }
 
-  private void addRow(byte[] key, Consumer<ByteBuf> encoder) {
-    mutations.add(
-        new Mutation.LazyPut(
-            Table.CHUNKS, key, output -> encoder.accept(ValueFormat.startValue(output))));
+  private static void writeRecordsHeader(int recordCount, int sizeBytes, ByteBuf output) {
+    Fields.writeVarLong(output, recordCount);
+    Fields.writeVarLong(output, sizeBytes);
   }
 
   private static void writeRecords(List<RecordRun> runs, ByteBuf output) {
     int recordCount = 0;
     int sizeBytes = 0;
     for (RecordRun run : runs) {
-      recordCount += run.getRecordCount();
+      recordCount += run.recordCount();
       sizeBytes += run.getSizeBytes();
     }
-    Fields.writeVarLong(output, recordCount);
-    Fields.writeVarLong(output, sizeBytes);
-    output.ensureWritable(sizeBytes);
-    for (RecordRun run : runs) {
-      run.copyTo(output.array(), output.writerIndex());
-      output.writerIndex(output.writerIndex() + run.getSizeBytes());
-    }
+    writeRecordsHeader(recordCount, sizeBytes, output);
+    runs.forEach(run -> run.bytes().writeTo(output));
   }
 
   /** Cuts a large batch into runs of about {@link #ROW_BYTES}. */

@@ -2,48 +2,35 @@ package io.epochstream.server.shard.store;
 
 import io.epochstream.protocol.RecordBatch;
 
-/**
- * Consecutive records of one attempt, which need not be contiguous in memory. Immutable, so the
- * thread that needs the bytes gathers them.
- */
-public abstract class RecordRun {
-  private final int sizeBytes;
-  private final int recordCount;
+/** Consecutive records of one attempt, in the encoding of a {@link RecordBatch}. */
+public record RecordRun(ScatteredBytes bytes, int recordCount) {
+  private record ContiguousBytes(RecordBatch records) implements ScatteredBytes {
+    @Override
+    public int getSizeBytes() {
+      return records.getSizeBytes();
+    }
 
-  protected RecordRun(int sizeBytes, int recordCount) {
-    this.sizeBytes = sizeBytes;
-    this.recordCount = recordCount;
+    @Override
+    public void copyTo(byte[] target, int targetOffset) {
+      System.arraycopy(
+          records.getArray(), records.getArrayOffset(), target, targetOffset, getSizeBytes());
+    }
   }
 
   public static RecordRun of(RecordBatch records) {
-    return new RecordRun(records.getSizeBytes(), records.getRecordCount()) {
-      @Override
-      public void copyTo(byte[] target, int targetOffset) {
-        System.arraycopy(
-            records.getArray(), records.getArrayOffset(), target, targetOffset, getSizeBytes());
-      }
-
-      @Override
-      public RecordBatch toBatch() {
-        return records;
-      }
-    };
+    return new RecordRun(new ContiguousBytes(records), records.getRecordCount());
   }
-
-  /** Copies the records, in the encoding of a {@link RecordBatch}, into {@code target}. */
-  public abstract void copyTo(byte[] target, int targetOffset);
 
   public RecordBatch toBatch() {
-    byte[] array = new byte[sizeBytes];
-    copyTo(array, 0);
-    return RecordBatch.wrap(array, 0, sizeBytes, recordCount);
+    if (bytes instanceof ContiguousBytes contiguous) {
+      return contiguous.records();
+    }
+    byte[] array = new byte[getSizeBytes()];
+    bytes.copyTo(array, 0);
+    return RecordBatch.wrap(array, 0, array.length, recordCount);
   }
 
-  public final int getSizeBytes() {
-    return sizeBytes;
-  }
-
-  public final int getRecordCount() {
-    return recordCount;
+  public int getSizeBytes() {
+    return bytes.getSizeBytes();
   }
 }

@@ -8,6 +8,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,14 +30,15 @@ public final class WriteBatch {
   /** Encodings of immutable inputs, which run on the write executor and add to the mutations. */
   private final List<Runnable> deferredEncodings = new ArrayList<>();
 
-  private final RecordRows recordRows = new RecordRows(mutations);
+  /** The key prefix and the index of each mutation. */
+  private final LongArrayList sortKeys = new LongArrayList();
 
   public WriteBatch(ShardRoute route) {
     this.route = route;
   }
 
   public void putShard(ShardRow row) {
-    mutations.add(row.toMutation());
+    addMutation(row.toMutation());
   }
 
   /** Stores the stream's row, and moves its deadline row from {@code indexedDeadlineMs}. */
@@ -70,23 +72,26 @@ public final class WriteBatch {
     setRow(stream.getProducerKey(RowKind.IDLE_PRODUCER, producer), row);
   }
 
-  /** Stores a commit with its attempt's unwritten records. Call it in the order of the offsets. */
-  public void putCommit(StreamId stream, CommitRow row, BufferedRecords records) {
-    deferredEncodings.add(() -> recordRows.addCommit(stream, row, records));
+  /** Stores consecutive {@code commits}, which are encoded as {@link RecordRows} describes. */
+  public void putCommits(StreamId stream, long endOffset, ScatteredBytes commits) {
+    addMutation(RecordRows.createCommitRow(stream, endOffset, commits));
   }
 
   public void putRecords(StreamId stream, long attemptNumber, BufferedRecords records) {
-    deferredEncodings.add(() -> recordRows.addChunks(stream, attemptNumber, records));
+    if (!records.runs().isEmpty()) {
+      deferredEncodings.add(
+          () -> RecordRows.addChunks(stream, attemptNumber, records, this::addMutation));
+    }
   }
 
   public void putGarbage(Garbage garbage) {
-    mutations.add(garbage.toMutation());
+    addMutation(garbage.toMutation());
   }
 
   /** Stores the batch and returns its mutation count. Blocks. */
   public int writeTo(KeyValueStore store) {
     deferredEncodings.forEach(Runnable::run);
-    recordRows.finishCommitRow();
+
     store.write(sortByKeyPrefix());
     return mutations.size();
   }
@@ -97,22 +102,26 @@ public final class WriteBatch {
    * each comparison.
    */
   private List<Mutation> sortByKeyPrefix() {
-    checkState(mutations.size() < 1 << INDEX_BITS, "a batch has %s rows", mutations.size());
-    long[] sortKeys = new long[mutations.size()];
-    for (int i = 0; i < sortKeys.length; i++) {
-      byte[] key = mutations.get(i).key();
-      sortKeys[i] = ((((long) key[0] << Integer.SIZE) | RowKind.getHash(key)) << INDEX_BITS) | i;
-    }
-    Arrays.sort(sortKeys);
-    List<Mutation> sorted = new ArrayList<>(sortKeys.length);
-    for (long sortKey : sortKeys) {
+    long[] order = sortKeys.toLongArray();
+    Arrays.sort(order);
+    List<Mutation> sorted = new ArrayList<>(order.length);
+    for (long sortKey : order) {
       sorted.add(mutations.get((int) sortKey & ((1 << INDEX_BITS) - 1)));
     }
     return sorted;
   }
 
+  private void addMutation(Mutation mutation) {
+    checkState(mutations.size() < 1 << INDEX_BITS, "a batch has %s rows", mutations.size());
+    byte[] key = mutation.key();
+    sortKeys.add(
+        ((((long) key[0] << Integer.SIZE) | RowKind.getHash(key)) << INDEX_BITS)
+            | mutations.size());
+    mutations.add(mutation);
+  }
+
   private void setRow(byte[] key, byte @Nullable [] value) {
-    mutations.add(
+    addMutation(
         value == null
             ? new Mutation.Delete(Table.STATE, key)
             : new Mutation.Put(Table.STATE, key, value));

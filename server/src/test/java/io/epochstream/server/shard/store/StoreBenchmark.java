@@ -15,6 +15,8 @@ import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -131,7 +133,14 @@ public final class StoreBenchmark {
       CommitRow commit =
           new CommitRow(
               endOffsets[index], RECORDS_PER_ATTEMPT, number, "", new Epoch(1, number, 1));
-      batch.putCommit(streams[index], commit, records);
+      RecordBatch inline = RecordBatch.concat(records.batches());
+      ByteBuf row = Unpooled.buffer(inline.getSizeBytes() + 64);
+      RecordRows.writeCommitHeader(commit, inline.getRecordCount(), inline.getSizeBytes(), row);
+      RecordRun.of(inline).bytes().writeTo(row);
+      batch.putCommits(
+          streams[index],
+          commit.getEndOffset(),
+          RecordRun.of(RecordBatch.wrap(row.array(), 0, row.writerIndex(), 0)).bytes());
       endOffsets[index] = commit.getEndOffset();
     }
     return batch;
