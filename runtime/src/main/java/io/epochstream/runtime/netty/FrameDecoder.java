@@ -1,5 +1,7 @@
 package io.epochstream.runtime.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Netty's {@code LengthFieldBasedFrameDecoder} cannot keep a budget: it requests reads while a
  * frame is incomplete, and keeps a large frame's buffer for the start of the next one.
  */
-final class FrameDecoder extends ChannelInboundHandlerAdapter {
+final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectReadHandler.Reader {
   private final @Nullable ReceiveBudget budget;
   private final Consumer<ByteBuf> frameConsumer;
   private volatile int maxFrameBytes = FramedConnection.MAX_FRAME_BYTES;
@@ -23,6 +25,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private int frameBytes;
 
   private int lengthByteCount;
+  private @Nullable ChannelHandlerContext handlerContext;
   private @Nullable ByteBuf partialFrame;
   private @Nullable ReceiveReservation reservation;
 
@@ -37,20 +40,42 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    handlerContext = context;
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    readInput(input);
+    input.release();
+  }
+
+  @Override
+  public void readInput(ByteBuf input) {
     try {
       while (input.isReadable() && readLength(input)) {
         if (partialFrame == null && input.readableBytes() >= frameBytes) {
-          lengthByteCount = 0;
-          frameConsumer.accept(input.readSlice(frameBytes));
+          deliverContainedFrame(input);
         } else {
-          assembleFrame(context, input);
+          assembleFrame(requireNonNull(handlerContext), input);
         }
       }
-    } finally {
-      input.release();
+    } catch (RuntimeException | Error failure) {
+      requireNonNull(handlerContext).fireExceptionCaught(failure);
     }
+  }
+
+  /**
+   * Narrows {@code input} to the frame, because a slice would be an allocation and another buffer
+   * class.
+   */
+  private void deliverContainedFrame(ByteBuf input) {
+    int frameEndIndex = input.readerIndex() + frameBytes;
+    int inputEndIndex = input.writerIndex();
+    lengthByteCount = 0;
+    frameConsumer.accept(input.writerIndex(frameEndIndex));
+    input.setIndex(frameEndIndex, inputEndIndex);
   }
 
   /** Returns whether the current frame's length is complete. */

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -75,6 +74,9 @@ public final class FramedConnection implements Connection {
     channel = connectedChannel;
     socket = DirectSocket.findSocket(connectedChannel);
     connectedChannel.pipeline().addLast(decoder, new FailureHandler());
+    if (socket != null) {
+      loop.getDirectReadHandler().setReader(connectedChannel, socket, decoder);
+    }
     connectedChannel.closeFuture().addListener(future -> close());
     while (!framesBeforeConnect.isEmpty()) {
       writeFrame(framesBeforeConnect.remove());
@@ -85,7 +87,7 @@ public final class FramedConnection implements Connection {
   @Override
   public ByteBuf allocateFrame() {
     // Reserves the length prefix, so that a frame is one buffer.
-    return ByteBufAllocator.DEFAULT.ioBuffer().setIndex(Integer.BYTES, Integer.BYTES);
+    return loop.allocateBuffer().setIndex(Integer.BYTES, Integer.BYTES);
   }
 
   @Override
@@ -116,7 +118,7 @@ public final class FramedConnection implements Connection {
     if (frame.isReadable()) {
       return false;
     }
-    frame.release();
+    loop.recycleBuffer(frame);
     return true;
   }
 

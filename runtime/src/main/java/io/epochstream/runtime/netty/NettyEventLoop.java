@@ -2,6 +2,9 @@ package io.epochstream.runtime.netty;
 
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -9,6 +12,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,10 +20,12 @@ import org.slf4j.LoggerFactory;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final int MAX_SPARE_BUFFER_BYTES = 2 << 10;
 
   private final PacedIoEventLoop delegate;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private @Nullable ByteBuf spareBuffer;
 
   /** Creates a loop that logs the exceptions of its tasks. */
   public NettyEventLoop(String threadName) {
@@ -30,11 +36,40 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     delegate = new PacedIoEventLoop(threadName);
+    delegate.terminationFuture().addListener(terminated -> ReferenceCountUtil.release(spareBuffer));
   }
 
   /** Returns the Netty loop, with which channels register. */
   public io.netty.channel.EventLoop getDelegate() {
     return delegate;
+  }
+
+  DirectReadHandler getDirectReadHandler() {
+    return delegate.getDirectReadHandler();
+  }
+
+  /**
+   * Returns an empty buffer. On the loop, that is the last recycled one, which is still in the CPU
+   * cache.
+   */
+  ByteBuf allocateBuffer() {
+    ByteBuf buffer = isCurrentThread() ? spareBuffer : null;
+    if (buffer == null) {
+      return ByteBufAllocator.DEFAULT.ioBuffer();
+    }
+    spareBuffer = null;
+    return buffer.clear();
+  }
+
+  /** Takes back a buffer from {@link #allocateBuffer}. Must be called on the loop. */
+  void recycleBuffer(ByteBuf buffer) {
+    if (spareBuffer == null
+        && buffer.capacity() <= MAX_SPARE_BUFFER_BYTES
+        && buffer.refCnt() == 1) {
+      spareBuffer = buffer;
+    } else {
+      buffer.release();
+    }
   }
 
   public boolean isCurrentThread() {

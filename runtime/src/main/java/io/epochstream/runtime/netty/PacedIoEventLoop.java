@@ -29,10 +29,15 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     super(
         /* parent= */ null,
         new DefaultThreadFactory(threadName, true),
-        NettyTransport.createIoHandlerFactory(),
+        executor ->
+            new DirectReadHandler(NettyTransport.createIoHandlerFactory().newHandler(executor)),
         /* maxPendingTasks= */ Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MS);
+  }
+
+  DirectReadHandler getDirectReadHandler() {
+    return (DirectReadHandler) ioHandler();
   }
 
   void executeWithin(long maxDelayNanos, Runnable task) {

@@ -3,7 +3,7 @@ package io.epochstream.server.flush;
 /** The queues of a {@link FlushScheduler}, from the shortest latency limit to the longest. */
 public enum FlushPriority {
   /** Commits, withdrawals, end markers and responses that a caller waits for. */
-  URGENT(16),
+  URGENT(128),
   /** Acknowledgements of appends. */
   ACKNOWLEDGEMENT(8),
   /** Provisional records. */
