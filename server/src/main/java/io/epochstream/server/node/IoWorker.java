@@ -36,7 +36,7 @@ final class IoWorker implements AutoCloseable {
           .withLinger(Duration.ZERO)
           .withRequestTimeout(Duration.ofSeconds(5))
           .withOverloadTimeout(Duration.ofMillis(200))
-          .withSubscriptionTimeout(Duration.ofSeconds(3));
+          .withSubscriptionTimeout(Duration.ofSeconds(5));
 
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
 
