@@ -42,7 +42,7 @@ root then finds the stream closed, which is what `separateChildStreams` is for.
 | --- | --- |
 | The stamp is never found | Both tests that kill a worker after completion fail: its record is missing |
 | Every local activity attempt that returned is committed | The timeout test fails: it reads `zombie` |
-| No check of `isReplaying` | Not detected. Replayed writes go to the buffers of earlier tasks, which are never sent, so the check only saves memory |
+| No check of `isReplaying` | Not detected. Replayed writes go to the buffers of earlier tasks, which are never sent, so the check only saves memory. Since [a later fix](library-assumptions.md#temporal) it is required |
 
 ## A completed activity is not concurrent
 

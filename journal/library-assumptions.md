@@ -1,0 +1,89 @@
+# Checking assumptions about libraries
+
+## Problem
+
+The simulation replaces RocksDB, the file system, Netty and the workflow engine with models of what we believe they do.
+It cannot find a fault in that belief. So each assumption below was compared with the library's source or its
+specification, and each mismatch was reproduced in a test before it was fixed.
+
+| Subject | Read |
+| --- | --- |
+| RocksDB | Tag v11.8.1: `db_impl_compaction_flush.cc`, `db_impl_write.cc`, `db_impl.cc`, `db.h`, `ReadOptions.java` |
+| Temporal SDK | 1.42.0: `WorkflowWorker`, `ReplayWorkflowTaskHandler`, `WorkflowExecutorCache`, `WorkflowStateMachines`, `WorkflowThreadContext`, `DeterministicRunnerImpl` |
+| Temporal server | Commit 3d5633b0: `workflow_handler.go`, `respondactivitytaskcompleted`, `consistency_checker.go`. Tag v1.31.0: `retry.go` |
+| Netty | 4.2.21: `AbstractChannel`, `Socket`, `netty_unix_socket.c`. The source jars of the epoll transport and `SslHandler` were not available |
+| Nimbus JOSE, zstd-jni | 10.10: `DefaultJWTProcessor`, `DefaultJWTClaimsVerifier`. 1.5.7-17: the Java side of both contexts |
+| Server-sent events | The HTML Standard's parsing and dispatch steps, as several implementations quote them |
+
+## RocksDB's flush could return before the data was durable
+
+A checkpoint flushes the store, and then lets the log drop the entries that the store holds. We assumed that
+`flush(waitForFlush, families)` returns once every earlier write is durable.
+
+`AtomicFlushMemTables` passes two lists to `WaitForFlushMemTables`: the column families, and the memtable id to wait for
+in each. It builds the second by iterating an `unordered_map`, so a family can be paired with the other's id. The family
+with the higher ids is then not awaited at all. That is harmless if both are in the same atomic flush. It is not if the
+other family was selected only because an earlier flush of it is still running.
+
+A program that used only RocksDB started a flush, wrote to one family, flushed with waiting, and counted the returns that
+left an unflushed memtable:
+
+| Memtables per family | `allowWriteStall` | Early returns of 20 |
+| --- | --- | --- |
+| 2, as in our store | false, as in our store | 0 |
+| 2 | true | 20 |
+| 3 | false; true | 20; 20 |
+| 4 | false; true | 19; 20 |
+
+The first guess was that our options were therefore safe: with two memtables, a flush first waits for the running one to
+avoid a write stall. But it waits only for a family that has both an unflushed memtable and new writes. After a flush of
+the chunk table alone, as segment compaction causes, a write to the state table alone passes. A copy of the files taken
+after `flush` returned lacked that write (`KeyValueStoreTest.flushIsDurableWhileTheOtherTableIsBeingFlushed`). A crash in
+that window can leave a store behind its log's marker, which only another replica can repair.
+
+`flush` now first deletes an unused key in every family. All families are then in one atomic flush with the earlier
+writes, and the family with the lower ids is always awaited. A lock around `flush` was rejected because RocksDB also
+starts flushes itself, and a second call because it can return early for the same reason.
+
+## Temporal
+
+| Assumption | What happens | Effect | Fix |
+| --- | --- | --- | --- |
+| The per-run lock keeps an instance alive until its task's completion call | A full cache evicts without that lock, and unwinds the workflow's threads | A write in a `finally` block was committed early, and again by the next instance | A write first checks whether its thread is being destroyed |
+| Workflow code runs after its task's started event | With `WAIT_CANCELLATION_REQUESTED`, the SDK resumes a parent while it handles an earlier event | Writes went to a buffer of the previous task and were dropped. An activity repeated an earlier one's number | The polled task supplies the number. Activity numbers never restart |
+| OK from `RespondActivityTaskCompleted` means completed | Above the size limit, the server records a failure and answers OK. The SDK checks first only if it knows the limit | A failed activity's records were committed | Above 64 KiB, the history decides |
+| A validator reaches the stream only through `EpochStream.write` | It can call a writer that the workflow stored | A validator's records were committed | A workflow's writer looks up its caller each time |
+
+Each has a test in `WorkflowOutputTest` or `ActivityOutputTest`. The second fix is incomplete: an activity that is
+scheduled before the started event cannot know that event's id in replay, so its number is below its workflow task's.
+`docs/temporal.md` lists the consequences under its limits.
+
+## HTTP and server-sent events
+
+| Assumption | What happens | Fix |
+| --- | --- | --- |
+| An event without an id keeps the reader's position | By the standard, the id buffer of each response starts empty, and any event copies it to `Last-Event-ID`. After a failed resume, a literal implementation would start over and repeat every record. We did not see a browser do so | The `failure` event repeats the request's id |
+| Netty delivers the body that the sender meant | It removes only the chunking. A gzip body reached the cluster as the record of a text or binary stream | Other codings get 400 |
+
+## Assumptions that held
+
+| Subject | Assumption | Evidence |
+| --- | --- | --- |
+| RocksDB | Automatic flushes and the flush at close cover all families atomically, and sync the directory before the manifest | Source |
+| RocksDB | A failed background flush fails `flush`. A copy of `ReadOptions` keeps its snapshot. A range deletion excludes its end | Source, and `KeyValueStoreTest` for the last two |
+| Temporal | A query with a full history replaces the cached instance, so the newest instance is the live one | Source |
+| Temporal | Describing a workflow id does not return a closed run that already has a successor. A retried child keeps its root | Source |
+| Netty | A request that a disconnect truncates never looks complete | A new test in `HttpConnectionTest` |
+| Netty | Handlers follow a channel to its new loop. `Socket.send` returns 0 on a full socket | Source |
+| JOSE | Claims are checked only after a valid signature, every candidate key is tried, and a missing audience is refused | Source |
+| zstd | An error is an exception, never a size | Source |
+
+The file system calls were reviewed without opening kernel or JDK source, and no fault was found. Each file is synced
+before its rename, and its directory afterwards. Direct writes are aligned, and a file is not read through the page cache
+while it is written. Recovery syncs what a killed process left unsynced.
+
+## Input files
+
+Workloads, the configuration, secrets, key sets and certificates were each read in 10 to 29 forms, such as with a byte
+order mark or other line endings. One was misread: `data-dir = ""` selected the working directory, as did a TOML table of
+that name. Both are now refused. Netty refuses a certificate whose lines end in spaces, and the error names the option.
