@@ -53,17 +53,23 @@ final class ClusterApi {
       try {
         HttpResponse<String> response =
             client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-        JsonNode body = OutputOptions.MAPPER.readTree(response.body());
         checkState(
             response.statusCode() == 200,
             "%s (HTTP %s)",
-            body.path("detail").asText(),
+            readErrorDetail(response),
             response.statusCode());
-        return body;
+        return OutputOptions.MAPPER.readTree(response.body());
       } catch (IOException e) {
         failures.add(url + ": " + e);
       }
     }
     throw new IOException("no node answered: " + String.join("; ", failures));
+  }
+
+  /** A node that refuses the connection itself answers in plain text, as a proxy may. */
+  private static String readErrorDetail(HttpResponse<String> response) throws IOException {
+    return response.headers().allValues("Content-Type").contains("application/problem+json")
+        ? OutputOptions.MAPPER.readTree(response.body()).path("detail").asText()
+        : response.body().strip();
   }
 }

@@ -17,11 +17,15 @@ public record NodeUrl(boolean usesTls, HostAndPort address) {
 
   /** Parses {@code [http[s]://]host[:port][/]}, or throws {@link IllegalArgumentException}. */
   public static NodeUrl parse(String text) {
+    return parse(text, DEFAULT_PORT);
+  }
+
+  public static NodeUrl parse(String text, int defaultPort) {
     Matcher url = SYNTAX.matcher(text.strip());
     checkArgument(url.matches(), "url must have the form http://host:port: '%s'", text);
     return new NodeUrl(
         url.group("tls") != null,
-        HostAndPort.fromString(url.group("address")).withDefaultPort(DEFAULT_PORT));
+        HostAndPort.fromString(url.group("address")).withDefaultPort(defaultPort));
   }
 
   public URI toUri() {

@@ -28,8 +28,8 @@ public final class ServerOptions {
 
   @Option(
       names = "--advertise",
-      description = "HOST:PORT at which others reach this node. Default: --host and --port.")
-  @Nullable HostAndPort advertisedAddress;
+      description = "HOST[:PORT] at which others reach this node. Default: --host and --port.")
+  @Nullable String advertisedAddress;
 
   @Option(
       names = "--join",
@@ -85,7 +85,9 @@ public final class ServerOptions {
   }
 
   public HostAndPort getAdvertisedAddress() {
-    return advertisedAddress != null ? advertisedAddress : HostAndPort.fromParts(host, port);
+    return advertisedAddress != null
+        ? NodeUrl.parse(advertisedAddress, port).address()
+        : HostAndPort.fromParts(host, port);
   }
 
   public int getInitialShardCount(int nodeCount) {

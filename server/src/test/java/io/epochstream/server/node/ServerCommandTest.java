@@ -40,6 +40,12 @@ class ServerCommandTest {
   }
 
   @Test
+  void advertisesTheListeningPortByDefault() throws IOException {
+    assertThat(resolveOptions(Map.of(), "--advertise=a", "--port=1").getAdvertisedAddress())
+        .hasToString("a:1");
+  }
+
+  @Test
   void namesMistypedSettings() throws IOException {
     Path file = Files.writeString(directory.resolve("node.toml"), "prot = 1");
     assertThatThrownBy(() -> resolveOptions(Map.of(), "--config=" + file))
