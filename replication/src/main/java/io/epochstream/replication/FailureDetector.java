@@ -79,6 +79,11 @@ final class FailureDetector {
     return silenceNanos;
   }
 
+  /** Returns whether the announced heartbeat interval has passed without a frame. */
+  boolean isFrameOverdue() {
+    return silenceNanos - expectedSilenceNanos >= PeerLink.HEARTBEAT_NANOS;
+  }
+
   /** The limit on the allowance keeps a failover below 500 ms with the default timeout. */
   boolean isTimedOut() {
     long allowanceNanos = Math.min(delayAllowanceNanos, baseTimeoutNanos * 3 / 2);

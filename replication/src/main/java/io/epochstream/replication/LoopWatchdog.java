@@ -23,8 +23,8 @@ final class LoopWatchdog {
   /** Either side closes a connection after this long, so that none stays open or half open. */
   static final long CONNECTION_LIFETIME_NANOS = 60_000_000_000L;
 
-  /** The time since the latest tick from which the loop counts as late. */
-  private static final long MIN_STALL_NANOS = 60_000_000;
+  /** The delay of a tick from which the loop counts as late. */
+  private static final long MIN_STALL_NANOS = 35_000_000;
 
   /** A loop that is blocked for longer has failed, and its groups need other leaders. */
   private static final long MAX_STALL_NANOS = 1_000_000_000L;
@@ -35,7 +35,7 @@ final class LoopWatchdog {
   private final Map<Integer, Connection> connections = new HashMap<>();
 
   // Written by the shard loop.
-  private volatile long lastTickNanos;
+  private volatile long tickDueNanos;
   private volatile Map<Integer, HostAndPort> peerAddresses = Map.of();
 
   /** Starts watching on {@code loop}. {@code heartbeats} returns the frame for a peer id. */
@@ -43,13 +43,13 @@ final class LoopWatchdog {
     this.loop = loop;
     this.network = network;
     this.heartbeats = heartbeats;
-    recordTick();
+    expectTick(FailureDetector.TICK_NANOS);
     loop.execute(this::checkShardLoop);
   }
 
-  /** Called on the shard loop. */
-  void recordTick() {
-    lastTickNanos = loop.nanoTime();
+  /** Called on the shard loop, whose next tick is due in {@code intervalNanos}. */
+  void expectTick(long intervalNanos) {
+    tickDueNanos = loop.nanoTime() + intervalNanos;
   }
 
   /** Called on the shard loop, which must not change {@code addresses} afterwards. */
@@ -58,7 +58,7 @@ final class LoopWatchdog {
   }
 
   private void checkShardLoop() {
-    long stallNanos = loop.nanoTime() - lastTickNanos;
+    long stallNanos = loop.nanoTime() - tickDueNanos;
     if (stallNanos < MIN_STALL_NANOS) {
       loop.schedule(MIN_STALL_NANOS - stallNanos, this::checkShardLoop);
       return;

@@ -51,6 +51,7 @@ final class PeerTransport {
   private final Listener listener;
   private final long bootId;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private final TickInterval tickInterval;
   private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
   private long lastTickNanos;
@@ -72,6 +73,7 @@ final class PeerTransport {
     this.addresses = addresses;
     this.failureTimeout = failureTimeout;
     this.listener = listener;
+    tickInterval = new TickInterval(failureTimeout);
     bootId = loop.getRandom().nextLong();
     nextRefusalLogNanos = loop.nanoTime();
     lastTickNanos = loop.nanoTime();
@@ -102,6 +104,7 @@ final class PeerTransport {
 
   /** Sends {@code message} in the current session, or drops it if there is none. */
   void send(int peerId, int groupId, PeerMessage message) {
+    tickInterval.recordMessage(message);
     PeerLink link = usePeer(peerId).link;
     if (link != null) {
       link.send(groupId, message);
@@ -159,15 +162,16 @@ final class PeerTransport {
     return highestNanos;
   }
 
-  void tick() {
-    long localDelayNanos = loop.nanoTime() - lastTickNanos - FailureDetector.TICK_NANOS;
+  /** Runs the timers, and returns the time until the next tick is due. */
+  long tick() {
+    long localDelayNanos = loop.nanoTime() - lastTickNanos - tickInterval.getNanos();
     lastTickNanos = loop.nanoTime();
-    if (watchdog != null) {
-      watchdog.recordTick();
-    }
+    // A node without peers sends no messages under load either, so it never counts as idle.
+    boolean peersResponsive = !peers.isEmpty();
     for (Peer peer : List.copyOf(peers.values())) {
       peer.detector.tick(localDelayNanos);
-      peer.unusedNanos += FailureDetector.TICK_NANOS;
+      peer.unusedNanos += tickInterval.getNanos();
+      peersResponsive &= peer.link != null && !peer.detector.isFrameOverdue();
       if (peer.unusedNanos > UNUSED_PEER_TIMEOUT_NANOS) {
         peer.replaceLink(null);
         peers.remove(peer.id);
@@ -180,6 +184,11 @@ final class PeerTransport {
         peer.link.tick();
       }
     }
+    tickInterval.recordTick(peersResponsive);
+    if (watchdog != null) {
+      watchdog.expectTick(tickInterval.getNanos());
+    }
+    return tickInterval.getNanos();
   }
 
   void close() {
@@ -332,7 +341,9 @@ final class PeerTransport {
     private void dispatchMessages(int peerId, ByteBuf frame) {
       List<Envelope> envelopes = new ArrayList<>();
       while (frame.isReadable()) {
-        envelopes.add(new Envelope(Fields.readVarInt(frame), MessageCodec.read(frame)));
+        Envelope envelope = new Envelope(Fields.readVarInt(frame), MessageCodec.read(frame));
+        tickInterval.recordMessage(envelope.message());
+        envelopes.add(envelope);
       }
       if (!envelopes.isEmpty()) {
         usePeer(peerId);

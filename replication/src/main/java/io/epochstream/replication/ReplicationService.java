@@ -292,8 +292,8 @@ public final class ReplicationService {
   }
 
   private void tick() {
-    tickTimer = node.loop().schedule(FailureDetector.TICK_NANOS, this::tick);
-    node.transport().tick();
+    long intervalNanos = node.transport().tick();
+    tickTimer = node.loop().schedule(intervalNanos, this::tick);
     forEachReplica(Replica::tick);
     updateIsolation();
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {

@@ -1,0 +1,43 @@
+package io.epochstream.replication;
+
+import java.time.Duration;
+
+/**
+ * Lengthens the replication tick of an idle node, whose CPU use is mostly ticks and heartbeats.
+ *
+ * <p>Timeouts count every tick as {@link FailureDetector#TICK_NANOS}, so a long tick only delays
+ * them. A leader still sends a heartbeat on each tick, which is within the failure timeout of a
+ * peer that is not idle. See journal/idle-cpu.md. Owned by the shard loop.
+ */
+final class TickInterval {
+  private static final long IDLE_DELAY_NANOS = 30_000_000_000L;
+
+  private final long idleIntervalNanos;
+  private long intervalNanos = FailureDetector.TICK_NANOS;
+  private long inactiveNanos;
+
+  TickInterval(Duration failureTimeout) {
+    idleIntervalNanos = Math.max(FailureDetector.TICK_NANOS, failureTimeout.toNanos() * 2 / 3);
+  }
+
+  /** Records a sent or received message. Any but a keepalive or a reply ends the idle period. */
+  void recordMessage(PeerMessage message) {
+    boolean keepalive = message instanceof PeerMessage.Append append && append.entries().isEmpty();
+    if (!keepalive && !(message instanceof PeerMessage.AppendReply)) {
+      inactiveNanos = 0;
+    }
+  }
+
+  /** Chooses the interval until the next tick. It is long only if {@code peersResponsive}. */
+  void recordTick(boolean peersResponsive) {
+    inactiveNanos += intervalNanos;
+    intervalNanos =
+        peersResponsive && inactiveNanos > IDLE_DELAY_NANOS
+            ? idleIntervalNanos
+            : FailureDetector.TICK_NANOS;
+  }
+
+  long getNanos() {
+    return intervalNanos;
+  }
+}

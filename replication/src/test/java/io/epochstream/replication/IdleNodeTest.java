@@ -1,0 +1,61 @@
+package io.epochstream.replication;
+
+import static io.epochstream.replication.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All durations are simulated time. */
+class IdleNodeTest {
+  private static final int IDLE_MS = 31_000;
+
+  private final TestCluster cluster = new TestCluster(1, 3, 1);
+
+  @BeforeEach
+  void startWithoutLoad() {
+    cluster.start().runMillis(500);
+    cluster.proposing = false;
+    cluster.runMillis(500);
+  }
+
+  @Test
+  void sendsFewerHeartbeatsAndKeepsItsLeader() {
+    int electionCount = cluster.getChecker(0).getElectionCount();
+    long activeFrameCount = countFrames(10_000);
+    cluster.runMillis(IDLE_MS);
+
+    assertThat(countFrames(10_000)).isLessThan(activeFrameCount * 6 / 10);
+    assertThat(cluster.getChecker(0).getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void replacesASilentLeaderWhileIdle() {
+    cluster.runMillis(IDLE_MS);
+
+    assertThat(measureFailoverMs()).isLessThan(350);
+  }
+
+  @Test
+  void writesRestoreTheFastFailover() {
+    cluster.runMillis(IDLE_MS);
+    cluster.proposing = true;
+    cluster.runMillis(150);
+    cluster.proposing = false;
+
+    assertThat(measureFailoverMs()).isLessThan(200);
+  }
+
+  private long countFrames(int durationMs) {
+    long startCount = cluster.network.frameCount;
+    cluster.runMillis(durationMs);
+    return cluster.network.frameCount - startCount;
+  }
+
+  private long measureFailoverMs() {
+    long startNanos = cluster.scheduler.getNowNanos();
+    cluster.isolateNode(1);
+    cluster.waitUntil("a successor", () -> cluster.isLeading(2, 0) || cluster.isLeading(3, 0));
+    return (cluster.scheduler.getNowNanos() - startNanos) / MILLISECOND;
+  }
+}
