@@ -30,6 +30,9 @@ final class FailureDetector {
   /** The part of the current silence that the peer has announced. */
   private long expectedSilenceNanos;
 
+  /** The time since the last frame of the peer's loop, as of its watchdog's latest frame. */
+  private long stallNanos;
+
   private long roundTripNanos;
   private long delayAllowanceNanos;
 
@@ -45,7 +48,17 @@ final class FailureDetector {
   }
 
   void recordFrame() {
-    recordDelay(silenceNanos - expectedSilenceNanos - PeerLink.HEARTBEAT_NANOS - TICK_NANOS);
+    recordWatchdogFrame();
+    stallNanos = 0;
+  }
+
+  /** The watchdog divides a stall into several silences. One that is an outage yields no sample. */
+  void recordWatchdogFrame() {
+    long delayNanos = silenceNanos - expectedSilenceNanos - PeerLink.HEARTBEAT_NANOS - TICK_NANOS;
+    if (stallNanos + delayNanos < MAX_DELAY_SAMPLE_NANOS) {
+      recordDelay(delayNanos);
+    }
+    stallNanos += silenceNanos;
     silenceNanos = 0;
   }
 
@@ -62,6 +75,7 @@ final class FailureDetector {
   /** Restarts the silence without a lateness sample, for a new connection. */
   void resetSilence() {
     expectedSilenceNanos = 0;
+    stallNanos = 0;
     silenceNanos = 0;
   }
 

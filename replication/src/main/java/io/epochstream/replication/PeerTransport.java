@@ -365,7 +365,7 @@ final class PeerTransport {
         fromWatchdog = true;
         Peer busyPeer = peers.get(handshake.senderId());
         if (busyPeer != null) {
-          busyPeer.detector.recordFrame();
+          busyPeer.detector.recordWatchdogFrame();
         }
         return;
       }

@@ -180,8 +180,7 @@ class FailoverTest {
     leader.loop.pause(2000 * MILLISECOND);
     assertThat(awaitSuccessor()).isBetween(1000L, 1250L);
 
-    // The timeout allowance that the stall has caused must decay first.
-    cluster.runMillis(30_000);
+    cluster.waitUntil("step-down", () -> !cluster.isLeading(1, 0));
     cluster.awaitPreferredLeaders();
     leader.loop.pause(2000 * MILLISECOND);
     watchdogLoop.pause(2000 * MILLISECOND);

@@ -35,6 +35,26 @@ class RecoveryTest {
     cluster.waitUntil("a leader is elected", () -> cluster.findLeader(0).isPresent());
   }
 
+  /** Node 1 has the best log but no state, and node 2 cannot lead without node 3. */
+  @Test
+  void laggingReplicaTakesItsSnapshotFromANodeWithState() {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    cluster.runMillis(100);
+    cluster.getNode(3).crash();
+    cluster.runMillis(20_000);
+    cluster.isolateNode(1);
+    cluster.runMillis(50);
+    cluster.getNode(1).crash();
+    cluster.network.closeConnections(2);
+    cluster.network.heal();
+    cluster.getNode(1).boot();
+    cluster.restartNode(3);
+
+    cluster.waitUntil("a leader is elected", () -> cluster.findLeader(0).isPresent());
+    cluster.awaitProgress();
+    assertThat(cluster.getChecker(0).installedSnapshotCount).isOne();
+  }
+
   @Test
   void checkpointsBoundTheLog() {
     TestCluster cluster = new TestCluster(2, 3, 3).start();

@@ -125,7 +125,8 @@ class LeaderTest {
     shard.commitsStalled = false;
     shard.execute(first.prepare(500));
 
-    assertThat(shard.log.size() - entryCount).isLessThanOrEqualTo(9);
+    // Eight appends fill the window of partial entries. All other commands share one entry.
+    assertThat(shard.log.size() - entryCount).isEqualTo(9);
   }
 
   @Test

@@ -7,9 +7,12 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.replication.GroupStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Sees every record that any node has, checks the placement rules on it, and decides when a cluster
@@ -67,42 +70,71 @@ final class PlacementObserver {
   }
 
   /**
-   * Returns whether all plans are fulfilled, all nodes have the same map, and each runs exactly its
-   * own replicas.
+   * Returns whether all nodes have the same map, that map is complete, all its plans are fulfilled,
+   * and each node runs exactly its own replicas, with the members that the map names.
    */
   boolean isSettled() {
-    // Comparing the contents of all maps takes time in proportion to the square of the node count.
-    return isQuiet() && listUnfinishedChanges().isEmpty() && listNodesWithOtherContents().isEmpty();
+    return isQuiet() && listOutstandingWork().isEmpty();
   }
 
   List<String> listOutstandingWork() {
-    return Stream.concat(listUnfinishedChanges().stream(), listNodesWithOtherContents().stream())
-        .toList();
+    ClusterMap firstMap = cluster.nodes.get(0).findMap();
+    if (firstMap == null) {
+      return List.of("the first node does not run");
+    }
+    List<String> work = listUnfinishedChanges(firstMap);
+    // Comparing the contents of all maps takes time in proportion to the square of the node count.
+    return work.isEmpty() ? listDifferingMaps(firstMap) : work;
   }
 
-  private List<String> listNodesWithOtherContents() {
-    SimulatedNode first = cluster.nodes.get(0);
+  private List<String> listDifferingMaps(ClusterMap firstMap) {
+    if (!collectDurableContents(firstMap).equals(collectDurableContents(map))) {
+      return List.of("the nodes have lost a published record");
+    }
+    List<MetadataRecord> records = firstMap.listRecords();
     return cluster.nodes.stream()
-        .filter(node -> node.equals(first) || !node.hasSameRecords(first))
-        .filter(node -> !node.hasMap(map))
+        .filter(node -> !requireNonNull(node.findMap()).listRecords().equals(records))
         .map(node -> node.getHost() + " has other records")
         .toList();
   }
 
-  private List<String> listUnfinishedChanges() {
+  /**
+   * Omits the versions and members of descriptors. A crash can erase the only copy of a descriptor,
+   * and its group can then return to the members of the previous one, which is not published again.
+   * The members are compared with the running replicas instead.
+   */
+  private static Set<Object> collectDurableContents(ClusterMap map) {
+    return map.listRecords().stream()
+        .<Object>map(
+            record ->
+                record instanceof ShardDescriptor shard
+                    ? List.<Object>of(
+                        shard.id(), shard.startHash(), shard.endHash(), shard.rangeIndex())
+                    : record)
+        .collect(Collectors.toSet());
+  }
+
+  private List<String> listUnfinishedChanges(ClusterMap firstMap) {
     List<String> work = new ArrayList<>();
     map.getPlans().stream()
-        .filter(plan -> !plan.isFulfilledBy(map.findShard(plan.id())))
+        .filter(plan -> !plan.isFulfilledBy(firstMap.findShard(plan.id())))
         .forEach(plan -> work.add("unfulfilled: " + plan));
     map.streamMembers()
         .filter(node -> node.down() || node.state() == NodeRecord.State.REMOVING)
         .forEach(node -> work.add("unsettled: " + node));
     int replicaCount = 0;
     for (SimulatedNode node : cluster.nodes) {
-      if (!node.hasSameMapVersions(cluster.nodes.get(0))) {
+      ClusterMap nodeMap = node.findMap();
+      if (nodeMap == null || !Arrays.equals(nodeMap.getDigest(), firstMap.getDigest())) {
         work.add(node.getHost() + " lacks records");
       }
-      replicaCount += node.getGroupStatuses().size();
+      for (GroupStatus status : node.getGroupStatuses()) {
+        replicaCount++;
+        ShardDescriptor shard = firstMap.findShard(status.shardId());
+        if (shard == null || !shard.membership().equals(status.membership())) {
+          work.add(node.getHost() + " has other members in group " + status.shardId());
+        }
+      }
     }
     if (replicaCount != map.getPlans().size() * map.getReplicationFactor()) {
       work.add(replicaCount + " replicas run for " + map.getPlans().size() + " groups");

@@ -9,7 +9,6 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.storage.Disk;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.WriteAheadLog;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Ends a simulation by checking what clients cannot see: every replica catches up, holds the same
@@ -43,17 +43,28 @@ final class ReplicaAudit {
     cluster.disconnectClients();
     cluster.runFor(DRAIN_TIME);
     cluster.pollCondition("all replicas to catch up", this::haveReplicasConverged);
+    List<ShardDescriptor> shards =
+        List.copyOf(requireNonNull(cluster.nodes.get(0).findMap()).getShards());
     Map<Integer, Long> commitIndexes = new HashMap<>();
     listStatuses().forEach(status -> commitIndexes.put(status.shardId(), status.commitIndex()));
     cluster.nodes.forEach(SimulatedNode::shutDown);
     cluster.pollCondition(
         "the shutdown",
         () -> cluster.nodes.stream().noneMatch(node -> node.getProcess().isAlive()));
-    for (ShardDescriptor shard : cluster.placement.map.getShards()) {
+    // Opening a log can delete unused segments, so each is opened once.
+    Map<Integer, WriteAheadLog> logs = new TreeMap<>();
+    for (ShardDescriptor shard : shards) {
       if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
-        checkShard(shard.toRoute(), requireNonNull(commitIndexes.get(shard.id())));
+        for (int nodeId : shard.membership().voters()) {
+          searchLog(
+              logs.computeIfAbsent(nodeId, this::openLog),
+              shard.id(),
+              requireNonNull(commitIndexes.get(shard.id())));
+        }
+        checkShard(shard.toRoute());
       }
     }
+    logs.values().forEach(WriteAheadLog::close);
     cluster.checkHistory();
   }
 
@@ -77,11 +88,10 @@ final class ReplicaAudit {
                     status.appliedIndex() == requireNonNull(lastIndexes.get(status.shardId())));
   }
 
-  private void checkShard(ShardRoute route, long commitIndex) {
+  private void checkShard(ShardRoute route) {
     List<String> expected = null;
     for (int nodeId : route.replicaNodeIds()) {
       NodeStorage storage = cluster.getNode(nodeId).getStorage();
-      searchLog(storage.disk().copy(), route.id(), commitIndex);
       List<String> actual =
           new OfflineReplica(cluster, loop, executor, cluster.openStore(storage.copy()), route)
               .readContents();
@@ -98,20 +108,25 @@ final class ReplicaAudit {
     }
   }
 
-  private void searchLog(Disk disk, int shardId, long commitIndex) {
-    try (WriteAheadLog log =
-        WriteAheadLog.open(
-            disk, loop, executor, executor, cluster.settings.node().logSegmentBytes())) {
-      long firstIndex = log.getFirstIndex(shardId);
-      if (firstIndex <= commitIndex) {
-        List<LogEntry> entries =
-            cluster.awaitResult(
-                "a log read",
-                loop,
-                callback ->
-                    log.readEntries(shardId, firstIndex, commitIndex, Long.MAX_VALUE, callback));
-        entries.forEach(entry -> cluster.history.checkStoredBytes(entry.payload()));
-      }
+  private WriteAheadLog openLog(int nodeId) {
+    return WriteAheadLog.open(
+        cluster.getNode(nodeId).getStorage().disk(),
+        loop,
+        executor,
+        executor,
+        cluster.settings.node().logSegmentBytes());
+  }
+
+  private void searchLog(WriteAheadLog log, int shardId, long commitIndex) {
+    long firstIndex = log.getFirstIndex(shardId);
+    if (firstIndex <= commitIndex) {
+      List<LogEntry> entries =
+          cluster.awaitResult(
+              "a log read",
+              loop,
+              callback ->
+                  log.readEntries(shardId, firstIndex, commitIndex, Long.MAX_VALUE, callback));
+      entries.forEach(entry -> cluster.history.checkStoredBytes(entry.payload()));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.epochstream.testkit.simulation;
 
 import io.epochstream.controller.metadata.ClusterMap;
-import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
@@ -19,11 +18,8 @@ import io.epochstream.server.shard.ShardService;
 import io.epochstream.testkit.simulation.runtime.ProcessKilledException;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One machine, which runs the production {@link Node} and keeps its storage across restarts. */
@@ -95,40 +91,9 @@ final class SimulatedNode {
                     && running.getReplication().getGroupStatus(shard.id()) == null);
   }
 
-  /**
-   * Compares the records without the versions of descriptors: a crash can lose the latest version,
-   * and no leader republishes contents that an earlier version has too.
-   */
-  boolean hasMap(ClusterMap expected) {
-    return node != null
-        && collectContents(node.getControlPlane().getMap()).equals(collectContents(expected));
-  }
-
-  boolean hasSameRecords(SimulatedNode other) {
-    return node != null
-        && other.node != null
-        && node.getControlPlane()
-            .getMap()
-            .listRecords()
-            .equals(other.node.getControlPlane().getMap().listRecords());
-  }
-
-  boolean hasSameMapVersions(SimulatedNode other) {
-    return node != null
-        && other.node != null
-        && Arrays.equals(
-            node.getControlPlane().getMap().getDigest(),
-            other.node.getControlPlane().getMap().getDigest());
-  }
-
-  private static Set<Object> collectContents(ClusterMap map) {
-    return map.listRecords().stream()
-        .<Object>map(
-            record ->
-                record instanceof ShardDescriptor shard
-                    ? List.<Object>of(shard.toRoute(), shard.rangeIndex(), shard.membership())
-                    : record)
-        .collect(Collectors.toSet());
+  /** Returns the node's cluster map, or null if it does not run. */
+  @Nullable ClusterMap findMap() {
+    return node == null ? null : node.getControlPlane().getMap();
   }
 
   /** Queues {@code action} on the shard loop, or drops it if the node does not run. */

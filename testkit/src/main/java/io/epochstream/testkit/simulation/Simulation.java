@@ -30,8 +30,15 @@ public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(6);
   private static final int MAX_AGENT_COUNT = 4;
   private static final int BUSY_AGENT_COUNT = 24;
-  private static final long MIN_HIGH_LOAD_BUDGET_BYTES = 1_000_000;
   private static final int LARGE_RECORD_BYTES = 40_000;
+
+  /** A smaller budget admits too few requests per round trip for {@link #BUSY_AGENT_COUNT}. */
+  private static final long MIN_BUSY_BUDGET_BYTES = 24 << 10;
+
+  /** The scenario waits three times, and reports a timeout in more detail than the cluster does. */
+  private static final Duration DRAIN_TIMEOUT = SimulatedCluster.PROGRESS_TIMEOUT.dividedBy(4);
+
+  private static final int MIN_BACKLOG_ATTEMPTS_PER_SECOND = 10;
 
   private Simulation() {}
 
@@ -112,11 +119,7 @@ public final class Simulation {
     injector.healCluster();
 
     plainStreams.requestStop();
-    // The scenario waits three times, and reports a timeout in more detail than the cluster does.
-    long timeoutNanos = SimulatedCluster.PROGRESS_TIMEOUT.toNanos() / 4;
-    ScenarioResult result =
-        cluster.awaitResult(
-            "the workflows", workers.loop, callback -> scenario.stop(timeoutNanos, callback));
+    ScenarioResult result = stopAgents(cluster, workers, scenario);
     checkState(result.isPassed(), "the workflows did not finish:\n%s", result);
     cluster.awaitCondition("the plain stream's writer", plainStreams::isStopped);
     for (EngineCounter counter :
@@ -129,23 +132,50 @@ public final class Simulation {
     }
   }
 
-  /**
-   * A few seeds reach the paths that only a high request or byte rate enables. Nodes with a budget
-   * of a few kilobytes get no such load, because it would exceed their capacity without any fault.
-   */
+  /** A few seeds reach the paths that only a high request or byte rate enables. */
   private static AgentScenario startAgents(
       SimulatedCluster cluster, SimulatedClient workers, long seed) {
     RandomGenerator random = cluster.scheduler.getRandom();
     int agentCount = random.nextInt(MAX_AGENT_COUNT) + 1;
     int maxRecordBytes = AgentScenario.DEFAULT_MAX_RECORD_BYTES;
-    if (cluster.settings.node().replica().memoryBudgetBytes() > MIN_HIGH_LOAD_BUDGET_BYTES) {
-      switch (random.nextInt(20)) {
-        case 0 -> agentCount = BUSY_AGENT_COUNT;
-        case 1, 2, 3 -> maxRecordBytes = LARGE_RECORD_BYTES;
-        default -> {}
-      }
+    int loadDraw = random.nextInt(20);
+    if (loadDraw == 0) {
+      agentCount = BUSY_AGENT_COUNT;
+    } else if (loadDraw <= 3
+        && cluster.settings.node().replica().memoryBudgetBytes() > 25L * LARGE_RECORD_BYTES) {
+      // With a budget below one record, a node admits one per round trip, less than the offered
+      // load.
+      maxRecordBytes = LARGE_RECORD_BYTES;
     }
     return AgentScenario.start(
         workers.loop, workers::openChannel, cluster.history, seed, agentCount, maxRecordBytes);
+  }
+
+  /**
+   * Waits for the workflows. A cluster with less capacity than its load may exceed {@link
+   * #DRAIN_TIMEOUT}, but only while it works off its backlog at a minimum rate.
+   */
+  private static ScenarioResult stopAgents(
+      SimulatedCluster cluster, SimulatedClient workers, AgentScenario scenario) {
+    boolean overloaded =
+        scenario.getAgentCount() == BUSY_AGENT_COUNT
+            && cluster.settings.node().replica().memoryBudgetBytes() < MIN_BUSY_BUDGET_BYTES;
+    Duration timeout = overloaded ? SimulatedCluster.PROGRESS_TIMEOUT : DRAIN_TIMEOUT;
+    CompletableFuture<ScenarioResult> result = new CompletableFuture<>();
+    workers.loop.execute(() -> scenario.stop(timeout.toNanos(), result::complete));
+    while (overloaded && !result.isDone()) {
+      long startCount = scenario.getCounters().get(EngineCounter.ATTEMPTS_COMPLETED);
+      cluster.runUntil(result::isDone, DRAIN_TIMEOUT);
+      long completedCount =
+          scenario.getCounters().get(EngineCounter.ATTEMPTS_COMPLETED) - startCount;
+      checkState(
+          result.isDone()
+              || completedCount >= MIN_BACKLOG_ATTEMPTS_PER_SECOND * DRAIN_TIMEOUT.toSeconds(),
+          "no progress: only %s attempts of the backlog completed in %s",
+          completedCount,
+          DRAIN_TIMEOUT);
+    }
+    cluster.awaitCondition("the workflows", result::isDone);
+    return result.join();
   }
 }

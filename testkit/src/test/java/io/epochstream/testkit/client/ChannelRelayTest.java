@@ -24,7 +24,12 @@ class ChannelRelayTest extends ChannelFixture {
 
   @BeforeEach
   void chooseRelay() {
-    client = cluster.createClient(ChannelOptions.DEFAULT.withSoftConnectionLimit(1));
+    startClient(ChannelOptions.DEFAULT.withSoftConnectionLimit(1));
+  }
+
+  private void startClient(ChannelOptions options) {
+    client.close();
+    client = cluster.createClient(options);
     cluster.nodes.forEach(node -> node.sessions.setTargetFrameRate(0));
     openAttempt();
     appendRecords(30);
@@ -73,11 +78,23 @@ class ChannelRelayTest extends ChannelFixture {
 
   @ParameterizedTest
   @EnumSource
-  void prepareBypassesAFailedRelayWithinItsTimeout(RelayFault fault) {
+  void withDefaultOptionsPrepareDoesNotWaitForAFailedRelay(RelayFault fault) {
+    cluster.electLeader(0, 0, 1, 2);
+    startClient(ChannelOptions.DEFAULT);
+    assertPreparesWithin(fault, 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void atTheConnectionLimitPrepareWaitsOnlyForASilentRelay(RelayFault fault) {
+    assertPreparesWithin(fault, fault == RelayFault.KILLED ? 2 : 280);
+  }
+
+  private void assertPreparesWithin(RelayFault fault, int timeoutMs) {
     injectFault(fault);
     appendRecords(2);
     sendRequests(new Command.Prepare(ATTEMPT, sequence, false));
-    cluster.runForMillis(280);
+    cluster.runForMillis(timeoutMs);
     assertThat(responses).hasSize(3).endsWith(new Response.Done());
   }
 
