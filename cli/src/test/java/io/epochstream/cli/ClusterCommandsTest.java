@@ -56,8 +56,8 @@ final class ClusterCommandsTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(this::fetchStatus, status -> status.nodes().size() == 4 && status.settled());
-    // Two per node, and those that even out the leader load.
-    assertThat(fetchStatus().shards()).hasSizeBetween(8, 12);
+    // Two per node, and one that evens out the leader load.
+    assertThat(fetchStatus().shards()).hasSize(9);
     assertThat(fetchStatus().nodes()).allMatch(node -> node.leaderCount() > 0);
 
     assertThat(runCommand(0, "drain", getUrlOption(), "4")).contains("replicas remain", "Complete");

@@ -10,6 +10,7 @@ import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,21 +30,31 @@ final class PlannerTest {
     assertThat(cluster.computeImbalance(1)).isEqualTo(1);
   }
 
+  /** Each size has two shards per node, and {@code balancingSplitCounts} for even leader load. */
   @ParameterizedTest
-  @CsvSource({"1,1", "3,1", "2,3"})
-  void growthByOneMachineKeepsTheRulesAndTheBalance(int nodesPerMachine, int zoneCount) {
+  @CsvSource({
+    "1,1,1 2 0 0 1 0 3 1 1 0 0 8 6 4 2 0 8 6 4 2 0 0 0 0 0"
+        + " 26 25 25 23 21 22 20 18 16 14 23 22 21 19 17 15 13 11 22 20",
+    "3,1,2 6 0 0 4 0 12 6 6 20 14 31 26 21 16 10 16 10 4 0 5 3 15 9 3"
+        + " 71 68 62 56 59 53 47 41 35 29 56 51 45 40 35 29 23 17 38 36",
+    "2,3,3 3 2 0 4 0 8 4 2 7 5 18 16 12 8 4 9 13 10 6 8 4 18 14 13"
+        + " 58 56 53 50 55 52 48 44 40 36 50 48 45 41 37 33 29 25 37 33"
+  })
+  void growthByOneMachineKeepsTheRulesAndTheBalance(
+      int nodesPerMachine, int zoneCount, String balancingSplitCounts) {
+    StringJoiner actualCounts = new StringJoiner(" ");
     PlannerFixture cluster = new PlannerFixture(3, nodesPerMachine, zoneCount);
     for (int machineCount = 4; machineCount <= 48; machineCount++) {
       cluster.addMachines(1);
       cluster.checkRules();
-      assertThat(cluster.map.getPlans())
-          .hasSizeBetween(
-              2 * machineCount * nodesPerMachine + 1, 3 * machineCount * nodesPerMachine + 1);
+      int shardCount = cluster.map.getPlans().size() - 1;
+      actualCounts.add(Integer.toString(shardCount - 2 * machineCount * nodesPerMachine));
       if (machineCount % zoneCount == 0) {
         assertThat(cluster.computeImbalance(3)).isLessThan(1.2);
         assertThat(cluster.computeImbalance(1)).isLessThan(1.26);
       }
     }
+    assertThat(actualCounts).hasToString(balancingSplitCounts);
   }
 
   @Test

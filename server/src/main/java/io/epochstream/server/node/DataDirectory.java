@@ -43,12 +43,15 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Opens the store. A corrupt one is discarded with the log, if peers hold other copies. */
-  KeyValueStore openStore(RocksDbStore.Settings settings, SegmentSettings segmentSettings) {
+  KeyValueStore openStore(
+      RocksDbStore.Settings settings, SegmentSettings segmentSettings, RuntimeDecorator decorator) {
     Path storePath = path.resolve("store");
     Supplier<KeyValueStore> opener =
         () ->
             SegmentedStore.open(
-                RocksDbStore.open(storePath, settings), new FileDisk(storePath), segmentSettings);
+                RocksDbStore.open(storePath, settings),
+                decorator.decorateSegmentDisk(new FileDisk(storePath)),
+                segmentSettings);
     try {
       return opener.get();
     } catch (CorruptStorageException e) {

@@ -97,7 +97,8 @@ public final class NodeServer implements AutoCloseable {
     KeyValueStore store =
         dataDirectory.openStore(
             new RocksDbStore.Settings(options.storeMemoryBytes),
-            SegmentSettings.DEFAULT.withCompression(options.compression));
+            SegmentSettings.DEFAULT.withCompression(options.compression),
+            decorator);
     resources.register(store::close);
     resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));
 

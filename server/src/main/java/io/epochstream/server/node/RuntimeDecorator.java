@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
+import io.epochstream.storage.Disk;
 
 /** Lets a program that embeds a {@link NodeServer} wrap its clocks, network and storage. */
 public interface RuntimeDecorator {
@@ -9,6 +10,11 @@ public interface RuntimeDecorator {
 
   default NodeEnvironment decorateEnvironment(NodeEnvironment environment) {
     return environment;
+  }
+
+  /** Wraps the disk of the record store's segment files. */
+  default Disk decorateSegmentDisk(Disk disk) {
+    return disk;
   }
 
   /**

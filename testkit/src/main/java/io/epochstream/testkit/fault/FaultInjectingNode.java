@@ -3,18 +3,22 @@ package io.epochstream.testkit.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.RuntimeDecorator;
 import io.epochstream.server.node.ServerCommand;
+import io.epochstream.storage.Disk;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -26,6 +30,7 @@ public final class FaultInjectingNode implements RuntimeDecorator {
 
   private final List<FaultInjectingNetwork> networks = new CopyOnWriteArrayList<>();
   private volatile NodeFaults faults = NodeFaults.NONE;
+  private volatile @Nullable EventLoop shardLoop;
 
   private FaultInjectingNode() {}
 
@@ -39,6 +44,7 @@ public final class FaultInjectingNode implements RuntimeDecorator {
 
   @Override
   public NodeEnvironment decorateEnvironment(NodeEnvironment environment) {
+    shardLoop = environment.loop();
     return new NodeEnvironment(
         new FaultInjectingLoop(environment.loop(), () -> faults),
         decorateGatewayNetwork(environment.loop(), environment.network()),
@@ -51,10 +57,21 @@ public final class FaultInjectingNode implements RuntimeDecorator {
   }
 
   @Override
+  public Disk decorateSegmentDisk(Disk disk) {
+    return new FaultInjectingDisk(disk, () -> faults);
+  }
+
+  @Override
   public Network decorateGatewayNetwork(EventLoop loop, Network network) {
     FaultInjectingNetwork wrapper = new FaultInjectingNetwork(loop, network, () -> faults);
     networks.add(wrapper);
     return wrapper;
+  }
+
+  private void blockLoop() {
+    while (faults.shardLoopBlocked()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    }
   }
 
   private void readFaults() {
@@ -62,6 +79,10 @@ public final class FaultInjectingNode implements RuntimeDecorator {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         faults = MAPPER.readValue(line, NodeFaults.class);
         networks.forEach(FaultInjectingNetwork::onFaultsChanged);
+        EventLoop loop = shardLoop;
+        if (faults.shardLoopBlocked() && loop != null) {
+          loop.execute(this::blockLoop);
+        }
         LoggerFactory.getLogger(FaultInjectingNode.class).info("Injected {}", faults);
       }
     } catch (IOException e) {

@@ -98,6 +98,11 @@ public final class FaultInjector {
     return addFault(machines, new NodeFaults(syncDelay.toNanos(), 0, Set.of(), Set.of()));
   }
 
+  /** Blocks the shard loop of each node, while its other threads keep running. */
+  public Fault blockShardLoops(Collection<String> machines) {
+    return addFault(machines, NodeFaults.BLOCKED_SHARD_LOOP);
+  }
+
   public Fault stepClocks(Collection<String> machines, long offsetMs) {
     return addFault(machines, new NodeFaults(0, offsetMs, Set.of(), Set.of()));
   }

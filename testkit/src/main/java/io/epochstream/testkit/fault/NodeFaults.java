@@ -16,15 +16,26 @@ record NodeFaults(
     long syncDelayNanos,
     long clockOffsetMs,
     Set<String> blockedDestinations,
-    Set<String> blockedSources) {
+    Set<String> blockedSources,
+    boolean shardLoopBlocked) {
   static final NodeFaults NONE = new NodeFaults(0, 0, Set.of(), Set.of());
+  static final NodeFaults BLOCKED_SHARD_LOOP = new NodeFaults(0, 0, Set.of(), Set.of(), true);
+
+  NodeFaults(
+      long syncDelayNanos,
+      long clockOffsetMs,
+      Set<String> blockedDestinations,
+      Set<String> blockedSources) {
+    this(syncDelayNanos, clockOffsetMs, blockedDestinations, blockedSources, false);
+  }
 
   NodeFaults combineWith(NodeFaults other) {
     return new NodeFaults(
         syncDelayNanos + other.syncDelayNanos,
         clockOffsetMs + other.clockOffsetMs,
         Sets.union(blockedDestinations, other.blockedDestinations),
-        Sets.union(blockedSources, other.blockedSources));
+        Sets.union(blockedSources, other.blockedSources),
+        shardLoopBlocked || other.shardLoopBlocked);
   }
 
   void sleepForSyncDelay() {

@@ -45,7 +45,7 @@ final class ControlPlaneTest {
 
     assertThat(phases.get("steady"))
         .isEqualTo(new ScaleSimulation.Phase("steady", 10, 16, 0, 0, 0, 0, 0));
-    assertThat(requireNonNull(phases.get("grow")).shardCount()).isBetween(20, 30);
+    assertThat(requireNonNull(phases.get("grow")).shardCount()).isEqualTo(26);
     assertThat(requireNonNull(phases.get("lose")).recordCount()).isPositive();
   }
 

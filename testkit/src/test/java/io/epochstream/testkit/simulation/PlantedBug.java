@@ -28,6 +28,11 @@ record PlantedBug(
       new PlantedBug(
           "no term adoption", "replication.Recovery", "evaluateReplies", removeCalls("saveTerm"));
 
+  /** Damages a segment, which stops its node before any wrong answer. See {@link PowerLossTest}. */
+  static final PlantedBug NO_SEGMENT_FSYNC =
+      new PlantedBug(
+          "no segment fsync", "storage.segment.SegmentWriter", "appendRows", removeCalls("sync"));
+
   /** Returns the bugs that random seeds must expose. */
   static List<PlantedBug> listBugs() {
     return List.of(

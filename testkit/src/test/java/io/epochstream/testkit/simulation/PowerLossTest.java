@@ -1,0 +1,51 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Cuts the power of all nodes after a checkpoint, so that the log replays nothing. */
+class PowerLossTest {
+  @Test
+  void recordStoreKeepsACheckpointedRecord() {
+    assertThat(readAfterPowerLoss().ranges())
+        .map(CommittedRecords::records)
+        .containsExactly(RecordBatch.ofStrings("{}"));
+  }
+
+  @Test
+  void recordStoreLosesItWithoutTheSegmentFsync() throws Exception {
+    PlantedBug.NO_SEGMENT_FSYNC.runPlanted(
+        () ->
+            assertThatThrownBy(PowerLossTest::readAfterPowerLoss)
+                .hasStackTraceContaining(CorruptStorageException.class.getName()));
+  }
+
+  private static Response.Records readAfterPowerLoss() {
+    Scheduler scheduler = new Scheduler(1);
+    try (Trace trace = new Trace(scheduler, null)) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.nodes.forEach(SimulatedNode::shutDown);
+      cluster.pollCondition(
+          "the final checkpoints",
+          () -> cluster.nodes.stream().noneMatch(node -> node.getProcess().isAlive()));
+      cluster.nodes.forEach(SimulatedNode::cutPower);
+      cluster.nodes.forEach(SimulatedNode::start);
+      return (Response.Records)
+          client.sendRequest(new Query.Read(ScriptedClient.STREAM, 0, 0, 1 << 10));
+    }
+  }
+}
