@@ -20,12 +20,7 @@ public final class LoopbackNodes {
   /** Returns nodes on consecutive ports from {@code firstPort}, or on free ports if that is 0. */
   public static List<NodeInfo> createNodes(int nodeCount, int machineCount, int firstPort) {
     int[] ports =
-        (firstPort == 0
-                ? ThreadLocalRandom.current()
-                    .ints(MIN_PORT, MAX_PORT)
-                    .distinct()
-                    .filter(LoopbackNodes::isPortFree)
-                : IntStream.iterate(firstPort, port -> port + 1))
+        (firstPort == 0 ? findFreePorts() : IntStream.iterate(firstPort, port -> port + 1))
             .limit(nodeCount)
             .toArray();
     return IntStream.range(0, nodeCount)
@@ -37,6 +32,14 @@ public final class LoopbackNodes {
                     "machine-" + (i % machineCount + 1),
                     ""))
         .toList();
+  }
+
+  /** Returns distinct ports that are free now, without end. */
+  public static IntStream findFreePorts() {
+    return ThreadLocalRandom.current()
+        .ints(MIN_PORT, MAX_PORT)
+        .distinct()
+        .filter(LoopbackNodes::isPortFree);
   }
 
   public static boolean isPortFree(int port) {

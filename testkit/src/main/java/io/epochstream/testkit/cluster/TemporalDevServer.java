@@ -4,10 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.server.node.LoopbackNodes;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,10 +44,7 @@ public final class TemporalDevServer implements AutoCloseable {
   /** Starts the server with its output in {@code logFile}, and waits until it serves. */
   public static TemporalDevServer start(Path logFile) throws IOException {
     checkState(isInstalled(), MISSING_PROGRAM);
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    int port = LoopbackNodes.findFreePorts().findFirst().orElseThrow();
     ProcessBuilder builder =
         new ProcessBuilder(
                 "temporal",
