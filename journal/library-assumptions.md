@@ -52,6 +52,7 @@ starts flushes itself, and a second call because it can return early for the sam
 | The per-run lock keeps an instance alive until its task's completion call | A full cache evicts without that lock, and unwinds the workflow's threads | A write in a `finally` block was committed early, and again by the next instance | A write first checks whether its thread is being destroyed |
 | Workflow code runs after its task's started event | With `WAIT_CANCELLATION_REQUESTED`, the SDK resumes a parent while it handles an earlier event | Writes went to a buffer of the previous task and were dropped. An activity repeated an earlier one's number | The polled task supplies the number. Activity numbers never restart |
 | OK from `RespondActivityTaskCompleted` means completed | Above the size limit, the server records a failure and answers OK. The SDK checks first only if it knows the limit | A failed activity's records were committed | Above 64 KiB, the history decides |
+| A local activity's promise fails only if the activity failed | It also fails if the recorded result cannot be decoded | A completed activity's records were dropped | Only the marker decides |
 | A validator reaches the stream only through `EpochStream.write` | It can call a writer that the workflow stored | A validator's records were committed | A workflow's writer looks up its caller each time |
 
 Each has a test in `WorkflowOutputTest` or `ActivityOutputTest`. The second fix is incomplete: an activity that is

@@ -28,7 +28,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
 
   // Guarded by this.
   private @Nullable AttemptWriter writer;
-  private @Nullable RuntimeException openFailure;
+  private @Nullable RuntimeException writeFailure;
   private boolean returned;
 
   ActivityInterceptor(
@@ -85,46 +85,46 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
 
   private synchronized void writeRecord(Consumer<byte[]> sink, byte[] record) {
     checkState(!returned, "write after the activity method returned");
-    sink.accept(record);
+    try {
+      sink.accept(record);
+    } catch (RuntimeException e) {
+      writeFailure = e;
+      throw e;
+    }
   }
 
   /** Opens at the first write, so an activity without output does not depend on the cluster. */
   private synchronized AttemptWriter getOrOpenWriter(
       ActivityInfo info, Map<String, Payload> header) {
     if (writer == null) {
-      try {
-        TaskPosition position =
-            TaskPosition.fromHeader(header)
-                .orElseThrow(
-                    () ->
-                        new IllegalStateException(
-                            "activity "
-                                + info.getActivityType()
-                                + " was not scheduled by a workflow worker with EpochStreamPlugin"));
-        // An activity reset restarts the attempt counter, so the counter only breaks ties.
-        long attemptNumber =
-            info.getCurrentAttemptScheduledTimestamp() * ATTEMPTS_PER_MILLISECOND
-                + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
+      TaskPosition position =
+          TaskPosition.fromHeader(header)
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          "activity "
+                              + info.getActivityType()
+                              + " was not scheduled by a workflow worker with EpochStreamPlugin"));
+      // An activity reset restarts the attempt counter, so the counter only breaks ties.
+      long attemptNumber =
+          info.getCurrentAttemptScheduledTimestamp() * ATTEMPTS_PER_MILLISECOND
+              + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
 
-        writer =
-            streams.openAttempt(
-                getRun(info),
-                position,
-                attemptNumber,
-                info.getStartedTimestamp(),
-                info.getStartToCloseTimeout());
-      } catch (RuntimeException e) {
-        openFailure = e;
-        throw e;
-      }
+      writer =
+          streams.openAttempt(
+              getRun(info),
+              position,
+              attemptNumber,
+              info.getStartedTimestamp(),
+              info.getStartToCloseTimeout());
     }
     return writer;
   }
 
   /** Throws if a record was lost, even if the activity caught the exception from its write. */
   private synchronized void prepareOutput(ActivityInfo info) {
-    if (openFailure != null) {
-      throw openFailure;
+    if (writeFailure != null) {
+      throw writeFailure;
     }
     if (writer == null) {
       return;

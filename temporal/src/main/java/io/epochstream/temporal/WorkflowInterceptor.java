@@ -163,14 +163,13 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
           .getValues()
           .put(TaskPosition.HEADER_NAME, outputs.registerLocalActivity(records));
       LocalActivityOutput<R> output = super.executeLocalActivity(input);
-      // The promise completes in the workflow task that records the marker.
+      // The promise completes in the workflow task that records the marker. The marker decides,
+      // because the promise also fails if a recorded result cannot be decoded.
       output
           .getResult()
           .handle(
               (result, failure) -> {
-                if (failure == null) {
-                  updateTaskOutput(receivingTask -> receivingTask.addLocalActivity(records));
-                }
+                updateTaskOutput(receivingTask -> receivingTask.addLocalActivity(records));
                 return result;
               });
       return output;

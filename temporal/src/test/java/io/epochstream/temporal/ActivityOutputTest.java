@@ -13,9 +13,11 @@ import io.epochstream.client.StreamReader;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityOptions;
+import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
+import io.temporal.common.converter.DataConverterException;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
@@ -237,5 +239,26 @@ class ActivityOutputTest extends TemporalTestBase {
         .rootCause()
         .hasMessageContaining("exceeds size limit");
     assertThat(readStream()).containsExactly("end:failed");
+  }
+
+  @Test
+  void localActivityCommitsEvenIfItsResultCannotBeDecoded() {
+    worker.addScript("local", () -> EpochStream.write("completed"));
+
+    startWorkflow(
+        () -> {
+          var stub =
+              Workflow.newUntypedLocalActivityStub(
+                  LocalActivityOptions.newBuilder()
+                      .setStartToCloseTimeout(Duration.ofMinutes(1))
+                      .build());
+          try {
+            stub.execute("RunWithResult", Integer.class, "local", 1);
+          } catch (DataConverterException | IllegalArgumentException e) {
+            EpochStream.write("not decoded");
+          }
+        });
+
+    assertThat(readStream()).containsExactly("completed", "not decoded", "end:completed");
   }
 }
