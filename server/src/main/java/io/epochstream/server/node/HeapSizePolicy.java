@@ -4,12 +4,15 @@ import com.google.common.primitives.Longs;
 
 /**
  * Sizes the heap as the retained data plus headroom for new objects. A collection costs the same
- * however little it frees, so the headroom follows the allocation rate. See journal/heap-size.md.
+ * however little it frees, so the headroom covers the allocation of a long interval between
+ * collections. See journal/heap-size.md.
  */
 final class HeapSizePolicy {
-  /** ZGC reserves room for a doubling of the rate, so it collects about twice in this time. */
-  private static final int ALLOCATION_SECONDS = 20;
+  /** A running collector delays the event loops. Below 1% of the time, it stays out of the p99. */
+  private static final int INTERVAL_PER_DURATION = 100;
 
+  private static final int MIN_INTERVAL_SECONDS = 15;
+  private static final int MAX_INTERVAL_SECONDS = 60;
   private static final long MIN_HEADROOM_BYTES = 128L << 20;
   private static final int MAX_LIMIT_PER_STREAM_MEMORY = 4;
 
@@ -25,6 +28,8 @@ final class HeapSizePolicy {
   private long headroomBytes = 3 * MIN_HEADROOM_BYTES;
 
   private long peakHeadroomBytes;
+  private long retainedBytes;
+  private long intervalSeconds = MIN_INTERVAL_SECONDS;
 
   HeapSizePolicy(long streamMemoryBytes, long maxHeapBytes) {
     maxLimitBytes =
@@ -36,12 +41,19 @@ final class HeapSizePolicy {
   /** Takes one sample per second. The headroom rises at once, and falls gradually. */
   void recordAllocationRate(long bytesPerSecond) {
     long decayedBytes = (long) (headroomBytes * DECAY_PER_SECOND);
-    long neededBytes = Math.min(maxLimitBytes, bytesPerSecond * ALLOCATION_SECONDS);
+    long neededBytes = Math.min(maxLimitBytes, bytesPerSecond * intervalSeconds);
     headroomBytes = Longs.max(MIN_HEADROOM_BYTES, decayedBytes, neededBytes);
     peakHeadroomBytes = Math.max(peakHeadroomBytes, headroomBytes);
   }
 
-  long computeLimitBytes(long retainedBytes) {
+  void recordCollection(long retainedBytes, long durationMs) {
+    this.retainedBytes = retainedBytes;
+    intervalSeconds =
+        Longs.constrainToRange(
+            durationMs * INTERVAL_PER_DURATION / 1000, MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS);
+  }
+
+  long getLimitBytes() {
     return Math.min(maxLimitBytes, retainedBytes + headroomBytes);
   }
 

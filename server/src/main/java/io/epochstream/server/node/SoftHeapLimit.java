@@ -26,7 +26,6 @@ final class SoftHeapLimit {
       ManagementFactory.getGarbageCollectorMXBeans();
   private long allocatedBytes = readAllocatedBytes();
   private long collectionCount;
-  private long retainedBytes;
 
   private SoftHeapLimit(HotSpotDiagnosticMXBean vm, long streamMemoryBytes) {
     this.vm = vm;
@@ -56,12 +55,13 @@ final class SoftHeapLimit {
     collectionCount =
         collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
     if (collectionCount != previousCount) {
-      retainedBytes = JvmMemory.readRetainedHeapBytes();
+      policy.recordCollection(
+          JvmMemory.readRetainedHeapBytes(), JvmMemory.readCollectionDurationMs());
     }
     long previousBytes = allocatedBytes;
     allocatedBytes = readAllocatedBytes();
     policy.recordAllocationRate(allocatedBytes - previousBytes);
-    vm.setVMOption(OPTION_NAME, Long.toString(policy.computeLimitBytes(retainedBytes)));
+    vm.setVMOption(OPTION_NAME, Long.toString(policy.getLimitBytes()));
     if (policy.pollBurstEnd()) {
       System.gc(); // Concurrent: it blocks only this thread.
     }

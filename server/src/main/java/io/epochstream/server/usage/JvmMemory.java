@@ -11,6 +11,7 @@ import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
@@ -40,14 +41,23 @@ public final class JvmMemory {
    * live heap includes old garbage, partly filled pages and what was allocated during the cycle.
    */
   public static long readRetainedHeapBytes() {
+    return findLatestCollection()
+        .map(JvmMemory::sumHeapPools)
+        .orElseGet(() -> ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+  }
+
+  /** Returns the elapsed time of the latest collection, or 0 before the first. */
+  public static long readCollectionDurationMs() {
+    return findLatestCollection().map(GcInfo::getDuration).orElse(0L);
+  }
+
+  private static Optional<GcInfo> findLatestCollection() {
     return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
         // Only the cycles of a concurrent collector record the heap usage.
         .filter(collector -> !collector.getName().endsWith("Pauses"))
         .map(GarbageCollectorMXBean::getLastGcInfo)
         .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(GcInfo::getEndTime))
-        .map(JvmMemory::sumHeapPools)
-        .orElseGet(() -> ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+        .max(Comparator.comparingLong(GcInfo::getEndTime));
   }
 
   private static long sumHeapPools(GcInfo collection) {

@@ -13,28 +13,35 @@ class HeapSizePolicyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1024, 32768, 0, 228",
-    "1024, 32768, 50, 1100",
-    "1024, 32768, 1000, 4096",
-    "1024, 2048, 1000, 1536",
-    "1, 32768, 1000, 1024",
-    "32, 128, 1000, 96"
+    "1024, 32768, 0, 200, 228",
+    "1024, 32768, 50, 10, 850",
+    "1024, 32768, 50, 200, 1100",
+    "1024, 32768, 50, 5000, 3100",
+    "1024, 32768, 1000, 200, 4096",
+    "1024, 2048, 1000, 200, 1536",
+    "1, 32768, 1000, 200, 1024",
+    "32, 128, 1000, 200, 96"
   })
-  void limitFollowsTheAllocationRateWithinBounds(
-      long streamMemoryMib, long maxHeapMib, long mibPerSecond, long expectedMib) {
+  void limitFollowsAllocationAndCollectionCostWithinBounds(
+      long streamMemoryMib,
+      long maxHeapMib,
+      long mibPerSecond,
+      long collectionMs,
+      long expectedMib) {
     var sizedPolicy = new HeapSizePolicy(streamMemoryMib * MIB, maxHeapMib * MIB);
+    sizedPolicy.recordCollection(100 * MIB, collectionMs);
     for (int second = 0; second < 60; second++) {
       sizedPolicy.recordAllocationRate(mibPerSecond * MIB);
     }
 
-    assertThat(sizedPolicy.computeLimitBytes(100 * MIB)).isEqualTo(expectedMib * MIB);
+    assertThat(sizedPolicy.getLimitBytes()).isEqualTo(expectedMib * MIB);
   }
 
   @Test
   void burstIsCollectedAndItsHeadroomReleased() {
     assertThat(countBurstEnds(500, 30)).isZero();
     assertThat(countBurstEnds(0, 70)).isEqualTo(2);
-    assertThat(policy.computeLimitBytes(0)).isEqualTo(128 * MIB);
+    assertThat(policy.getLimitBytes()).isEqualTo(128 * MIB);
     assertThat(countBurstEnds(0, 3600)).isZero();
   }
 
