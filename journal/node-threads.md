@@ -68,8 +68,9 @@ One run on a shared machine changed the scheduling every 15 s:
 | Background threads in the idle class | 27, 26, 24 |
 | Idle class and short slices | 39, 25, 43 |
 
-Short slices were the first guess, and did nothing alone. `BackgroundThreadGovernor` uses the idle class, and leaves it while
-the threads starve. On the quiet machine the p99 was 18.7 and 18.8 ms with it, and 29.6 and 22.0 ms without.
+Short slices were the first guess, and did nothing alone. `BackgroundThreadGovernor` (`9ce3fcd`) used the idle class, and
+left it while the threads starved. On the quiet machine the p99 was 18.7 and 18.8 ms with it, and 29.6 and 22.0 ms without.
+It was [removed later](thread-governor.md).
 
 Second, all shards encoded their write batches at the same moment, which filled the shard loop for 80 ms every 5 s on all
 nodes. `BackgroundTaskQueue` now limits that work to about a quarter of the loop. Its gain was not measured by itself.

@@ -2,7 +2,6 @@ package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.server.usage.BackgroundThreadGovernor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -56,7 +55,6 @@ public final class ServerCommand implements Callable<Integer> {
     NodeServer server =
         NodeServer.start(resolveOptions(System.getenv()), decorator, ServerCommand::haltProcess);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
-    BackgroundThreadGovernor.start();
     Thread.currentThread().join();
     return 0;
   }
