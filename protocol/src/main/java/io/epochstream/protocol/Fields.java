@@ -13,12 +13,29 @@ public final class Fields {
 
   /** Writes {@code value} as unsigned LEB128. A negative value takes ten bytes. */
   public static void writeVarLong(ByteBuf output, long value) {
+    int size = getVarLongSize(value);
+    if (size > 1 && size <= Long.BYTES && output.writableBytes() >= Long.BYTES) {
+      // One checked store instead of one per byte. It also zeroes bytes after the writer index.
+      long continuationBits = 0x8080808080808080L >>> (Byte.SIZE * (Long.BYTES + 1 - size));
+      int index = output.writerIndex();
+      output
+          .setLongLE(index, spreadSevenBitGroups(value) | continuationBits)
+          .writerIndex(index + size);
+      return;
+    }
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
       output.writeByte((int) remaining | 0x80);
       remaining >>>= 7;
     }
     output.writeByte((int) remaining);
+  }
+
+  /** Moves each group of seven bits of a 56-bit {@code value} into a byte of its own. */
+  private static long spreadSevenBitGroups(long value) {
+    long halves = (value & 0x0FFFFFFFL) | ((value & 0x00FFFFFFF0000000L) << 4);
+    long quarters = (halves & 0x00003FFF00003FFFL) | ((halves & 0x0FFFC0000FFFC000L) << 2);
+    return (quarters & 0x007F007F007F007FL) | ((quarters & 0x3F803F803F803F80L) << 1);
   }
 
   /** Returns the number of bytes that {@link #writeVarLong} writes for {@code value}. */

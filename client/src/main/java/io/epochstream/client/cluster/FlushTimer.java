@@ -49,7 +49,9 @@ final class FlushTimer {
     }
     long sinceFlushNanos = Math.max(0, startNanos - lastFlushNanos);
     long delayNanos =
-        mayLinger && !isIdle(startNanos) ? lingerNanos : frameIntervalNanos - sinceFlushNanos;
+        mayLinger && !isIdle(startNanos)
+            ? Math.max(lingerNanos, frameIntervalNanos - sinceFlushNanos)
+            : frameIntervalNanos - sinceFlushNanos;
     if (delayNanos <= 0) {
       scheduleImmediateFlush();
     } else if (timer == null || startNanos + delayNanos - deadlineNanos < 0) {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The linger grows first, because it delays only provisional records. The frame interval also
  * delays outcomes. It grows only while they alone cause too many frames, and never beyond the time
- * that a request spends on the node anyway.
+ * that a request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
  */
 final class BatchingAdvisor {
   /** Half of the 50 ms within which an append should be acknowledged. */
@@ -24,6 +24,9 @@ final class BatchingAdvisor {
 
   /** The frame interval has a higher target than the linger: about a sixth of a core by default. */
   private static final double URGENT_TARGET_FACTOR = 2.5;
+
+  /** On a saturated node the frame interval may exceed the linger. */
+  private static final int FRAMES_PER_MERGE_WINDOW = 4;
 
   /** The linger grows above this rate. */
   private int targetFramesPerSecond = 2000;
@@ -81,15 +84,11 @@ final class BatchingAdvisor {
             0,
             MAX_LINGER_MS);
     responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
-    long intervalMs =
-        Longs.constrainToRange(
-            advice.frameIntervalMs()
-                + computeSteps(urgentFrameCount / URGENT_TARGET_FACTOR, elapsedNanos),
-            0,
-            Math.min(lingerMs, responseMs));
-    boolean lingerChanged = lingerMs != advice.lingerMs();
     int mergeWindowMs =
         mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);
+    long intervalMs = computeFrameIntervalMs(lingerMs, mergeWindowMs, elapsedNanos);
+    boolean lingerChanged = lingerMs != advice.lingerMs();
+
     advice = new BatchingAdvice((int) lingerMs, (int) intervalMs, mergeWindowMs);
     windowStartNanos = nowNanos;
     frameCount = 0;
@@ -97,6 +96,22 @@ final class BatchingAdvisor {
     responseCount = 0;
     totalResponseNanos = 0;
     return lingerChanged;
+  }
+
+  private long computeFrameIntervalMs(long lingerMs, long mergeWindowMs, long elapsedNanos) {
+    long saturatedMaxMs =
+        Longs.constrainToRange(
+            responseMs,
+            mergeWindowMs / (2 * FRAMES_PER_MERGE_WINDOW),
+            mergeWindowMs / FRAMES_PER_MERGE_WINDOW);
+    long stepMs =
+        mergeWindowMs > MAX_LINGER_MS
+            ? LINGER_STEP_MS * computeSteps((double) urgentFrameCount, elapsedNanos)
+            : computeSteps(urgentFrameCount / URGENT_TARGET_FACTOR, elapsedNanos);
+    return Longs.constrainToRange(
+        advice.frameIntervalMs() + stepMs,
+        0,
+        Math.max(Math.min(lingerMs, responseMs), saturatedMaxMs));
   }
 
   /** Returns one step up at a high rate, and one step down for each window at a low rate. */

@@ -156,8 +156,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onRequest(long requestId, Request request, int handle, boolean relayed) {
-    if (request instanceof Command.Append) {
-      group.advisor.mergeWindow.countAppend();
+    if (request instanceof Command.Append append) {
+      group.advisor.mergeWindow.countAppend(append.records().getRecordCount());
     } else {
       frameUrgent |= request instanceof Command;
     }

@@ -5,35 +5,42 @@ import com.google.common.primitives.Longs;
 /**
  * Adapts how long clients collect the records of an attempt into one append. Each command costs all
  * replicas the same cache misses, however many records it has, so larger appends raise a node's
- * capacity. They also delay acknowledgements and provisional records, but no outcome. The window
- * therefore opens only on a loop that would otherwise queue. See journal/merge-window.md.
+ * capacity. They also delay acknowledgements and provisional records, so the window opens only at a
+ * rate that would otherwise take most of the node's CPU. See journal/merge-window.md.
  */
 final class MergeWindow {
   private static final int MAX_WINDOW_MS = 200;
-  private static final int GROWTH_STEP_MS = 8;
-  private static final int SLOW_DECAY_STEP_MS = 1;
 
-  /** A mean response time that shows queueing, on a loop with many appends. */
+  /** The window for each multiple of the target rate by which the rate exceeds it. */
+  private static final int WINDOW_MS_PER_EXCESS_LOAD = 100;
+
+  private static final double LOAD_DECAY_PER_INTERVAL = 0.75;
+  private static final int FAST_STEP_MS = 40;
+  private static final int SLOW_STEP_MS = 2;
+
+  /** A mean response time that shows queueing. */
   private static final int SLOW_RESPONSE_MS = 25;
 
-  /** Below this share of the target rate, appends are too few to cause slow responses. */
-  private static final double MIN_LOAD_SHARE = 0.15;
+  /** An append with more records than this would be large without any window. */
+  private static final int MAX_COUNTED_RECORDS = 10;
 
-  /** The window shrinks below this share of the target rate. */
-  private static final double HYSTERESIS = 0.7;
-
-  /** The window grows above this rate, at which appends take about a third of a core per node. */
-  private int targetAppendsPerSecond = 80_000;
+  /** The rate of one-record appends above which the window opens. */
+  private int targetAppendsPerSecond = 70_000;
 
   private long windowMs;
-  private long appendCount;
+  private long recordCount;
+
+  /**
+   * The record rate as a multiple of the target. Smoothed, so that a short burst opens no window.
+   */
+  private double load;
 
   void setTargetAppendRate(int appendsPerSecond) {
     targetAppendsPerSecond = appendsPerSecond;
   }
 
-  void countAppend() {
-    appendCount++;
+  void countAppend(int appendRecordCount) {
+    recordCount += Math.max(1, Math.min(appendRecordCount, MAX_COUNTED_RECORDS));
   }
 
   /**
@@ -43,16 +50,18 @@ final class MergeWindow {
    * @param responseMs the mean time that a commit spent on the node since the previous call
    */
   int updateWindowMs(long elapsedNanos, long intervalCount, long responseMs) {
-    double load = appendCount * 1e9 / elapsedNanos / targetAppendsPerSecond;
-    appendCount = 0;
-    if (load < MIN_LOAD_SHARE) {
-      windowMs -= GROWTH_STEP_MS * intervalCount;
-    } else if (load > 1 || responseMs > SLOW_RESPONSE_MS) {
-      windowMs += GROWTH_STEP_MS;
-    } else if (load < HYSTERESIS) {
-      windowMs -= SLOW_DECAY_STEP_MS * intervalCount;
-    }
-    windowMs = Longs.constrainToRange(windowMs, 0, MAX_WINDOW_MS);
+    double latestLoad = recordCount * 1e9 / elapsedNanos / targetAppendsPerSecond;
+    load =
+        latestLoad
+            + (load - latestLoad) * Math.pow(LOAD_DECAY_PER_INTERVAL, (double) intervalCount);
+    recordCount = 0;
+    long goalMs =
+        load > 1 && responseMs > SLOW_RESPONSE_MS
+            ? MAX_WINDOW_MS
+            : Longs.constrainToRange(
+                (long) (WINDOW_MS_PER_EXCESS_LOAD * (load - 1)), 0, MAX_WINDOW_MS);
+    long maxDecreaseMs = intervalCount * (load > 1 ? SLOW_STEP_MS : FAST_STEP_MS);
+    windowMs = Longs.constrainToRange(goalMs, windowMs - maxDecreaseMs, windowMs + FAST_STEP_MS);
     return (int) windowMs;
   }
 }

@@ -114,7 +114,8 @@ final class Applier {
     applying = true;
     int operationCount = 0;
     while (started && operationCount < OPERATIONS_PER_TASK) {
-      decodeEntries();
+      // Only the next entry, so that its bytes are still in the CPU's cache when it is applied.
+      decodeEntries(1);
       QueuedEntry entry = decodedEntries.peek();
       if (entry == null || !applyOperations(requireNonNull(entry.decoded))) {
         break;
@@ -133,9 +134,10 @@ final class Applier {
     }
   }
 
-  private void decodeEntries() {
-    while (!undecodedEntries.isEmpty() && decodedOperationCount < MAX_DECODED_OPERATIONS) {
+  private void decodeEntries(int operationCount) {
+    while (!undecodedEntries.isEmpty() && decodedOperationCount < operationCount) {
       QueuedEntry entry = undecodedEntries.remove();
+      context.prefetcher.loadEntryBytes(entry.encoded);
       if (entry.decoded == null) {
         entry.decoded = ShardEntry.decode(entry.encoded);
       }
@@ -174,6 +176,7 @@ final class Applier {
 
   /** Starts to load the cold rows of all decoded operations that are not applied yet. */
   private void startLoads() {
+    decodeEntries(MAX_DECODED_OPERATIONS);
     int firstIndex = operationIndex;
     for (QueuedEntry entry : decodedEntries) {
       if (!entry.loadsStarted) {
@@ -257,7 +260,7 @@ final class Applier {
   private boolean requireRows(StreamOperation operation) {
     CachedStream stream = operation.stream;
     if (stream == null) {
-      stream = cache.getStream(operation.streamName, operation.command);
+      stream = cache.getStream(operation.streamName, operation.streamHash, operation.command);
       stream.applierPinCount++;
       operation.stream = stream;
     }

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.core.StatePrefetcher;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
-import io.epochstream.protocol.StreamHash;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class CachePrefetcher {
   /** The number of commands whose objects fit the CPU's cache and TLB together. */
   public static final int BATCH_SIZE = 256;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_ENTRY_BYTES = 256 << 10;
 
   private final StatePrefetcher states = new StatePrefetcher();
   private final List<AttemptHandle> appendHandles = new ArrayList<>();
@@ -67,9 +69,7 @@ public final class CachePrefetcher {
       if (operation instanceof AttemptOperation numbered) {
         addIfPresent(attempts, cache.guessAttempt(numbered.attemptNumber));
       } else {
-        addIfPresent(
-            streams,
-            cache.guessStream(StreamHash.hashName(((StreamOperation) operation).streamName)));
+        addIfPresent(streams, cache.guessStream(((StreamOperation) operation).streamHash));
       }
     }
     checksum = loadAttempts() + loadNames();
@@ -86,6 +86,15 @@ public final class CachePrefetcher {
       }
     }
     checksum += loadStreamState();
+  }
+
+  /** Decoding skips from one operation to the next, and would wait for memory at each. */
+  void loadEntryBytes(byte[] entry) {
+    long sum = 0;
+    for (int i = 0; i < Math.min(entry.length, MAX_ENTRY_BYTES); i += CACHE_LINE_BYTES) {
+      sum += entry[i];
+    }
+    checksum = sum;
   }
 
   void loadCachedStreams(List<CachedStream> cachedStreams) {

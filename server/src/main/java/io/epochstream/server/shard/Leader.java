@@ -278,7 +278,8 @@ final class Leader {
     long nowMs = proposer.getOperationTimeMs();
     if (speculative.getNextDeadlineMs() <= nowMs) {
       machine.runMaintenance(speculative, nowMs);
-      proposeOperation(new StreamOperation(stream.name, null), stream, null, null);
+      proposeOperation(
+          new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
     }
     return state.cache.requireProducer(stream, speculative, command);
   }
@@ -306,7 +307,9 @@ final class Leader {
               ? null
               : AttemptOperation.of(command, stream.getHash(), attempt.getNumber(), sequence);
       proposeOperation(
-          operation != null ? operation : new StreamOperation(stream.name, command),
+          operation != null
+              ? operation
+              : new StreamOperation(stream.name, stream.getHash(), command),
           stream,
           command,
           callback);

@@ -79,9 +79,13 @@ final class StreamCache {
    * Returns the stream. A cold one starts to load, with the producer that {@code command} needs.
    */
   CachedStream getStream(String name, @Nullable Command command) {
-    CachedStream stream = findStream(name);
+    return getStream(name, StreamHash.hashName(name), command);
+  }
+
+  CachedStream getStream(String name, long hash, @Nullable Command command) {
+    CachedStream stream = findStream(name, hash);
     if (stream == null) {
-      stream = new CachedStream(name, StreamHash.hashName(name));
+      stream = new CachedStream(name, hash);
       streams.addEntry(stream);
       evictionQueue.add(stream);
       loadStream(stream, command);
@@ -92,7 +96,11 @@ final class StreamCache {
 
   /** Returns the stream if it is cached, and otherwise null. */
   @Nullable CachedStream findStream(String name) {
-    CachedStream stream = streams.findEntry(StreamHash.hashName(name));
+    return findStream(name, StreamHash.hashName(name));
+  }
+
+  private @Nullable CachedStream findStream(String name, long hash) {
+    CachedStream stream = streams.findEntry(hash);
     while (stream != null && !stream.name.equals(name)) {
       stream = streams.findNextEntry(stream);
     }
