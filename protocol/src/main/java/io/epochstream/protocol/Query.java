@@ -28,8 +28,16 @@ public sealed interface Query extends Request {
   /**
    * Reads about {@code maxBytes} of committed records, at least one below the tail. Answered by
    * {@link Response.Records}.
+   *
+   * @param live whether a caught-up reader waits for the records. Such a read precedes queued reads
+   *     of history
    */
-  record Read(String stream, long incarnation, long offset, int maxBytes) implements StreamQuery {}
+  record Read(String stream, long incarnation, long offset, int maxBytes, boolean live)
+      implements StreamQuery {
+    public Read(String stream, long incarnation, long offset, int maxBytes) {
+      this(stream, incarnation, offset, maxBytes, /* live= */ false);
+    }
+  }
 
   /**
    * Reads an undecided attempt's records. Answered by {@link Response.StagedRecords}, or refused

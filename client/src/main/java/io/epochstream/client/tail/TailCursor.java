@@ -227,7 +227,11 @@ public final class TailCursor implements Cancellable {
       }
       readPage(
           new Query.Read(
-              feed.getStream(), position.incarnation(), position.offset(), getPageBytes()));
+              feed.getStream(),
+              position.incarnation(),
+              position.offset(),
+              getPageBytes(),
+              isLive()));
     } else if (position.offset() == feed.getNextOffset()) {
       advanceAtTail();
     }
@@ -279,6 +283,11 @@ public final class TailCursor implements Cancellable {
             Long.highestOneBit(deliveredBacklogBytes / BACKLOG_BYTES_PER_PAGE_BYTE),
             PAGE_BYTES,
             MAX_PAGE_BYTES);
+  }
+
+  /** A reader that has fallen far behind again must not delay those at the tail. */
+  private boolean isLive() {
+    return caughtUp && deliveredBacklogBytes < MAX_PAGE_BYTES;
   }
 
   private void readPage(Query query) {

@@ -209,6 +209,7 @@ public final class RequestCodec {
       writeVarLong(output, read.incarnation());
       writeVarLong(output, read.offset());
       writeVarLong(output, read.maxBytes());
+      output.writeBoolean(read.live());
     } else if (query instanceof Query.ReadStaged read) {
       output.writeByte(READ_STAGED);
       writeString(output, read.stream());
@@ -241,7 +242,11 @@ public final class RequestCodec {
       case DESCRIBE -> new Query.Describe(readString(input));
       case READ ->
           new Query.Read(
-              readString(input), readVarLong(input), readVarLong(input), (int) readVarLong(input));
+              readString(input),
+              readVarLong(input),
+              readVarLong(input),
+              (int) readVarLong(input),
+              input.readBoolean());
       case READ_STAGED ->
           new Query.ReadStaged(
               readString(input),

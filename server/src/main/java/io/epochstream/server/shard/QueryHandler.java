@@ -32,11 +32,16 @@ final class QueryHandler {
   /** Bounds the memory of reads in progress, and leaves the read executor free for row loads. */
   private static final int MAX_RUNNING_READS = 2;
 
+  /** Keeps live reads from starving the others. */
+  private static final int READS_PER_HISTORY_TURN = 4;
+
   private final AppliedState state;
   private final KeyValueStore store;
   private final BlockingExecutor readExecutor;
   private final SlicedIteration slices;
   private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> queuedLiveReads = new ArrayDeque<>();
+  private int startedReadCount;
   private int runningReadCount;
   private boolean startingReads;
 
@@ -50,7 +55,9 @@ final class QueryHandler {
   /** {@code stream} must stay pinned until {@code callback} has run. */
   void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read) {
-      queueRead(() -> readCommitted(read, stream, callback));
+      (read.live() ? queuedLiveReads : queuedReads)
+          .add(() -> readCommitted(read, stream, callback));
+      startReads();
     } else if (query instanceof Query.ReadStaged read) {
       queueRead(() -> readStaged(read, stream, callback));
     } else {
@@ -237,10 +244,18 @@ final class QueryHandler {
       return;
     }
     startingReads = true;
-    while (runningReadCount < MAX_RUNNING_READS && !queuedReads.isEmpty()) {
-      queuedReads.remove().run();
+    while (runningReadCount < MAX_RUNNING_READS
+        && !(queuedReads.isEmpty() && queuedLiveReads.isEmpty())) {
+      removeNextRead().run();
     }
     startingReads = false;
+  }
+
+  private Runnable removeNextRead() {
+    boolean prefersLive = ++startedReadCount % READS_PER_HISTORY_TURN != 0;
+    return queuedReads.isEmpty() || (prefersLive && !queuedLiveReads.isEmpty())
+        ? queuedLiveReads.remove()
+        : queuedReads.remove();
   }
 
   private <T> void submitRead(Callable<T> operation, Consumer<T> callback) {

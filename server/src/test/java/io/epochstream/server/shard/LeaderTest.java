@@ -13,6 +13,7 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.storage.Table;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -225,6 +226,23 @@ class LeaderTest {
                   new Query.ListStreams(new ScanCursor(0, position), "", true, 0, 1)))
           .isEqualTo(ErrorCode.INVALID_REQUEST);
     }
+  }
+
+  @Test
+  void liveReadPrecedesQueuedReadsOfHistory() {
+    shard.execute(first.writeAll("a"));
+    shard.getLeader().loop.readsStalled = true;
+    List<Boolean> answeredLiveFlags = new ArrayList<>();
+    for (int i = 0; i <= 50; i++) {
+      Query.Read read = new Query.Read("chat", 0, 0, 1_000, /* live= */ i == 50);
+      shard.getLeader().replica.submit(read, response -> answeredLiveFlags.add(read.live()));
+    }
+    shard.runUntilIdle();
+    shard.getLeader().loop.readsStalled = false;
+    shard.runUntilIdle();
+
+    assertThat(answeredLiveFlags).hasSize(51);
+    assertThat(answeredLiveFlags.indexOf(true)).isBetween(0, 10);
   }
 
   @Test
