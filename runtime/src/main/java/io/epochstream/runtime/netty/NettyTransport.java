@@ -1,5 +1,6 @@
 package io.epochstream.runtime.netty;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -13,10 +14,15 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Selects epoll where it is available, and NIO elsewhere. */
 public final class NettyTransport {
+  /** By default Netty serves all ready sockets, possibly thousands, before any timer or task. */
+  private static final int MAX_EVENTS_PER_POLL = 128;
+
   private NettyTransport() {}
 
   static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return Epoll.isAvailable()
+        ? EpollIoHandler.newFactory(MAX_EVENTS_PER_POLL, DefaultSelectStrategyFactory.INSTANCE)
+        : NioIoHandler.newFactory();
   }
 
   public static Class<? extends SocketChannel> getSocketChannelClass() {
