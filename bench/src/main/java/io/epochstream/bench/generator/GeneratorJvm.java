@@ -25,6 +25,8 @@ final class GeneratorJvm {
           "-XX:+UnlockDiagnosticVMOptions",
           // A collector pause would count as scheduling lag.
           "-XX:+UseZGC",
+          // Otherwise each young collection copies the streams and connections, up to 14 times.
+          "-XX:MaxTenuringThreshold=1",
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
           "-XX:MetaspaceSize=256m",

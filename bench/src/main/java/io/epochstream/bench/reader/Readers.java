@@ -1,6 +1,7 @@
 package io.epochstream.bench.reader;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Doubles;
 import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
@@ -20,6 +21,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,7 @@ import java.util.SplittableRandom;
 /** The readers of one partition's streams. Owned by the partition's event loop. */
 public final class Readers {
   private static final long MIN_DELIVERY_TIMEOUT_MS = 1000L * Timeline.DRAIN_SECONDS;
+  private static final int DISCONNECTS_PER_TASK = 16;
 
   private final ReaderContext context;
   private final ServerBalancer balancer;
@@ -171,8 +174,20 @@ public final class Readers {
     pickers.forEach(StreamPicker::onRanksShuffled);
   }
 
+  /**
+   * Disconnects the readers in slices, because closing thousands of sockets would delay the
+   * writers.
+   */
   public void applyDisconnectEvent(TimedEvent event, long nanos) {
-    schedules.forEach(schedule -> schedule.applyDisconnectEvent(event, nanos));
+    disconnectSlices(Lists.partition(schedules, DISCONNECTS_PER_TASK).iterator(), event, nanos);
+  }
+
+  private void disconnectSlices(
+      Iterator<List<ReaderSchedule>> slices, TimedEvent event, long nanos) {
+    if (slices.hasNext()) {
+      slices.next().forEach(schedule -> schedule.applyDisconnectEvent(event, nanos));
+      context.loop().executeAfterPoll(() -> disconnectSlices(slices, event, nanos));
+    }
   }
 
   /**

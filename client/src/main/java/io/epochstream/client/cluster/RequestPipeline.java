@@ -38,6 +38,7 @@ final class RequestPipeline {
   private final long hash;
   private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>(4);
   private @Nullable NodeConnection target;
+  private long startNanos;
 
   /** The number of requests that are queued or in flight on a connection. */
   private int attachedCount;
@@ -68,6 +69,10 @@ final class RequestPipeline {
 
   long getRoutingHash() {
     return hash;
+  }
+
+  long getStartNanos() {
+    return startNanos;
   }
 
   boolean isRelayed() {
@@ -101,6 +106,7 @@ final class RequestPipeline {
       tracker.relays.countAppend(pending.startNanos);
     }
     if (last == null) {
+      startNanos = pending.startNanos;
       chooseTarget(request);
     }
     requests.add(pending);

@@ -132,7 +132,7 @@ final class RequestTracker {
   boolean checkProgress(long nowNanos) {
     int lateCount = 0;
     if (uncheckedPipelines.isEmpty()) {
-      uncheckedPipelines.addAll(pipelines.values());
+      collectOldPipelines(nowNanos);
       checksPerTick = Math.max(MIN_CHECKS_PER_TICK, pipelines.size() / MAX_TICKS_PER_PASS + 1);
     }
     while (lateCount < checksPerTick && !uncheckedPipelines.isEmpty()) {
@@ -140,6 +140,16 @@ final class RequestTracker {
     }
     runCallbacks();
     return lateCount > 0;
+  }
+
+  /** The map is in creation order, and a request is never older than its pipeline. */
+  private void collectOldPipelines(long nowNanos) {
+    for (RequestPipeline pipeline : pipelines.values()) {
+      if (nowNanos - pipeline.getStartNanos() < RoutingChannel.TICK_NANOS) {
+        return;
+      }
+      uncheckedPipelines.add(pipeline);
+    }
   }
 
   void failRequests(Response.Refused refusal) {

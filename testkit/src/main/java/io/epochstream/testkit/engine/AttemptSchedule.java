@@ -8,7 +8,7 @@ public final class AttemptSchedule {
   public static final long NEVER = Long.MAX_VALUE;
 
   private final Workflow workflow;
-  private final long[] recordNanos;
+  final long[] recordNanos;
   private final boolean outcomeLost;
   private final long completionNanos;
   private long withdrawalNanos = NEVER;

@@ -17,6 +17,9 @@ final class ScheduledAttempt implements TimerWheel.PrefetchingAction {
   /** The number of records that are due before the attempt ends. */
   private final int endSequence;
 
+  /** Reading it through {@link #schedule} would cost a cache miss per record. */
+  private final long[] recordNanos;
+
   private int dueRecordCount;
   private boolean prepareDue;
   private boolean resumed;
@@ -33,6 +36,7 @@ final class ScheduledAttempt implements TimerWheel.PrefetchingAction {
     this.script = script;
     this.schedule = schedule;
     this.worker = worker;
+    recordNanos = schedule.recordNanos;
     int recordCount = schedule.getRecordCount();
     endSequence =
         script.fault().isCompleting()
@@ -73,8 +77,8 @@ final class ScheduledAttempt implements TimerWheel.PrefetchingAction {
   }
 
   private long getNextActionNanos() {
-    return dueRecordCount < schedule.getRecordCount()
-        ? schedule.getRecordNanos(dueRecordCount)
+    return dueRecordCount < recordNanos.length
+        ? recordNanos[dueRecordCount]
         : schedule.getCompletionNanos();
   }
 

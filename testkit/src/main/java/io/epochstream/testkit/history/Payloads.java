@@ -57,11 +57,15 @@ public final class Payloads {
 
   /** Returns the size of a record with empty text. */
   public static int getOverheadBytes(int sequence) {
+    return FIXED_BYTES + countDigits(sequence);
+  }
+
+  private static int countDigits(int value) {
     int digitCount = 1;
-    for (int remaining = sequence / 10; remaining > 0; remaining /= 10) {
+    for (int remaining = value / 10; remaining > 0; remaining /= 10) {
       digitCount++;
     }
-    return FIXED_BYTES + digitCount;
+    return digitCount;
   }
 
   /** Builds a record around {@code text}, which is UTF-8 that needs no JSON escapes. */
@@ -70,7 +74,7 @@ public final class Payloads {
     int index = putBytes(record, 0, WRITER_PREFIX);
     index = putHex(record, index, writer, WRITER_DIGITS);
     index = putBytes(record, index, SEQUENCE_PREFIX);
-    index = putBytes(record, index, Integer.toString(sequence).getBytes(UTF_8));
+    index = putDecimal(record, index, sequence);
     index = putBytes(record, index, TEXT_PREFIX);
     index = putBytes(record, index, text);
     index = putBytes(record, index, CHECKSUM_PREFIX);
@@ -127,6 +131,14 @@ public final class Payloads {
   private static int putBytes(byte[] target, int index, byte[] source) {
     System.arraycopy(source, 0, target, index, source.length);
     return index + source.length;
+  }
+
+  private static int putDecimal(byte[] target, int index, int value) {
+    int endIndex = index + countDigits(value);
+    for (int i = endIndex - 1, remaining = value; i >= index; i--, remaining /= 10) {
+      target[i] = (byte) ('0' + remaining % 10);
+    }
+    return endIndex;
   }
 
   private static int putHex(byte[] target, int index, long value, int digitCount) {

@@ -44,7 +44,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
 
   /** What the connections of one event loop share. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Shared(Bootstrap bootstrap, CoarseTimer timer, byte[] buffer) {}
+  record Shared(Bootstrap bootstrap, CoarseTimer timer, byte[] buffer, EventCache events) {}
 
   private final Shared shared;
   private final String stream;
@@ -175,7 +175,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
     if (start == end) {
       finishBlock();
     } else if (hasPrefix(bytes, start, end, DATA_PREFIX)) {
-      blockData = new EventParser(bytes, start + DATA_PREFIX.length, end, stream);
+      blockData = shared.events().parseEvent(bytes, start + DATA_PREFIX.length, end, stream);
     } else if (hasPrefix(bytes, start, end, EVENT_PREFIX)) {
       blockEventName = decodeText(bytes, start + EVENT_PREFIX.length, end);
     } else if (hasPrefix(bytes, start, end, ID_PREFIX)) {

@@ -45,7 +45,8 @@ final class SseTransport implements ReaderTransport {
                 .group(loop.getDelegate())
                 .channel(NettyTransport.getSocketChannelClass()),
             new CoarseTimer(loop),
-            new byte[BUFFER_BYTES]);
+            new byte[BUFFER_BYTES],
+            new EventCache());
   }
 
   @Override
