@@ -38,7 +38,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 4;
+  static final int WIRE_VERSION = 5;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -70,7 +70,13 @@ final class MessageCodec {
     if (message instanceof RaftMessage raftMessage) {
       writeRaftMessage(output, raftMessage);
     } else if (message instanceof Probe probe) {
-      writeNumbers(output, PROBE, probe.nonce());
+      writeNumbers(
+          output,
+          PROBE,
+          probe.nonce(),
+          probe.best().term(),
+          probe.best().index(),
+          probe.commitIndex());
     } else if (message instanceof ProbeReply reply) {
       writeNumbers(
           output,
@@ -139,7 +145,7 @@ final class MessageCodec {
       case RESIGNATION -> new Resignation(readVarLong(input), readVarInt(input));
       case TRANSFER_REQUIRED -> new TransferRequired(readVarLong(input));
 
-      case PROBE -> new Probe(readVarLong(input));
+      case PROBE -> new Probe(readVarLong(input), readPosition(input), readVarLong(input));
       case PROBE_REPLY ->
           new ProbeReply(
               readVarLong(input),

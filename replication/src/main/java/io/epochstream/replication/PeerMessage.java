@@ -48,7 +48,12 @@ sealed interface PeerMessage {
     long nonce();
   }
 
-  record Probe(long nonce) implements TransferRequest {}
+  /** Also states that a log which contains {@code best} is committed up to {@code commitIndex}. */
+  record Probe(long nonce, LogPosition best, long commitIndex) implements TransferRequest {
+    Probe(long nonce) {
+      this(nonce, LogPosition.ORIGIN, 0);
+    }
+  }
 
   /** The sender's log. It is {@code leading} if it is the leader of {@code term}. */
   record ProbeReply(

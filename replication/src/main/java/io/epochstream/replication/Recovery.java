@@ -57,6 +57,14 @@ final class Recovery {
   private boolean mayHaveForgotten;
   private boolean forced;
   private long nonce;
+
+  /** The state machine's minimum index, which had committed before this round of probes began. */
+  private long requiredIndex;
+
+  // The commit that probes announce; see recordProvenCommit.
+  private LogPosition provenPosition = LogPosition.ORIGIN;
+  private long provenCommitIndex;
+
   private long elapsedNanos;
   private long roundStartNanos;
 
@@ -79,7 +87,7 @@ final class Recovery {
     this.seedNodeIds = seedNodeIds;
     this.mayHaveForgotten = mayHaveForgotten;
     this.callback = callback;
-    nonce = node.loop().getRandom().nextLong();
+    discardReplies();
   }
 
   /** Also asks the nodes that have answered, because they may remove a member that has not. */
@@ -89,7 +97,8 @@ final class Recovery {
     nodeIds.addAll(replies.keySet());
     for (int nodeId : nodeIds) {
       if (nodeId != node.nodeId()) {
-        node.transport().send(nodeId, log.getGroupId(), new Probe(nonce));
+        node.transport()
+            .send(nodeId, log.getGroupId(), new Probe(nonce, provenPosition, provenCommitIndex));
       }
     }
     evaluateReplies();
@@ -239,6 +248,7 @@ final class Recovery {
     }
     int bestId = findBestNodeId();
     LogPosition target = getReply(bestId).last();
+    recordProvenCommit(target);
     // A node without state serves no snapshot, so whatever another node has is copied first.
     int snapshotSourceId = findSnapshotSourceId();
     boolean copiesStateFirst =
@@ -256,6 +266,24 @@ final class Recovery {
     }
     transfer = new StateTransfer(node, log, driver, sourceId, target, this::finishTransfer);
     transfer.start();
+  }
+
+  /**
+   * This replica can install no state below {@link #requiredIndex}, such as that of a split. Its
+   * peers may not know that this entry has committed, and may be too few to elect a leader. The
+   * best log of all members holds every committed entry, so later probes tell them.
+   */
+  private void recordProvenCommit(LogPosition best) {
+    if (!forced
+        && requiredIndex > log.getMarkerIndex()
+        && !driver.hasState()
+        && best.index() >= requiredIndex
+        && getAwaitedNodeIds().isEmpty()
+        && seedNodeIds.stream()
+            .allMatch(nodeId -> nodeId == node.nodeId() || replies.containsKey(nodeId))) {
+      provenPosition = best;
+      provenCommitIndex = requiredIndex;
+    }
   }
 
   private int findSnapshotSourceId() {
@@ -287,6 +315,7 @@ final class Recovery {
   private void discardReplies() {
     replies.clear();
     roundStartNanos = elapsedNanos;
+    requiredIndex = driver.getMinStateIndex();
     nonce = node.loop().getRandom().nextLong();
   }
 }

@@ -153,6 +153,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   void handleMessage(int peerId, PeerMessage message) {
     if (message instanceof TransferRequest request) {
       if (recovery != null || consensus != null) {
+        if (request instanceof PeerMessage.Probe probe) {
+          adoptCommitIndex(probe);
+        }
         source.handleRequest(peerId, request, getLeadership() != null);
       } else {
         node.transport()
@@ -272,6 +275,14 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   public void onTransferRequired(int leaderId) {
     leaveConsensus();
     startRecovery(List.of(leaderId), false);
+  }
+
+  private void adoptCommitIndex(PeerMessage.Probe probe) {
+    long index = Math.min(probe.commitIndex(), probe.best().index());
+    if (index > log.getCommitIndex() && getLeadership() == null && log.contains(probe.best())) {
+      log.advanceCommitIndex(index);
+      driver.applyCommitted();
+    }
   }
 
   private Role getRole() {

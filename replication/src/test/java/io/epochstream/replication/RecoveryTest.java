@@ -180,6 +180,28 @@ class RecoveryTest {
     assertThat(cluster.getChecker(0).installedSnapshotCount).isEqualTo(1);
   }
 
+  /** Only node 2 has the log, and its restart has reset its commit index. */
+  @Test
+  void minimumIndexTellsTheOnlySourceWhatHasCommitted() {
+    TestCluster cluster = new TestCluster(10, 3, 1).start();
+    cluster.runMillis(200);
+    long committedIndex = cluster.getNode(2).getStatus(0).commitIndex();
+    cluster.proposing = false;
+    cluster.runMillis(20);
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.getNode(2).durableStates.clear();
+    cluster.restartNode(2);
+    assertThat(cluster.getNode(2).getStatus(0).commitIndex()).isLessThan(committedIndex);
+    for (int nodeId : List.of(1, 3)) {
+      cluster.getNode(nodeId).eraseDisk();
+      cluster.restartNode(nodeId);
+      cluster.getNode(nodeId).stateMachines.get(0).minStateIndex = committedIndex;
+    }
+
+    cluster.proposing = true;
+    cluster.awaitProgress();
+  }
+
   @Test
   void refusesANodeOfAnotherCluster() {
     TestCluster cluster = new TestCluster(8, 3, 1).start();
