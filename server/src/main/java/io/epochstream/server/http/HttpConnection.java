@@ -287,7 +287,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   void shutDown() {
     closing = true;
     if (exchange != null) {
-      exchange.abort(new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down"));
+      exchange.abort(IsolationGuard.STOPPING);
     }
     getContext().close();
   }

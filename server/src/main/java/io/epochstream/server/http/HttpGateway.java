@@ -112,6 +112,15 @@ public final class HttpGateway {
         new RequestDecoder(settings, connection), new HttpResponseEncoder(), connection);
   }
 
+  /** Refuses new tails and gradually ends the others, then runs {@code callback}. */
+  public void drainTails(Runnable callback) {
+    isolationGuard.drainTails(callback);
+  }
+
+  public boolean isDraining() {
+    return isolationGuard.isDraining();
+  }
+
   /** Ends all tails and closes all connections, so that readers move to another node. */
   public void close() {
     closed = true;

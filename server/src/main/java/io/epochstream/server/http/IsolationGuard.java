@@ -10,9 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Sends the readers of one loop to other nodes while this node is isolated. New tails are refused
- * at once. Established ones end gradually, so that a short interruption ends none and the other
- * nodes get no burst of connections.
+ * Sends the readers of one loop to other nodes while this node is isolated or stopping. New tails
+ * are refused at once. Established ones end gradually, so that a short interruption ends none and
+ * the other nodes get no burst of connections.
  */
 final class IsolationGuard {
   private static final Response.Refused ISOLATED =
@@ -30,11 +30,20 @@ final class IsolationGuard {
 
   private static final int LAST_POLL_COUNT = 80;
 
+  static final Response.Refused STOPPING =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down");
+
+  /** A peer whose JVM has just started accepts this many per poll without delaying its readers. */
+  private static final int MIN_DRAINED_TAILS_PER_POLL = 20;
+
+  private static final int MAX_DRAIN_POLL_COUNT = 160;
+
   private final EventLoop loop;
   private final Map<HttpExchange, Long> startNanosByTail = new LinkedHashMap<>();
   private BooleanSupplier isolationCheck = () -> false;
   private boolean pollScheduled;
   private int isolatedPollCount;
+  private boolean draining;
 
   IsolationGuard(EventLoop loop) {
     this.loop = loop;
@@ -46,12 +55,39 @@ final class IsolationGuard {
 
   /** Tracks {@code tail} until it finishes, or throws a {@link RefusalException}. */
   void admitTail(HttpExchange tail) {
+    if (draining) {
+      throw new RefusalException(STOPPING);
+    }
     if (isolationCheck.getAsBoolean()) {
       throw new RefusalException(ISOLATED);
     }
     startNanosByTail.put(tail, loop.nanoTime());
     tail.cancelOnFinish(() -> startNanosByTail.remove(tail));
     schedulePoll();
+  }
+
+  /** Ends all tails within 8 s, then runs {@code callback}. */
+  void drainTails(Runnable callback) {
+    draining = true;
+    endOldestTails(
+        Math.max(MIN_DRAINED_TAILS_PER_POLL, startNanosByTail.size() / MAX_DRAIN_POLL_COUNT + 1),
+        callback);
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  private void endOldestTails(int countPerPoll, Runnable callback) {
+    for (HttpExchange tail : startNanosByTail.keySet().stream().limit(countPerPoll).toList()) {
+      startNanosByTail.remove(tail);
+      tail.runHandler(() -> tail.abort(STOPPING));
+    }
+    if (startNanosByTail.isEmpty()) {
+      callback.run();
+    } else {
+      loop.schedule(POLL_INTERVAL_NANOS, () -> endOldestTails(countPerPoll, callback));
+    }
   }
 
   private void schedulePoll() {

@@ -39,6 +39,7 @@ final class IoWorker implements AutoCloseable {
           .withSubscriptionTimeout(Duration.ofSeconds(5));
 
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
+  private static final long DRAIN_TIMEOUT_SECONDS = 9;
 
   private final NettyEventLoop loop;
   private final NodeSecurity security;
@@ -114,6 +115,13 @@ final class IoWorker implements AutoCloseable {
                 socket, "503 Service Unavailable", "the node has reached --max-connections");
           }
         });
+  }
+
+  /** Moves the readers to other nodes, while this one still serves. */
+  CompletableFuture<Boolean> drainTails() {
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    loop.execute(() -> gateway.drainTails(() -> drained.complete(true)));
+    return drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override

@@ -55,7 +55,10 @@ final class NodeEndpoints {
         gateway,
         "/readyz",
         node::isReady,
-        (exchange, ready) -> exchange.sendJson(ready ? 200 : 503, Map.of("ready", ready)));
+        (exchange, recovered) -> {
+          boolean ready = recovered && !gateway.isDraining();
+          exchange.sendJson(ready ? 200 : 503, Map.of("ready", ready));
+        });
     addRoute(
         gateway,
         "/v1/node",

@@ -48,6 +48,7 @@ public final class NodeServer implements AutoCloseable {
   private final ServerOptions options;
   private final RuntimeDecorator decorator;
   private final Consumer<Throwable> failureHandler;
+  private final List<IoWorker> workers = new ArrayList<>();
   private @Nullable Node node;
   private @Nullable NettyEventLoop runningShardLoop;
 
@@ -153,7 +154,6 @@ public final class NodeServer implements AutoCloseable {
                 options.streams.createLimits().maxRequestBytes(),
                 Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
 
-    List<IoWorker> workers = new ArrayList<>();
     for (int i = 0; i < options.ioThreadCount; i++) {
       IoWorker worker =
           new IoWorker(
@@ -199,10 +199,11 @@ public final class NodeServer implements AutoCloseable {
         && CompletableFuture.supplyAsync(requireNonNull(node)::isReady, runningShardLoop).join();
   }
 
-  /** Hands over leadership, ends the tails, writes a checkpoint and releases all resources. */
+  /** Ends the tails, hands over leadership, writes a checkpoint and releases all resources. */
   @Override
   public synchronized void close() {
     if (runningShardLoop != null) {
+      workers.stream().map(IoWorker::drainTails).toList().forEach(CompletableFuture::join);
       CompletableFuture<Boolean> stopped = new CompletableFuture<>();
       runningShardLoop.execute(() -> requireNonNull(node).shutDown(() -> stopped.complete(true)));
       runningShardLoop = null;

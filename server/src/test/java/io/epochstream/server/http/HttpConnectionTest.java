@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -229,6 +231,28 @@ class HttpConnectionTest {
     for (int i = 0; i < count; i++) {
       cluster.advanceTime(Duration.ofMillis(50));
     }
+  }
+
+  @Test
+  void drainEndsTailsAtALimitedRateAndRefusesNewOnes() {
+    String request = "GET /v1/events?stream=s HTTP/1.1\r\n\r\n";
+    List<EmbeddedChannel> readers = Stream.generate(EmbeddedChannel::new).limit(50).toList();
+    for (EmbeddedChannel reader : readers) {
+      gateway.installHandlers(reader.pipeline());
+      reader.writeInbound(Unpooled.copiedBuffer(request, UTF_8));
+    }
+    AtomicBoolean drained = new AtomicBoolean();
+
+    gateway.drainTails(() -> drained.set(true));
+    assertThat(sendText(request)).startsWith("HTTP/1.1 503");
+    for (int expectedCount : List.of(20, 40, 50)) {
+      assertThat(readers)
+          .filteredOn(reader -> !reader.outboundMessages().isEmpty())
+          .hasSize(expectedCount);
+      assertThat(drained.get()).isEqualTo(expectedCount == 50);
+      advancePolls(1);
+    }
+    readers.forEach(EmbeddedChannel::finishAndReleaseAll);
   }
 
   @Test
