@@ -45,6 +45,10 @@ In `OverloadTest` the leader's loops wait up to 400 ms for the CPU. Without the 
 Those runs also had the event loops poll their sockets and timers every 2 ms, which was not measured by itself. A cluster that ran in the
 idle scheduling class on a saturated machine, with latencies of seconds, still replaced a node's leaders twice in seven minutes.
 
+The watchdog had a side effect. It hid the first second of a 2 s stall, so the peers took the second one for a scheduling
+delay, and lengthened their timeout. A pause soon afterwards then missed the 250 ms limit of `FailoverTest`, which had been
+given 30 s to settle in between. Since `72b676e` the detector adds up the whole stall, and the test has no settling time.
+
 ## Measured on real processes
 
 Three nodes and six shards on that shared machine, with ten HTTP writers that append through a surviving

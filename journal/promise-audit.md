@@ -127,3 +127,29 @@ at `9e4fc15` (seeds 2 and 3) and `8c882a3` (seed 6). The two other memory tests 
 The machine was oversubscribed, so the audit checks no deadline under faults: not the 500 ms target, nor the times of
 isolation and of the watchdog. A pause stops the watchdog too, so only simulated tests block the shard loop alone. Tokens
 were tested without faults, and TLS not at all. A kill drops the log's unsynced writes, but not the record store's.
+
+## After the second audit
+
+`72b676e` and `29f716a` restored the tests that it had found looser.
+
+| Change | Now |
+| --- | --- |
+| `4b47eda` | The load runs on every budget again; see [the simulation](simulation.md#coverage) |
+| `0fb4124` | The 2 ms test is back, with its original options. A client at its connection limit, which that test never covered, gets 2 ms for a killed relay and 280 ms for a silent one |
+| `f41c25d`, `23ec1ca` | Exact shard counts again, at each of the planner's 135 sizes |
+| `b5706db` | Exactly 9 entries: a window of 8, and one for all other commands |
+| `FailoverTest`'s settling time | Removed, after a fix to [the failure detector](failure-detection.md) |
+| `ReplicaAudit`'s copy of the log | It reads the node's own log again, and opens it once |
+
+**The record store's fsync.** The gap was larger than reported. With the segment fsync removed, none of 300 seeds reported
+a violation. `PowerLossTest` now scripts the loss, which appears as a corrupt segment and not as a wrong answer. Test nodes
+now also lose unsynced segment writes on a kill. RocksDB runs without its log, so a kill already lost its memtables.
+
+**The watchdog.** `WatchdogTest` blocks only the shard loop of a node process. Five stalls of 700 ms caused no election,
+and a lasting one did within 1.5 s.
+
+**Batch order** stays as it is, because it gives no reader a wrong order. Overload refuses opens and records, and outcomes
+only at a far higher limit. If a later attempt of the same producer overtakes an `open`, the earlier one is `FENCED`, as it
+would be a moment later unless it were prepared. If it overtakes a `commit`, its `prepare` is `IN_DOUBT`. Attempts of
+different producers are ordered only once one has completed in its engine, which needs the reply to its `prepare`, so the
+other's `open` is in a later request and lists it. Waiting between attempts would cost one replication round for each.

@@ -93,7 +93,12 @@ Line coverage of 400 seeds showed that no attempt ever timed out, no tombstone w
 paced group commits. Some seeds now draw short deadlines, 40 KB records or 24 workflows. The first version gave large
 records to any seed, and two of 400 missed the progress deadline: their nodes had a memory budget of 11 and 18 KB, took one
 record per store write, and were still committing steadily at the deadline. Seed 400174 at `b52297e` did the same with 24
-workflows on 8 KB. Both loads now need a budget of 1 MB; the deadline is unchanged.
+workflows on 8 KB. Both loads then needed a budget of 1 MB.
+
+`72b676e` returned the 24 workflows to all budgets. With that load forced on every budget below 30 KB, 3 of 300 seeds missed
+the 15 s deadline, at 4.7 to 7.7 KB. Such a budget admits about ten requests per round trip of 20 to 40 ms. They completed
+27 to 47 attempts per second throughout, against 120 offered, so admission did what it was configured to do. Below 24 KiB
+that load may now take up to 60 s, if each 15 s completes at least 150 attempts. Every other seed keeps the deadline.
 
 ## Cost
 
@@ -102,10 +107,25 @@ timeouts. In a run of 600 seeds the JIT compiler takes 44% of the CPU, so one lo
 
 ## Findings of 100,000 seeds
 
-Seeds 1 to 100,000 took 1,504 s on 12 threads of a busy machine, with the node and client code of commit `1fd07e5`. Three failed, and the first two are open.
+Seeds 1 to 100,000 took 1,504 s on 12 threads of a busy machine, with the node and client code of commit `1fd07e5`. Three failed.
 
 | Seed | Finding |
 | --- | --- |
-| 35028 | A deleted plain stream existed again, empty. Its create request had been resent during a partition, and the first copy must have arrived after the delete. Unlike `open`, a create has no start time for the tombstone to refuse |
-| 43519 | The final check waited for a descriptor version that a power loss had erased on every node. The replicas matched their plan, so the check is at fault |
-| 78858 | Two shards never recovered after several restores from old copies. The best log was on a node whose store was older than its log, so it could serve no snapshot, and a lagging replica never tried another source. Fixed: it now first copies what a node with state has |
+| 35028 | A deleted plain stream existed again, empty. Its create request had been resent during a partition, and the first copy must have arrived after the delete. Fixed for [all plain commands](delayed-copies.md) |
+| 43519 | The check was wrong. A leader published a descriptor with a learner, and lost its disk 3 ms later. The group then had the members of the previous descriptor again, so nobody published another, while the check waited for the erased one. Since `72b676e` it compares the members in the maps with those of every running replica |
+| 78858 | Two shards never recovered after several restores from old copies. The best log was on a node whose store was older than its log, so it could serve no snapshot, and a lagging replica never tried another source. Fixed: it now first copies what a node with state has. The first directed test passed without the fix, because healing its partition delivered the missing entries; the one in `RecoveryTest` times out |
+
+## A split that only a lost disk knew to be committed
+
+In seed 1016165 at `127bd83`, a shard of five voters never got a leader. Three replicas were empty, and their descriptor
+required a state after a split. The other two had the log, but a commit index of 8 of 12, below the split. The empty
+replicas waited for them to apply it, and they needed the empty ones to elect a leader.
+
+| Option | Result |
+| --- | --- |
+| Install the state from before the split | Not built: its range overlaps the child's replica in the same store |
+| Any replica treats the descriptor's index as committed | Not built: a deposed leader can have another entry there |
+| The recovering replica announces the index with the best log's last position, after all members have answered | Chosen, in `0c71910` |
+
+With that change enabled only 7 s into a recovery, so that the faults stay the same, the seed elects a leader at 12.2 s and
+passes. The script in `RecoveryTest` times out without it.
