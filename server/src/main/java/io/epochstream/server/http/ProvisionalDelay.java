@@ -7,10 +7,10 @@ final class ProvisionalDelay {
 
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** At one write per event, these rates take about 1% and 5% of a core. */
+  /** At one write per event, these rates take about 1% and 15% of a core. */
   private static final double MIN_DELAYED_EVENTS_PER_SECOND = 500;
 
-  private static final double FULLY_DELAYED_EVENTS_PER_SECOND = 3_000;
+  private static final double FULLY_DELAYED_EVENTS_PER_SECOND = 10_000;
 
   private final long maxDelayNanos;
   private long windowStartNanos;
@@ -28,8 +28,9 @@ final class ProvisionalDelay {
    *
    * @param gapNanos the time since its connection's previous one. After a long gap no second event
    *     is likely to join it, and a delay would save nothing.
+   * @param held whether the previous event is still unsent
    */
-  long computeDelayNanos(long nowNanos, long gapNanos) {
+  long computeDelayNanos(long nowNanos, long gapNanos, boolean held) {
 
     windowEventCount++;
     long elapsedNanos = nowNanos - windowStartNanos;
@@ -41,6 +42,11 @@ final class ProvisionalDelay {
       windowStartNanos = nowNanos;
       windowEventCount = 0;
     }
-    return gapNanos < 2 * delayNanos ? delayNanos : 0;
+    if (!held) {
+      return gapNanos < delayNanos * 3 / 2 ? delayNanos : 0;
+    }
+    // The earlier event's deadline still applies, and leaves time for a third event only after a
+    // short gap.
+    return gapNanos < delayNanos / 2 ? delayNanos : 0;
   }
 }

@@ -109,7 +109,8 @@ final class SseWriter extends FlushTarget {
   void requestCoalescedFlush(FlushPriority priority) {
     long nowNanos = loop.nanoTime();
     long delayNanos =
-        shared.provisionalDelay.computeDelayNanos(nowNanos, nowNanos - lastProvisionalNanos);
+        shared.provisionalDelay.computeDelayNanos(
+            nowNanos, nowNanos - lastProvisionalNanos, lastProvisionalNanos - lastFlushNanos > 0);
     lastProvisionalNanos = nowNanos;
     if (delayNanos == 0 || output.getSizeBytes() >= SseContext.MAX_WRITE_BYTES) {
       requestFlush(priority);

@@ -16,6 +16,11 @@ final class BatchingAdvisor {
   /** Half of the 50 ms within which an append should be acknowledged. */
   static final int MAX_LINGER_MS = 25;
 
+  /** Only a loop that frames keep very busy also spends the margin for slow acknowledgements. */
+  private static final int MAX_BUSY_LINGER_MS = 31;
+
+  private static final double BUSY_TARGET_FACTOR = 8;
+
   private static final int LINGER_STEP_MS = 3;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -78,11 +83,12 @@ final class BatchingAdvisor {
     if (elapsedNanos < WINDOW_NANOS) {
       return false;
     }
+    boolean busy = computeSteps(frameCount / BUSY_TARGET_FACTOR, elapsedNanos) > 0;
     long lingerMs =
         Longs.constrainToRange(
             advice.lingerMs() + LINGER_STEP_MS * computeSteps((double) frameCount, elapsedNanos),
             0,
-            MAX_LINGER_MS);
+            busy ? MAX_BUSY_LINGER_MS : MAX_LINGER_MS);
     responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
     int mergeWindowMs =
         mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);

@@ -222,7 +222,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     // Provisional records wait for a part of the linger, whatever the client's own requests accept.
     ServerMessageEncoder encoder =
         change instanceof StreamChange.Staged
-            ? output.getEncoder(FlushPriority.PROVISIONAL, group.advisor.getAdvice().lingerMs() / 2)
+            ? output.getEncoder(FlushPriority.PROVISIONAL, group.advisor.getAdvice().lingerMs() / 3)
             : output.getUrgentEncoder();
     encoder.writeChange(subscriptionId, change);
   }
