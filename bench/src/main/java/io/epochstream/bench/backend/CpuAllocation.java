@@ -2,10 +2,10 @@ package io.epochstream.bench.backend;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import io.epochstream.server.affinity.LinuxScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class CpuAllocation {
   public static final CpuAllocation UNLIMITED = new CpuAllocation(List.of(), 0, 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(CpuAllocation.class);
-  private static final String ALLOWED_CPUS_KEY = "Cpus_allowed_list:";
+
   private static final int IDLE_TICKS_COLUMN = 4;
   private static final long LOAD_SAMPLE_MS = 300;
 
@@ -48,7 +48,7 @@ public final class CpuAllocation {
       return UNLIMITED;
     }
     try {
-      List<Integer> cpus = readAllowedCpus();
+      List<Integer> cpus = LinuxScheduler.readAllowedCpus();
       if (new ProcessBuilder("taskset", "-c", cpus.get(0).toString(), "true").start().waitFor()
           != 0) {
         return UNLIMITED;
@@ -93,21 +93,6 @@ public final class CpuAllocation {
 
   private static List<String> createPrefix(List<Integer> cpus) {
     return cpus.isEmpty() ? List.of() : List.of("taskset", "-c", Joiner.on(',').join(cpus));
-  }
-
-  private static List<Integer> readAllowedCpus() throws IOException {
-    String line =
-        Files.readAllLines(Path.of("/proc/self/status")).stream()
-            .filter(text -> text.startsWith(ALLOWED_CPUS_KEY))
-            .findFirst()
-            .orElseThrow(() -> new IOException("/proc/self/status has no " + ALLOWED_CPUS_KEY));
-    List<Integer> cpus = new ArrayList<>();
-    for (String range :
-        Splitter.on(',').trimResults().split(line.substring(ALLOWED_CPUS_KEY.length()))) {
-      int[] bounds = Splitter.on('-').splitToStream(range).mapToInt(Integer::parseInt).toArray();
-      IntStream.rangeClosed(bounds[0], bounds[bounds.length - 1]).forEach(cpus::add);
-    }
-    return cpus;
   }
 
   private static Map<Integer, Long> readIdleTicks() throws IOException {

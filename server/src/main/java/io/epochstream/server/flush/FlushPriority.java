@@ -4,7 +4,7 @@ package io.epochstream.server.flush;
 public enum FlushPriority {
   /** Commits, withdrawals, end markers and responses that a caller waits for. */
   URGENT(128),
-  /** Acknowledgements of appends. */
+  /** Acknowledgements of appends. Also provisional records that have already been held. */
   ACKNOWLEDGEMENT(8),
   /** Provisional records. */
   PROVISIONAL(4),

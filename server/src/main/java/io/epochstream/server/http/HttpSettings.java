@@ -24,7 +24,7 @@ public record HttpSettings(
         Duration.ofSeconds(75),
         Duration.ofSeconds(4),
         Duration.ofSeconds(15),
-        Duration.ofMillis(45));
+        Duration.ofMillis(40));
   }
 
   /** Returns a size that fits the most streams with the longest names, fully percent-encoded. */

@@ -115,7 +115,10 @@ final class SseWriter extends FlushTarget {
     if (delayNanos == 0 || output.getSizeBytes() >= SseContext.MAX_WRITE_BYTES) {
       requestFlush(priority);
     } else {
-      shared.flushScheduler.scheduleFlushAt(this, priority, nowNanos + delayNanos);
+      shared.flushScheduler.scheduleFlushAt(
+          this,
+          priority == FlushPriority.PROVISIONAL ? FlushPriority.ACKNOWLEDGEMENT : priority,
+          nowNanos + delayNanos);
     }
   }
 

@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.server.affinity.CpuReservation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -52,8 +53,11 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeServer server =
-        NodeServer.start(resolveOptions(System.getenv()), decorator, ServerCommand::haltProcess);
+    ServerOptions options = resolveOptions(System.getenv());
+    NodeServer server = NodeServer.start(options, decorator, ServerCommand::haltProcess);
+    if (options.reservesCpus) {
+      CpuReservation.start();
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
     Thread.currentThread().join();
     return 0;

@@ -50,6 +50,12 @@ public final class ServerOptions {
   @Option(names = "--io-threads", description = "Event loops for client and HTTP connections.")
   int ioThreadCount = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
 
+  @Option(
+      names = "--reserve-cpus",
+      arity = "1",
+      description = "Whether a busy node sets its threads' CPU affinity and priority, on Linux.")
+  boolean reservesCpus = true;
+
   @Option(names = "--stream-memory-bytes", description = "Heap budget for active streams.")
   long streamMemoryBytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
 

@@ -17,7 +17,7 @@ final class BatchingAdvisor {
   static final int MAX_LINGER_MS = 25;
 
   /** Only a loop that frames keep very busy also spends the margin for slow acknowledgements. */
-  private static final int MAX_BUSY_LINGER_MS = 31;
+  private static final int MAX_BUSY_LINGER_MS = 30;
 
   private static final double BUSY_TARGET_FACTOR = 8;
 
