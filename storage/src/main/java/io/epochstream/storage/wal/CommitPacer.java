@@ -9,8 +9,8 @@ import java.util.List;
  *
  * <p>A <em>round</em> lets every group append what it has collected, and then syncs the log. Its
  * fsync, thread wake-ups and peer packets cost the same for one record as for a thousand, so a busy
- * log keeps a minimum interval between rounds. The interval grows with the cube root of the write
- * rate, and is zero on a nearly idle log. See journal/group-commit-pacing.md.
+ * log keeps a minimum interval between rounds. The interval grows with the write rate, and is zero
+ * on a nearly idle log. See journal/group-commit-pacing.md.
  */
 final class CommitPacer {
   static final long MAX_INTERVAL_NANOS = 5_000_000;
@@ -19,6 +19,12 @@ final class CommitPacer {
 
   /** The write rate at which the interval is one millisecond. */
   private static final double REFERENCE_BYTES_PER_SECOND = 2 << 20;
+
+  /** A commit waits for up to four rounds, which should take a quarter of its 25 ms. */
+  private static final double MAX_LOW_LATENCY_INTERVAL_MS = 1.6;
+
+  /** At high write rates CPU matters more, and each such rate adds one millisecond. */
+  private static final double BULK_BYTES_PER_SECOND = 24 << 20;
 
   private final EventLoop loop;
   private final Runnable commitAction;
@@ -82,11 +88,19 @@ final class CommitPacer {
     double bytesPerSecond = sampleBytes * 1e9 / elapsedNanos;
     sampleStartNanos = lastRoundNanos;
     sampleBytes = 0;
-    intervalNanos =
-        bytesPerSecond < MIN_PACED_BYTES_PER_SECOND
-            ? 0
-            : Math.min(
-                MAX_INTERVAL_NANOS,
-                (long) (1e6 * Math.cbrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND)));
+    intervalNanos = computeIntervalNanos(bytesPerSecond);
+  }
+
+  private static long computeIntervalNanos(double bytesPerSecond) {
+    if (bytesPerSecond < MIN_PACED_BYTES_PER_SECOND) {
+      return 0;
+    }
+    double intervalMs =
+        Math.max(
+            Math.min(
+                MAX_LOW_LATENCY_INTERVAL_MS,
+                Math.cbrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND)),
+            bytesPerSecond / BULK_BYTES_PER_SECOND);
+    return Math.min(MAX_INTERVAL_NANOS, (long) (1e6 * intervalMs));
   }
 }
