@@ -26,6 +26,9 @@ public final class TailCursor implements Cancellable {
   private static final int MAX_CONCURRENT_STAGED_READS = 8;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A shorter delivered prefix of a committed attempt is sent again, as committed records. */
+  private static final int MIN_RETAINED_RECORD_COUNT = 64;
+
   private final EventLoop loop;
   private final StreamFeed feed;
   private final TailListener listener;
@@ -49,6 +52,13 @@ public final class TailCursor implements Cancellable {
    * its predecessor's withdrawal, or follow its own committed copy.
    */
   private boolean outcomesDelivered;
+
+  /**
+   * The commit at {@link #position}, if only a prefix of its records was delivered. The remainder
+   * follows as provisional records, so that a reader that is slightly behind does not receive a
+   * long attempt twice.
+   */
+  private TailEvent.@Nullable Commit partialCommit;
 
   /** The size of the pages that were delivered since the cursor last had nothing to read. */
   private long deliveredBacklogBytes;
@@ -173,12 +183,15 @@ public final class TailCursor implements Cancellable {
   void onCommitted(AttemptKey key, TailEvent.Commit commit, TailEvent.@Nullable Records records) {
     boolean contiguous = acceptsLiveEvents() && position.offset() == commit.offset();
     if (contiguous && deliveredCounts.getCount(key) == commit.recordCount()) {
-      deliveredCounts.removeAttempt(key);
-      position = new TailPosition(position.incarnation(), commit.offset() + commit.recordCount());
-      deliver(commit);
+      deliverCommit(commit);
     } else if (contiguous && records != null) {
       deliverRecords(records);
     } else {
+      if (outcomesDelivered
+          && position.offset() == commit.offset()
+          && deliveredCounts.getCount(key) >= MIN_RETAINED_RECORD_COUNT) {
+        partialCommit = commit;
+      }
       outcomesDelivered = false;
     }
     if (!outcomesDelivered) {
@@ -221,17 +234,14 @@ public final class TailCursor implements Cancellable {
       }
       return;
     }
+    finishPartialCommit();
     if (position.offset() < feed.getNextOffset()) {
       if (position.offset() >= initialTailOffset) {
         reportCaughtUp();
       }
       readPage(
           new Query.Read(
-              feed.getStream(),
-              position.incarnation(),
-              position.offset(),
-              getPageBytes(),
-              isLive()));
+              feed.getStream(), position.incarnation(), getReadOffset(), getPageBytes(), isLive()));
     } else if (position.offset() == feed.getNextOffset()) {
       advanceAtTail();
     }
@@ -334,8 +344,12 @@ public final class TailCursor implements Cancellable {
       // The consumer may resume from the position, so it must not pass undelivered records.
       return;
     }
-    if (event instanceof TailEvent.Records records && records.offset() == position.offset()) {
-      deliverRecords(records);
+    if (event instanceof TailEvent.Records records && records.offset() == getReadOffset()) {
+      if (partialCommit == null) {
+        deliverRecords(records);
+      } else {
+        deliverRemainder(records);
+      }
     } else if (event instanceof TailEvent.Provisional staged
         && position.incarnation() == feed.getIncarnation()) {
       AttemptKey key = new AttemptKey(staged.producer(), staged.epoch());
@@ -364,7 +378,43 @@ public final class TailCursor implements Cancellable {
     }
   }
 
+  /** Returns the offset of the first committed record that was not delivered in any form. */
+  private long getReadOffset() {
+    return partialCommit == null
+        ? position.offset()
+        : position.offset()
+            + deliveredCounts.getCount(
+                new AttemptKey(partialCommit.producer(), partialCommit.epoch()));
+  }
+
+  private void deliverRemainder(TailEvent.Records event) {
+    deliverProvisional(
+        new AttemptKey(event.producer(), event.epoch()),
+        new TailEvent.Provisional(
+            event.stream(),
+            event.producer(),
+            event.epoch(),
+            event.offset() - position.offset(),
+            event.records()));
+    finishPartialCommit();
+  }
+
+  private void finishPartialCommit() {
+    TailEvent.Commit commit = partialCommit;
+    if (commit != null && !closed && getReadOffset() == commit.offset() + commit.recordCount()) {
+      deliverCommit(commit);
+    }
+  }
+
+  private void deliverCommit(TailEvent.Commit commit) {
+    partialCommit = null;
+    deliveredCounts.removeAttempt(new AttemptKey(commit.producer(), commit.epoch()));
+    position = new TailPosition(position.incarnation(), commit.offset() + commit.recordCount());
+    deliver(commit);
+  }
+
   private void deliverRecords(TailEvent.Records event) {
+    partialCommit = null;
     deliveredCounts.removeAttempt(new AttemptKey(event.producer(), event.epoch()));
     position =
         new TailPosition(position.incarnation(), event.offset() + event.records().getRecordCount());

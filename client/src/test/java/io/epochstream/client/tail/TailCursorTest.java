@@ -8,6 +8,8 @@ import io.epochstream.protocol.Query;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TailCursorTest {
   private static final Epoch COMMITTED_EPOCH = new Epoch(0, 0, 0);
@@ -65,6 +67,28 @@ class TailCursorTest {
           .containsExactly(128, 128, 128, 256, 256, 256);
     }
     assertThat(reader.provisional).isEqualTo(stream.visible);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 7})
+  void commitOfALongAttemptDeliversOnlyTheMissedRecords(int missedCount) {
+    stream.stageRecords(OPEN_EPOCH, 100);
+    CheckingReader reader = openReader(TailPosition.START);
+    reader.cursor.pause();
+    stream.stageRecords(OPEN_EPOCH, missedCount);
+    stream.commitAttempt(OPEN_EPOCH);
+    Epoch nextEpoch = new Epoch(9, 1, 1);
+    stream.stageRecords(nextEpoch, 1);
+    stream.commitAttempt(nextEpoch);
+    stream.runUntilIdle();
+    reader.cursor.resume();
+    stream.runUntilIdle();
+
+    assertThat(reader.events.subList(0, missedCount))
+        .allMatch(TailEvent.Provisional.class::isInstance);
+    assertThat(reader.events.subList(missedCount, reader.events.size()))
+        .hasExactlyElementsOfTypes(TailEvent.Commit.class, TailEvent.Records.class);
+    assertThat(reader.cursor.getPosition().offset()).isEqualTo(stream.committed.size());
   }
 
   @Test
