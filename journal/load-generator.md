@@ -51,12 +51,47 @@ My first guess was 10,000 appends/s per thread. At 7,500 each thread was 62% bus
 taken 200,000 page faults. The profile is flat, with no Java method above 6%. With one record per packet an append costs
 about 80 µs here, including its deliveries. The two changes were made together, so their separate gains are unknown.
 
-At that cost scale 0.5 needs about 16 generator cores. It has not been shown: at scale 0.12 on the saturated host the lag
+At that cost scale 0.5 needs about 16 generator cores. At scale 0.12 on the saturated host the lag
 was 121 ms, and the six-core cluster was overloaded too.
+
+### What still made runs invalid
+
+I suspected collector pauses, but no safepoint in a measured period reached 1 ms. Each thread's run-queue time from
+`/proc/PID/task/TID/schedstat` and the steal column of `/proc/stat` showed the causes.
+
+A partition was runnable without a CPU for a tenth of the time. It sleeps between polls, a collector or compiler thread
+then takes its CPU, and the kernel's tick is 4 ms. The rows are single runs of `ingest.toml` on four CPUs of a shared
+machine, with the lag p99 of each 5 s window. The first had four threads at 250,000 appends/s and a profiler, and the others three at 225,000.
+
+| Generator | Cores waiting for a CPU | Steal | Lag p99, ms |
+| --- | --- | --- | --- |
+| As before | 0.3-0.4 | Not recorded | 17, 51, 38, 29 |
+| Each partition pinned to a CPU, all other threads to the fourth | 0.01 | 4-10% | 11, 26, 11, 18 |
+| The same with generational Shenandoah and huge pages | 0.01 | 4-10% | 7, 12, 10 |
+| Parallel collector with a 24 MB young generation | 0.02 | 0 | 8, 10, 11 |
+| **Collector and compiler threads in the idle scheduling class** | 0.02 | 1% | 3.1, 4.4, 3.8 |
+
+Pinning probably lost only to steal. But Kafka's client threads would inherit a partition's single CPU, and two benchmarks on one
+machine would pick the same CPUs. The parallel collector saved a fifth of the CPU, and paused for 7 ms every 70 ms. These variants were
+applied from outside the program, so they have no commits. The idle class (`61481b4`) has a cost: with eight partitions on four CPUs, runs stalled for 1 to 3 s,
+probably at a safepoint behind a starved collector thread. It now applies only with a CPU per partition.
+
+Steal cannot be fixed in the guest. Within one run of 35,000 appends/s, the lag was 1.0 ms without steal, 7.6 ms at 3% and 13 ms at 18%.
+
+The remaining causes were long tasks. Netty served all ready sockets before any timer, which is 5,000 reads for one popular event, and a
+`reader_disconnect` event closed all sockets in one task. With a bound on each poll, 10,000 readers of one stream gave a lag of 3.7 ms.
+Early promotion of long-lived objects, and a timeout check that skips new requests, came from a profile and were not timed alone.
+
+One run each on an idle 32-core machine, with 18 threads on 18 CPUs and six nodes on 12 others, which missed their latency limits:
+
+| Load | Appends/s | Generator cores | µs per append | Lag p99 |
+| --- | --- | --- | --- | --- |
+| `ingest.toml --rate 1200000`, plus the backlog of the warm-up | 1,346,000 | 11.8 | 8.8 | 2.5 ms |
+| Saltgrove 0.5 with 75,000 readers, but 300,000 streams instead of 1.5 million | 180,000 | 10.1 | 56 | 1.2 ms |
 
 ## CPU per append
 
-The aim was 4 µs per append of `ingest.toml`, including the client library. **It is 11.5 µs**, measured at 400,000
+The aim was 4 µs per append of `ingest.toml`, including the client library. **It is 8.8 µs** at 1.3 million appends/s. It was 11.5 µs at 400,000
 appends/s on an otherwise idle 32-core machine at `d86d5bf`, with six threads and a lag p99 of 4.8 ms. About 60% is the
 client library with its socket calls, 20% the engine and the checker, and 8% the collector. No Java method is above 5%.
 

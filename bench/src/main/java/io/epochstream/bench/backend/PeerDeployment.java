@@ -145,7 +145,11 @@ public final class PeerDeployment implements Deployment {
   @Override
   public void close() {
     killServers();
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException e) {
+      // The JVM is shutting down, and the caller is another hook.
+    }
   }
 
   private void killServers() {

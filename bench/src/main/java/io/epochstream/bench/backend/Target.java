@@ -39,6 +39,11 @@ public interface Target {
             });
   }
 
+  /** Returns enough running preload steps to fill batches, and too few to overload a server. */
+  default int getPreloadStepsPerServer() {
+    return 1024;
+  }
+
   /** Returns the additions to the class path of the generator processes. */
   default List<Path> getClientJars() {
     return List.of();

@@ -74,10 +74,14 @@ public final class GeneratorMain {
     }
   }
 
-  /** Waits for half of the warm-up, because uncompiled partitions would starve the compiler. */
+  /**
+   * Waits for half of the warm-up, because uncompiled partitions would starve the compiler. So
+   * would more partitions than CPUs, and a starved collector thread delays safepoints.
+   */
   private static void schedulePriorityChange(GeneratorPlan plan, long warmupStartNanos) {
     double warmupSeconds = plan.workload().warmupSeconds();
-    if (warmupSeconds >= MIN_COMPILING_WARMUP_SECONDS) {
+    if (warmupSeconds >= MIN_COMPILING_WARMUP_SECONDS
+        && plan.partitionIndexes().size() <= Runtime.getRuntime().availableProcessors()) {
       long delayNanos =
           warmupStartNanos + Timeline.secondsToNanos(warmupSeconds / 2) - System.nanoTime();
       CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS)

@@ -40,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  * nothing. Every call, also of the constructor, is on the partition's event loop.
  */
 final class Partition implements EngineListener {
-  /** Enough to fill batches, and too few to make a server refuse attempts as overload. */
-  private static final int PRELOAD_STEPS_PER_SERVER = 1024;
 
   /**
    * A wake-up costs more than the append that it serves, so a busy loop polls at this interval. The
@@ -109,7 +107,7 @@ final class Partition implements EngineListener {
             this::addReaderViolation);
     readers = new Readers(workload, id, plan.urls(), producers, context, random.split());
     producers.preloadStreams(
-        Math.max(1, PRELOAD_STEPS_PER_SERVER * plan.urls().size() / partitionCount));
+        Math.max(1, target.getPreloadStepsPerServer() * plan.urls().size() / partitionCount));
   }
 
   private static EngineOptions createEngineOptions(Workload workload, PartitionId id, long seed) {

@@ -54,6 +54,10 @@ final class KafkaClients {
           "max.in.flight.requests.per.connection",
           1);
 
+  /** For one producer that serves all partitions of the transactional target. */
+  private static final Map<String, Object> PRELOAD_PRODUCER_SETTINGS =
+      Map.of("linger.ms", 200, "batch.size", 64 << 10, "max.in.flight.requests.per.connection", 1);
+
   private final Map<String, Object> commonSettings;
   private final int partitionCount;
   private final Map<ByteBuffer, KafkaStream> streamsByKey = new ConcurrentHashMap<>();
@@ -86,7 +90,7 @@ final class KafkaClients {
       transactionalProducers =
           new TransactionalProducers(executor, this::createTransactionalProducer);
       partitionProducers.addAll(
-          Collections.nCopies(partitionCount, createSharedProducer(Map.of())));
+          Collections.nCopies(partitionCount, createSharedProducer(PRELOAD_PRODUCER_SETTINGS)));
     } else {
       transactionalProducers = null;
       for (int partition = 0; partition < partitionCount; partition++) {

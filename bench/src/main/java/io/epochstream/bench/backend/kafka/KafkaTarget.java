@@ -71,6 +71,12 @@ public abstract class KafkaTarget implements Target {
                 .formatted(KafkaBrokers.getLibraryDirectory()));
   }
 
+  /** A broker syncs each partition's batch separately. */
+  @Override
+  public int getPreloadStepsPerServer() {
+    return 16_384;
+  }
+
   @Override
   public List<Path> getClientJars() {
     return KafkaBrokers.findClientJar().stream().toList();
