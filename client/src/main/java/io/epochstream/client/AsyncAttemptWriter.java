@@ -9,7 +9,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,7 +41,10 @@ public final class AsyncAttemptWriter {
   private final Consumer<Response> appendCallback = this::onAppendResponse;
 
   /** The end sequence, then the buffer cost, of each unacknowledged append. */
-  private final LongArrayFIFOQueue pendingAppends = new LongArrayFIFOQueue();
+  private final LongArrayList pendingAppends = new LongArrayList();
+
+  /** The number of leading elements of {@link #pendingAppends} that are acknowledged. */
+  private int releasedCount;
 
   private long nextSequence;
   private int inDoubtRetryCount;
@@ -107,8 +110,8 @@ public final class AsyncAttemptWriter {
     }
     client.send(new Command.Append(id, nextSequence, records), appendCallback);
     nextSequence += records.getRecordCount();
-    pendingAppends.enqueue(nextSequence);
-    pendingAppends.enqueue(costBytes);
+    pendingAppends.add(nextSequence);
+    pendingAppends.add(costBytes);
     return true;
   }
 
@@ -226,9 +229,14 @@ public final class AsyncAttemptWriter {
 
   private void releaseBuffer(long endSequence) {
     long releasedBytes = 0;
-    while (!pendingAppends.isEmpty() && pendingAppends.firstLong() <= endSequence) {
-      pendingAppends.dequeueLong();
-      releasedBytes += pendingAppends.dequeueLong();
+    while (releasedCount < pendingAppends.size()
+        && pendingAppends.getLong(releasedCount) <= endSequence) {
+      releasedBytes += pendingAppends.getLong(releasedCount + 1);
+      releasedCount += 2;
+    }
+    if (2 * releasedCount >= pendingAppends.size()) {
+      pendingAppends.removeElements(0, releasedCount);
+      releasedCount = 0;
     }
     client.getBudget().releaseBytes(releasedBytes);
   }

@@ -242,8 +242,9 @@ final class AttemptWrites {
     }
     // An unprepared attempt is the highest of its task, so all the others are prepared.
     int maxPrepared = shard.getSettings().limits().maxPreparedAttemptsPerTask();
-    if (producer.selectAttempts(other -> other.getEpoch().isSameTask(id.epoch())).size()
-        > maxPrepared) {
+    if (producer.attempts.length > maxPrepared
+        && producer.selectAttempts(other -> other.getEpoch().isSameTask(id.epoch())).size()
+            > maxPrepared) {
       return Refusals.refuseLimit(id, maxPrepared, "prepared attempts per task");
     }
 

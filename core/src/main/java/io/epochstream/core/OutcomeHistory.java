@@ -8,7 +8,9 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * The last {@link Outcome#HISTORY_LENGTH} outcomes of a producer, as a byte array that is the same
@@ -23,6 +25,8 @@ final class OutcomeHistory {
   static final byte[] EMPTY = {};
 
   private static final int HEADER_BYTES = 3 * Long.BYTES;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private OutcomeHistory() {}
 
@@ -33,10 +37,10 @@ final class OutcomeHistory {
   static byte[] addOutcome(byte[] history, Outcome outcome) {
     Epoch epoch = outcome.epoch();
     boolean isFirst = history.length == 0;
-    ByteBuffer header = ByteBuffer.wrap(history);
-    long previousRun = isFirst ? epoch.run() : header.getLong();
-    long previousTask = isFirst ? epoch.task() : header.getLong();
-    long previousOffset = isFirst ? outcome.offset() : header.getLong();
+
+    long previousRun = isFirst ? epoch.run() : readHeaderField(history, 0);
+    long previousTask = isFirst ? epoch.task() : readHeaderField(history, 1);
+    long previousOffset = isFirst ? outcome.offset() : readHeaderField(history, 2);
     long offset = outcome.isCommitted() ? outcome.offset() : previousOffset;
 
     ByteBuf output = ScratchBuffer.acquire();
@@ -60,6 +64,10 @@ final class OutcomeHistory {
         output.readableBytes() == history.length ? history : new byte[output.readableBytes()];
     output.readBytes(next);
     return next;
+  }
+
+  private static long readHeaderField(byte[] history, int index) {
+    return (long) LONG_VIEW.get(history, index * Long.BYTES);
   }
 
   /** Returns the outcomes in {@code history}, oldest first. */

@@ -6,6 +6,7 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.PlainProducer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -129,11 +130,14 @@ public final class ProducerState {
     return version > 0;
   }
 
-  /** Returns the matching attempts in a new list, so that the caller can withdraw them. */
+  /** Returns a read-only copy of the matching attempts, so that the caller can withdraw them. */
   List<Attempt> selectAttempts(Predicate<Attempt> filter) {
-    List<Attempt> selected = new ArrayList<>();
+    List<Attempt> selected = Collections.emptyList();
     for (Attempt attempt : attempts) {
       if (filter.test(attempt)) {
+        if (selected.isEmpty()) {
+          selected = new ArrayList<>();
+        }
         selected.add(attempt);
       }
     }

@@ -204,7 +204,7 @@ final class ProducerTable {
   /** Returns the first {@code limit} prepared elements of {@link #listAttempts}. */
   List<Attempt> listPreparedAttempts(int limit) {
     List<Attempt> attempts =
-        owner == null ? new ArrayList<>() : owner.selectAttempts(Attempt::isPrepared);
+        new ArrayList<>(owner == null ? List.of() : owner.selectAttempts(Attempt::isPrepared));
     Iterables.addAll(attempts, Iterables.limit(preparedAttempts.values(), limit));
     ProducerTable base = findBase();
     if (base != null && !base.preparedAttempts.isEmpty()) {

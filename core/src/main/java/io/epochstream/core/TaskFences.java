@@ -10,6 +10,7 @@ import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -66,7 +67,10 @@ final class TaskFences {
     int ownIndex = findEntry(run, epoch.task());
     int higherIndex = ownIndex < 0 ? ~ownIndex : ownIndex + ENTRY_LONGS;
     var next = new LongArrayList((concurrentTasks.size() + 1) * ENTRY_LONGS);
-    for (long task : ImmutableSortedSet.copyOf(concurrentTasks)) {
+    for (long task :
+        concurrentTasks.isEmpty()
+            ? Collections.<Long>emptySet()
+            : ImmutableSortedSet.copyOf(concurrentTasks)) {
       int index = findEntry(run, task);
       if (index >= 0) {
         addEntry(next, run, task, entries[index + MIN_ATTEMPT]);

@@ -108,6 +108,25 @@ public final class Fields {
     return length == 0 ? "" : input.readString(length, UTF_8);
   }
 
+  /**
+   * Like {@link #readString(ByteBuf)}, but allocates nothing if the result is {@code usualAscii}.
+   */
+  public static String readString(ByteBuf input, String usualAscii) {
+    int start = input.readerIndex();
+    int length = readLength(input);
+    int matchCount = 0;
+    while (length == usualAscii.length()
+        && matchCount < length
+        && input.getByte(input.readerIndex() + matchCount) == usualAscii.charAt(matchCount)) {
+      matchCount++;
+    }
+    if (length != usualAscii.length() || matchCount < length) {
+      return readString(input.readerIndex(start));
+    }
+    input.skipBytes(length);
+    return usualAscii;
+  }
+
   public static void writeEpoch(ByteBuf output, Epoch epoch) {
     writeVarLong(output, epoch.run());
     writeVarLong(output, epoch.task());

@@ -19,6 +19,7 @@ import static io.epochstream.protocol.wire.ValueCodec.writeScanCursor;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Query;
@@ -167,7 +168,7 @@ public final class RequestCodec {
               readVarLong(input),
               readList(input, Fields::readVarLong),
               readVarLong(input),
-              readString(input),
+              readString(input, ContentKind.DEFAULT_CONTENT_TYPE),
               readString(input));
       case PREPARE ->
           new Command.Prepare(

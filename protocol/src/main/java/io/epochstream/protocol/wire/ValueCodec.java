@@ -70,7 +70,11 @@ public final class ValueCodec {
   }
 
   public static AttemptId readAttemptId(ByteBuf input) {
-    return new AttemptId(readString(input), readString(input), readEpoch(input), readString(input));
+    return new AttemptId(
+        readString(input),
+        readString(input, AttemptId.DEFAULT_PRODUCER),
+        readEpoch(input),
+        readString(input));
   }
 
   static void writeAttemptInfo(ByteBuf output, AttemptInfo attempt) {

@@ -60,6 +60,10 @@ final class IoWorker implements AutoCloseable {
     Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
     sessions.setSharedPayloadBudget(payloadBudget);
+    loop.execute(
+        () ->
+            sessions.setTargetAppendRate(
+                SessionGroup.NODE_APPENDS_PER_SECOND / options.ioThreadCount));
     HostAndPort ownAddress = options.getAdvertisedAddress();
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);

@@ -20,6 +20,7 @@ final class BatchingExecutor implements Executor {
   private List<Runnable> batch = new ArrayList<>();
   private boolean handOffScheduled;
   private long maxDelayNanos;
+  private long collectionNanos;
 
   BatchingExecutor(EventLoop source, EventLoop target) {
     this(source, target, tasks -> tasks.forEach(Runnable::run));
@@ -37,6 +38,11 @@ final class BatchingExecutor implements Executor {
     maxDelayNanos = nanos;
   }
 
+  /** Lets a batch collect tasks for {@code nanos} instead of for one loop iteration. */
+  void setCollectionTime(long nanos) {
+    collectionNanos = nanos;
+  }
+
   @Override
   public void execute(Runnable task) {
     batch.add(task);
@@ -44,11 +50,16 @@ final class BatchingExecutor implements Executor {
       handOffBatch();
     } else if (!handOffScheduled) {
       handOffScheduled = true;
-      source.execute(
+      Runnable handOff =
           () -> {
             handOffScheduled = false;
             handOffBatch();
-          });
+          };
+      if (collectionNanos > 0) {
+        source.schedule(collectionNanos, handOff);
+      } else {
+        source.execute(handOff);
+      }
     }
   }
 

@@ -24,8 +24,8 @@ final class MergeWindow {
   /** An append with more records than this would be large without any window. */
   private static final int MAX_COUNTED_RECORDS = 10;
 
-  /** The rate of one-record appends above which the window opens. */
-  private int targetAppendsPerSecond = 70_000;
+  /** The rate of one-record appends on this loop above which the window opens. */
+  private int targetAppendsPerSecond = SessionGroup.NODE_APPENDS_PER_SECOND;
 
   private long windowMs;
   private long recordCount;

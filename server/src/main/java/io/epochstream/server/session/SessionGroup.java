@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * so a client never sees a node's {@code NotLeader} after the push that supersedes it.
  */
 public final class SessionGroup {
+  /** The one-record appends that a shard loop sustains with slack, from all I/O loops together. */
+  public static final int NODE_APPENDS_PER_SECOND = 70_000;
 
   /** A relay gives up early, because its client then resends to the leader. */
   private static final ChannelOptions RELAY_OPTIONS =
@@ -52,6 +54,9 @@ public final class SessionGroup {
    * the shard loop.
    */
   private static final long HAND_OFF_NANOS_PER_LINGER_MS = 80_000;
+
+  /** 10 ms at the longest merge window, so that a saturated node has fewer, larger log entries. */
+  private static final long COLLECTION_NANOS_PER_WINDOW_MS = 50_000;
 
   final EventLoop ioLoop;
   final ShardDirectory directory;
@@ -137,6 +142,8 @@ public final class SessionGroup {
       ioLoop.setMinPollInterval(lingerMs * POLL_NANOS_PER_LINGER_MS);
       toShardLoop.setMaxDelay(lingerMs * HAND_OFF_NANOS_PER_LINGER_MS);
     }
+    toShardLoop.setCollectionTime(
+        advisor.getAdvice().mergeWindowMs() * COLLECTION_NANOS_PER_WINDOW_MS);
   }
 
   void removeSession(ClientSession session) {

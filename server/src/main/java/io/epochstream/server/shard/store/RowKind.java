@@ -2,10 +2,13 @@ package io.epochstream.server.shard.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.Table;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -32,6 +35,12 @@ enum RowKind {
 
   static final int PREFIX_BYTES = 5;
 
+  private static final byte[] NO_SUFFIX = {};
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private final byte id;
   final Table table;
 
@@ -50,12 +59,12 @@ enum RowKind {
   }
 
   static long getHash(byte[] key) {
-    return Integer.toUnsignedLong(ByteBuffer.wrap(key).getInt(1));
+    return Integer.toUnsignedLong(Ints.fromBytes(key[1], key[2], key[3], key[4]));
   }
 
   /** Returns the number at {@code index} among those passed to {@link #createKey}. */
   static long getNumber(byte[] key, int index) {
-    return ByteBuffer.wrap(key).getLong(PREFIX_BYTES + index * Long.BYTES);
+    return (long) LONG_VIEW.get(key, PREFIX_BYTES + index * Long.BYTES);
   }
 
   /** Returns the name that follows {@code numberCount} numbers in {@code key}. */
@@ -65,19 +74,23 @@ enum RowKind {
   }
 
   byte[] createKey(long hash, long... numbers) {
-    return createNamedKey("", hash, numbers);
+    return encodeKey(NO_SUFFIX, hash, numbers);
   }
 
   /** A {@code hash} of {@link StreamHash#END} carries into the kind's byte, as an upper bound. */
   byte[] createNamedKey(String name, long hash, long... numbers) {
-    byte[] suffix = name.getBytes(UTF_8);
-    ByteBuffer key =
-        ByteBuffer.allocate(PREFIX_BYTES + numbers.length * Long.BYTES + suffix.length);
-    key.put((byte) (id + (hash >>> Integer.SIZE))).putInt((int) hash);
-    for (long number : numbers) {
-      key.putLong(number);
+    return encodeKey(name.getBytes(UTF_8), hash, numbers);
+  }
+
+  private byte[] encodeKey(byte[] suffix, long hash, long[] numbers) {
+    byte[] key = new byte[PREFIX_BYTES + numbers.length * Long.BYTES + suffix.length];
+    key[0] = (byte) (id + (hash >>> Integer.SIZE));
+    INT_VIEW.set(key, 1, (int) hash);
+    for (int i = 0; i < numbers.length; i++) {
+      LONG_VIEW.set(key, PREFIX_BYTES + i * Long.BYTES, numbers[i]);
     }
-    return key.put(suffix).array();
+    System.arraycopy(suffix, 0, key, key.length - suffix.length, suffix.length);
+    return key;
   }
 
   KeyRange getShardRange(ShardRoute route) {
