@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -56,28 +57,33 @@ final class Checkpointer {
   }
 
   void writeCheckpoint(Runnable callback) {
-    List<StateMachineDriver> drivers =
-        replicas.values().stream()
-            .map(Replica::getDriver)
-            .filter(StateMachineDriver::hasState)
-            .toList();
-    if (drivers.isEmpty()) {
-      callback.run();
+    writeNextGroup(List.copyOf(replicas.keySet()).iterator(), new ArrayList<>(), callback);
+  }
+
+  /**
+   * Writes one group at a time. All of them together would fill the loop, and delay every commit
+   * for that long.
+   */
+  private void writeNextGroup(
+      Iterator<Integer> groupIds, List<Runnable> markerUpdates, Runnable callback) {
+    while (groupIds.hasNext()) {
+      Replica replica = replicas.get(groupIds.next());
+      if (replica != null && replica.getDriver().hasState()) {
+        replica
+            .getDriver()
+            .writeCheckpoint(
+                markerUpdate -> {
+                  markerUpdates.add(markerUpdate);
+                  writeNextGroup(groupIds, markerUpdates, callback);
+                });
+        return;
+      }
     }
-    List<Runnable> markerUpdates = new ArrayList<>();
-    for (StateMachineDriver driver : drivers) {
-      driver.writeCheckpoint(
-          markerUpdate -> {
-            markerUpdates.add(markerUpdate);
-            if (markerUpdates.size() == drivers.size()) {
-              storeFlusher.accept(
-                  () -> {
-                    markerUpdates.forEach(Runnable::run);
-                    callback.run();
-                  });
-            }
-          });
-    }
+    storeFlusher.accept(
+        () -> {
+          markerUpdates.forEach(Runnable::run);
+          callback.run();
+        });
   }
 
   /**

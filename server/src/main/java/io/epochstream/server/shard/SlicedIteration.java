@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /** Spreads work on many streams over loop tasks, so that it does not delay requests. */
 final class SlicedIteration {
-  private static final int ITEMS_PER_TASK = 128;
+  private static final int ITEMS_PER_TASK = 32;
 
   private final Executor executor;
   private boolean closed;
