@@ -56,8 +56,9 @@ final class ClusterCommandsTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(this::fetchStatus, status -> status.nodes().size() == 4 && status.settled());
-    // Two per node, and one that evens out the leader load.
-    assertThat(fetchStatus().shards()).hasSize(9);
+    // Two per node, and those that even out the leader load. The status is also settled between
+    // two rounds of the planner, so only PlannerTest can expect an exact count.
+    assertThat(fetchStatus().shards()).hasSizeBetween(8, 12);
     assertThat(fetchStatus().nodes()).allMatch(node -> node.leaderCount() > 0);
 
     assertThat(runCommand(0, "drain", getUrlOption(), "4")).contains("replicas remain", "Complete");
