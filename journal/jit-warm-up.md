@@ -24,3 +24,33 @@ each. CPU is the sum over the nodes. The last column is the shard and I/O loops 
 ## Choice
 
 Less inlining. It halves the compiler's work, and the event loops cost the same within the noise.
+
+## Second attempt
+
+`ingest.toml --rate 400000` on six server CPUs of a shared machine. The generator was late in every run, so only large
+effects count. The backlog is the commit visibility p99 of the three warm-up windows. C2 is its CPU time on all nodes in
+the first 20 s of load.
+
+| Version | Options | Backlog, s | C2, s |
+| --- | --- | --- | --- |
+| Near `c974980` | Default | 2.3, 2.9, 0.4 | 20 |
+| | JDK 25's AOT cache, trained for about a minute on the same workload | 2.4, 3.8, 5.5 | 18 |
+| | No on-stack replacement, unrolling, vectorization, unswitching or peeling; five loop passes | 2.3, 4.7, 6.8 | 19 |
+| | Huge pages through `MADV_COLLAPSE` | 3.0, 6.3, 9.8 | 18 |
+| Near `9cdc40d` | Default, two runs | 2.1, 3.2, 3.3 and 1.6, 1.9, 0.4 | 19 |
+| | C1 only | 2.0, 4.0, 6.2 | 0 |
+| | A soft heap limit of 1.2 GB, to reuse pages | 1.9, 4.4, 7.0 | 18 |
+| | `-Xms4g -XX:+AlwaysPreTouch`, two runs | 1.1, 0.3, 0.2 and 1.7, 1.8, 0.2 | 19 |
+
+- **The AOT cache** holds classes and profiles, but no compiled methods, so C2 has the same work. It saved 0.5 s of a node's
+  start. It would also need a training run for each JDK and build.
+- **C2's time is spread evenly.** `-XX:+CITime` gave 1,972 methods, with 21% in register allocation, 20% in code emission,
+  19% in parsing and 15% in loop optimizations. On-stack replacement was 4%.
+- **Huge pages.** ZGC's heap is shared memory, which gets none by default, but `madvise(MADV_COLLAPSE)` needs no privilege. A
+  throwaway native agent called it once a second. The warm shard loops fell from 1.8 to 1.5 cores, but copying 12 GB took
+  48 s of CPU, during the warm-up.
+- **Part of the warm-up is heap growth, not compilation.** A fresh MiB of shared memory costs 0.47 ms to commit and 0.45 ms to
+  touch, on the allocating thread. At 190 MB/s that is 0.17 cores per node for 20 s. `MADV_POPULATE_WRITE` saved only 0.1 ms of it.
+
+Only the pre-touched heap helped. It takes 4 GiB from an idle node, so it is [an option](../docs/monitoring.md#memory) and
+not the default. Running a synthetic load before a node serves remains untried.

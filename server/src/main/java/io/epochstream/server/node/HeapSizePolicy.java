@@ -13,21 +13,22 @@ final class HeapSizePolicy {
 
   private static final int MIN_INTERVAL_SECONDS = 15;
   private static final int MAX_INTERVAL_SECONDS = 60;
-  private static final long MIN_HEADROOM_BYTES = 128L << 20;
+
+  /** With less, ZGC samples single pages, overestimates the rate and collects back to back. */
+  private static final long MIN_HEADROOM_BYTES = 384L << 20;
+
+  private static final long MIN_GARBAGE_BYTES = 32L << 20;
   private static final int MAX_LIMIT_PER_STREAM_MEMORY = 4;
 
   /** Connections and the log need heap however small the stream memory is. */
   private static final long MIN_STREAM_MEMORY_BYTES = 256L << 20;
 
   private static final double DECAY_PER_SECOND = 0.95;
-  private static final int BURST_END_RATIO = 4;
 
   private final long maxLimitBytes;
-
-  /** Starts above the minimum, with which a node collected 15 times in its first second. */
-  private long headroomBytes = 3 * MIN_HEADROOM_BYTES;
-
-  private long peakHeadroomBytes;
+  private long headroomBytes = MIN_HEADROOM_BYTES;
+  private long bytesSinceFullCollection;
+  private long secondsSinceFullCollection;
   private long retainedBytes;
   private long intervalSeconds = MIN_INTERVAL_SECONDS;
 
@@ -43,7 +44,8 @@ final class HeapSizePolicy {
     long decayedBytes = (long) (headroomBytes * DECAY_PER_SECOND);
     long neededBytes = Math.min(maxLimitBytes, bytesPerSecond * intervalSeconds);
     headroomBytes = Longs.max(MIN_HEADROOM_BYTES, decayedBytes, neededBytes);
-    peakHeadroomBytes = Math.max(peakHeadroomBytes, headroomBytes);
+    bytesSinceFullCollection += Math.max(0, bytesPerSecond);
+    secondsSinceFullCollection++;
   }
 
   void recordCollection(long retainedBytes, long durationMs) {
@@ -58,14 +60,17 @@ final class HeapSizePolicy {
   }
 
   /**
-   * Returns true once each time that the headroom has fallen to a quarter. The caller then starts a
-   * full collection: without allocation, ZGC would keep the garbage of the burst for five minutes.
+   * Returns true if the caller must start a full collection now. That happens only under a light
+   * load, when ZGC would fill the minimum headroom and keep the old garbage of an earlier burst.
    */
-  boolean pollBurstEnd() {
-    if (headroomBytes * BURST_END_RATIO > peakHeadroomBytes) {
+  boolean pollFullCollection() {
+    if (headroomBytes > MIN_HEADROOM_BYTES
+        || bytesSinceFullCollection < MIN_GARBAGE_BYTES
+        || secondsSinceFullCollection < intervalSeconds) {
       return false;
     }
-    peakHeadroomBytes = headroomBytes;
+    bytesSinceFullCollection = 0;
+    secondsSinceFullCollection = 0;
     return true;
   }
 }

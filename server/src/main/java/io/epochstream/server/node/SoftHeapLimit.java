@@ -19,12 +19,15 @@ import java.util.concurrent.TimeUnit;
 final class SoftHeapLimit {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
+  /** Under a small limit, ZGC's first estimates of the allocation rate start a dozen cycles. */
+  private static final int START_DELAY_SECONDS = 3;
+
   private final HotSpotDiagnosticMXBean vm;
   private final HeapSizePolicy policy;
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
-  private long allocatedBytes = readAllocatedBytes();
+  private long allocatedBytes;
   private long collectionCount;
 
   private SoftHeapLimit(HotSpotDiagnosticMXBean vm, long streamMemoryBytes) {
@@ -41,12 +44,13 @@ final class SoftHeapLimit {
     VMOption.Origin origin = vm.getVMOption(OPTION_NAME).getOrigin();
     if (origin == VMOption.Origin.DEFAULT || origin == VMOption.Origin.ERGONOMIC) {
       var limit = new SoftHeapLimit(vm, streamMemoryBytes);
-      limit.updateLimit();
+      // Changes the origin, which later nodes check.
+      vm.setVMOption(OPTION_NAME, vm.getVMOption(OPTION_NAME).getValue());
       var threadFactory =
           new ThreadFactoryBuilder().setNameFormat("heap-limit").setDaemon(true).build();
       var unused =
           Executors.newSingleThreadScheduledExecutor(threadFactory)
-              .scheduleWithFixedDelay(limit::updateLimit, 1, 1, TimeUnit.SECONDS);
+              .scheduleWithFixedDelay(limit::updateLimit, START_DELAY_SECONDS, 1, TimeUnit.SECONDS);
     }
   }
 
@@ -60,9 +64,10 @@ final class SoftHeapLimit {
     }
     long previousBytes = allocatedBytes;
     allocatedBytes = readAllocatedBytes();
-    policy.recordAllocationRate(allocatedBytes - previousBytes);
+    // The first sample covers the start of the JVM, which is no load.
+    policy.recordAllocationRate(previousBytes == 0 ? 0 : allocatedBytes - previousBytes);
     vm.setVMOption(OPTION_NAME, Long.toString(policy.getLimitBytes()));
-    if (policy.pollBurstEnd()) {
+    if (policy.pollFullCollection()) {
       System.gc(); // Concurrent: it blocks only this thread.
     }
   }

@@ -13,7 +13,7 @@ class HeapSizePolicyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1024, 32768, 0, 200, 228",
+    "1024, 32768, 0, 200, 484",
     "1024, 32768, 50, 10, 850",
     "1024, 32768, 50, 200, 1100",
     "1024, 32768, 50, 5000, 3100",
@@ -38,25 +38,27 @@ class HeapSizePolicyTest {
   }
 
   @Test
-  void burstIsCollectedAndItsHeadroomReleased() {
-    assertThat(countBurstEnds(500, 30)).isZero();
-    assertThat(countBurstEnds(0, 70)).isEqualTo(2);
-    assertThat(policy.getLimitBytes()).isEqualTo(128 * MIB);
-    assertThat(countBurstEnds(0, 3600)).isZero();
+  void burstIsCollectedOnceAndItsHeadroomReleased() {
+    assertThat(countFullCollections(500, 30)).isZero();
+    assertThat(countFullCollections(0, 50)).isOne();
+    assertThat(policy.getLimitBytes()).isEqualTo(384 * MIB);
+    assertThat(countFullCollections(0, 3600)).isZero();
   }
 
-  @Test
-  void periodicAllocationIsNoBurst() {
-    for (int period = 0; period < 100; period++) {
-      assertThat(countBurstEnds(100, 1) + countBurstEnds(1, 9)).isZero();
-    }
+  @ParameterizedTest
+  @CsvSource({"1, 50, 15", "5, 50, 32", "5, 400, 12", "50, 50, 0"})
+  void onlyALightLoadGetsPeriodicFullCollections(
+      long mibPerSecond, long collectionMs, int expectedCount) {
+    policy.recordCollection(0, collectionMs);
+
+    assertThat(countFullCollections(mibPerSecond, 480)).isEqualTo(expectedCount);
   }
 
-  private int countBurstEnds(long mibPerSecond, int seconds) {
+  private int countFullCollections(long mibPerSecond, int seconds) {
     int count = 0;
     for (int second = 0; second < seconds; second++) {
       policy.recordAllocationRate(mibPerSecond * MIB);
-      count += policy.pollBurstEnd() ? 1 : 0;
+      count += policy.pollFullCollection() ? 1 : 0;
     }
     return count;
   }
