@@ -19,6 +19,14 @@ import java.util.concurrent.TimeUnit;
 final class SoftHeapLimit {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
+  /**
+   * ZGC calibrates itself with full collections at 10%, 20% and 30% of the limit. This limit makes
+   * it run them at once, when each costs 50 ms and not, as under the first load, seconds.
+   */
+  private static final long CALIBRATION_LIMIT_BYTES = 32L << 20;
+
+  private static final int CALIBRATION_MS = 300;
+
   /** Under a small limit, ZGC's first estimates of the allocation rate start a dozen cycles. */
   private static final int START_DELAY_SECONDS = 3;
 
@@ -43,15 +51,27 @@ final class SoftHeapLimit {
     HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     VMOption.Origin origin = vm.getVMOption(OPTION_NAME).getOrigin();
     if (origin == VMOption.Origin.DEFAULT || origin == VMOption.Origin.ERGONOMIC) {
-      var limit = new SoftHeapLimit(vm, streamMemoryBytes);
-      // Changes the origin, which later nodes check.
-      vm.setVMOption(OPTION_NAME, vm.getVMOption(OPTION_NAME).getValue());
-      var threadFactory =
-          new ThreadFactoryBuilder().setNameFormat("heap-limit").setDaemon(true).build();
-      var unused =
-          Executors.newSingleThreadScheduledExecutor(threadFactory)
-              .scheduleWithFixedDelay(limit::updateLimit, START_DELAY_SECONDS, 1, TimeUnit.SECONDS);
+      new SoftHeapLimit(vm, streamMemoryBytes).startUpdates();
     }
+  }
+
+  private void startUpdates() {
+    var threadFactory =
+        new ThreadFactoryBuilder().setNameFormat("heap-limit").setDaemon(true).build();
+    var executor = Executors.newSingleThreadScheduledExecutor(threadFactory);
+    setLimit(CALIBRATION_LIMIT_BYTES);
+    var unused =
+        executor.schedule(
+            () -> setLimit(Runtime.getRuntime().maxMemory()),
+            CALIBRATION_MS,
+            TimeUnit.MILLISECONDS);
+    unused =
+        executor.scheduleWithFixedDelay(
+            this::updateLimit, START_DELAY_SECONDS, 1, TimeUnit.SECONDS);
+  }
+
+  private void setLimit(long limitBytes) {
+    vm.setVMOption(OPTION_NAME, Long.toString(limitBytes));
   }
 
   private void updateLimit() {
@@ -66,7 +86,7 @@ final class SoftHeapLimit {
     allocatedBytes = readAllocatedBytes();
     // The first sample covers the start of the JVM, which is no load.
     policy.recordAllocationRate(previousBytes == 0 ? 0 : allocatedBytes - previousBytes);
-    vm.setVMOption(OPTION_NAME, Long.toString(policy.getLimitBytes()));
+    setLimit(policy.getLimitBytes());
     if (policy.pollFullCollection()) {
       System.gc(); // Concurrent: it blocks only this thread.
     }
