@@ -12,7 +12,7 @@ final class ReservationPolicy {
   private static final double MIN_LOOP_SHARE = 0.65;
 
   /** Less busy loops get one only if the other threads use at most this share of the other CPUs. */
-  private static final double MAX_OTHER_SHARE = 0.85;
+  private static final double MAX_OTHER_SHARE = 0.75;
 
   /** A reservation continues until a share is this far beyond its limit. */
   private static final double HYSTERESIS = 0.1;

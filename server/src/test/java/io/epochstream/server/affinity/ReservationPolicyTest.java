@@ -22,7 +22,7 @@ class ReservationPolicyTest {
   @Test
   void releasesAMostlyIdleCpuThatOtherThreadsNeed() {
     assertThat(policy.updateReservation(new Load(2, 1.0, 1, 0.4, 0))).isTrue();
-    assertThat(policy.updateReservation(new Load(2, 1.39, 1, 0.4, 0))).isFalse();
+    assertThat(policy.updateReservation(new Load(2, 1.3, 1, 0.4, 0))).isFalse();
   }
 
   @Test
