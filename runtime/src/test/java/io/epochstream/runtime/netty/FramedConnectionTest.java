@@ -15,6 +15,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,39 @@ class FramedConnectionTest {
       handler.closed.await();
       assertThat(connection.getPendingBytes()).isZero();
     }
+  }
+
+  @Test
+  void keepsTheOrderWhenTheSocketAcceptsAPartOfAFrame() throws InterruptedException {
+    Random random = new Random(1);
+    RecordingHandler handler = new RecordingHandler();
+    Connection connection = new NettyNetwork(clientLoop).connect(address, Service.PEER, handler);
+    for (int round = 0; round < 4; round++) {
+      List<byte[]> sent = List.of(new byte[10], new byte[16 << 20], new byte[10], new byte[0]);
+      sent.forEach(random::nextBytes);
+      clientLoop.execute(
+          () ->
+              sent.forEach(frame -> connection.send(connection.allocateFrame().writeBytes(frame))));
+      for (byte[] expected : sent) {
+        assertThat(handler.frames.take()).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void reportsAResetAsClose() throws IOException, InterruptedException {
+    RecordingHandler handler = new RecordingHandler();
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      new NettyNetwork(clientLoop)
+          .connect(
+              HostAndPort.fromParts("127.0.0.1", server.getLocalPort()), Service.PEER, handler);
+      try (Socket socket = server.accept()) {
+        assertThat(socket.getInputStream().readNBytes(Preamble.SIZE_BYTES))
+            .hasSize(Preamble.SIZE_BYTES);
+        socket.setSoLinger(true, 0);
+      }
+    }
+    assertThat(handler.closed.await(30, TimeUnit.SECONDS)).isTrue();
   }
 
   @Test

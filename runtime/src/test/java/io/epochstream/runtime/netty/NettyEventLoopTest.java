@@ -1,0 +1,29 @@
+package io.epochstream.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.runtime.Cancellable;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class NettyEventLoopTest {
+  @Test
+  void executeWithinLosesNoWakeUpWhileTimersExpireAndAreCancelled() throws InterruptedException {
+    Semaphore completions = new Semaphore(0);
+    try (NettyEventLoop loop = new NettyEventLoop("test")) {
+      Runnable task =
+          () -> {
+            Cancellable timer = loop.schedule(loop.getRandom().nextLong(200_000), () -> {});
+            if (loop.getRandom().nextBoolean()) {
+              timer.cancel();
+            }
+            completions.release();
+          };
+      for (int i = 0; i < 300; i++) {
+        loop.executeWithin(100_000, task);
+        assertThat(completions.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+      }
+    }
+  }
+}
