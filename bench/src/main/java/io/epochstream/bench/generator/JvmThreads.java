@@ -8,10 +8,10 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The collector and compiler threads of this process. */
+/** The collector and compiler threads of this process, and those of Kafka's client library. */
 final class JvmThreads {
   private static final Logger LOG = LoggerFactory.getLogger(JvmThreads.class);
-  private static final Pattern THREAD_NAME = Pattern.compile("ZWorker|C[12] Compiler");
+  private static final Pattern THREAD_NAME = Pattern.compile("ZWorker|C[12] Compiler|kafka-");
 
   private JvmThreads() {}
 
