@@ -82,7 +82,7 @@ class RelayPermissionsTest {
     List<?> delete = List.of(7, "own/1", 0);
     List<?> trim = List.of(8, "own/1", 0, 1);
     List<?> describe = List.of(64, "other/1");
-    List<?> read = List.of(65, "other/1", 0, 0, 1000);
+    List<?> read = List.of(65, "other/1", 0, 0, 1000, 0);
     List<?> readStaged = List.of(66, "other/1", 0, "workflow", List.of(0, 1, 1), 0, 1000);
     return List.of(abort, close, delete, trim, describe, read, readStaged);
   }
