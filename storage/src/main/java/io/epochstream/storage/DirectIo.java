@@ -16,12 +16,15 @@ final class DirectIo {
   private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
   private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
-      ThreadLocal.withInitial(
-          () ->
-              ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + BLOCK_BYTES)
-                  .alignedSlice(BLOCK_BYTES));
+      ThreadLocal.withInitial(() -> allocateAligned(MAX_TRANSFER_BYTES));
 
   private DirectIo() {}
+
+  static ByteBuffer allocateAligned(int sizeBytes) {
+    return ByteBuffer.allocateDirect(sizeBytes + BLOCK_BYTES)
+        .alignedSlice(BLOCK_BYTES)
+        .slice(0, sizeBytes);
+  }
 
   /** Like {@link FileChannel#read(ByteBuffer, long)}, for any offset and length. */
   static int readBytes(FileChannel channel, ByteBuffer target, long offset) throws IOException {
@@ -40,7 +43,9 @@ final class DirectIo {
   /** Like {@link FileChannel#write(ByteBuffer, long)}, for an aligned offset and length. */
   static void writeBytes(FileChannel channel, ByteBuffer source, long offset) throws IOException {
     ByteBuffer part = source.slice().limit(Math.min(MAX_TRANSFER_BYTES, source.remaining()));
-    int length = channel.write(ALIGNED_BUFFER.get().clear().put(part).flip(), offset);
+    boolean isAligned = part.isDirect() && part.alignmentOffset(0, BLOCK_BYTES) == 0;
+    int length =
+        channel.write(isAligned ? part : ALIGNED_BUFFER.get().clear().put(part).flip(), offset);
     source.position(source.position() + length);
   }
 }

@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  * is durable after {@link #syncDirectory}.
  */
 public interface Disk {
+  /**
+   * Returns a buffer that a direct file writes without a copy. {@code sizeBytes} must be a multiple
+   * of {@link #getBlockBytes}.
+   */
+  default ByteBuffer allocateWriteBuffer(int sizeBytes) {
+    return ByteBuffer.allocate(sizeBytes);
+  }
+
   int MIN_BLOCK_BYTES = 32;
 
   /** Returns the names of the regular files in ascending order. */

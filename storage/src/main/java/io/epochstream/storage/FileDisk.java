@@ -90,6 +90,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public ByteBuffer allocateWriteBuffer(int sizeBytes) {
+    return DirectIo.allocateAligned(sizeBytes);
+  }
+
+  @Override
   public int getBlockBytes() {
     return DirectIo.BLOCK_BYTES;
   }

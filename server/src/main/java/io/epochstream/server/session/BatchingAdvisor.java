@@ -33,6 +33,8 @@ final class BatchingAdvisor {
   /** On a saturated node the frame interval may exceed the linger. */
   private static final int FRAMES_PER_MERGE_WINDOW = 4;
 
+  private static final int SATURATED_STEP_MS = 10;
+
   /** The linger grows above this rate. */
   private int targetFramesPerSecond = 2000;
 
@@ -112,7 +114,7 @@ final class BatchingAdvisor {
             mergeWindowMs / FRAMES_PER_MERGE_WINDOW);
     long stepMs =
         mergeWindowMs > MAX_LINGER_MS
-            ? LINGER_STEP_MS * computeSteps((double) urgentFrameCount, elapsedNanos)
+            ? SATURATED_STEP_MS * computeSteps((double) urgentFrameCount, elapsedNanos)
             : computeSteps(urgentFrameCount / URGENT_TARGET_FACTOR, elapsedNanos);
     return Longs.constrainToRange(
         advice.frameIntervalMs() + stepMs,

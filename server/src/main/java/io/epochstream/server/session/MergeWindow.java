@@ -21,6 +21,11 @@ final class MergeWindow {
   /** A mean response time that shows queueing. */
   private static final int SLOW_RESPONSE_MS = 25;
 
+  /** A node that is cold or short of CPUs may be overloaded at this share of the target rate. */
+  private static final double MIN_OVERLOAD_SHARE = 0.6;
+
+  private static final int OVERLOADED_RESPONSE_MS = 100;
+
   /** An append with more records than this would be large without any window. */
   private static final int MAX_COUNTED_RECORDS = 10;
 
@@ -55,6 +60,10 @@ final class MergeWindow {
         latestLoad
             + (load - latestLoad) * Math.pow(LOAD_DECAY_PER_INTERVAL, (double) intervalCount);
     recordCount = 0;
+    if (load > MIN_OVERLOAD_SHARE && responseMs > OVERLOADED_RESPONSE_MS) {
+      windowMs = MAX_WINDOW_MS;
+      return MAX_WINDOW_MS;
+    }
     long goalMs =
         load > 1 && responseMs > SLOW_RESPONSE_MS
             ? MAX_WINDOW_MS

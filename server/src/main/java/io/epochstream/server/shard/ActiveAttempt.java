@@ -1,10 +1,7 @@
 package io.epochstream.server.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An undecided attempt of a loaded stream, with direct references to all that an append changes.
@@ -12,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class ActiveAttempt extends AttemptBuffer {
   final CachedStream stream;
   final StreamState streamState;
-  private @Nullable Attempt attempt;
+  private final Attempt attempt;
 
   /** The size of the stored records that stay in memory for a subscriber. */
   long retainedBytes;
@@ -25,11 +22,6 @@ final class ActiveAttempt extends AttemptBuffer {
   }
 
   Attempt getAttempt() {
-    return requireNonNull(attempt, "the attempt is decided or evicted");
-  }
-
-  /** Lets the collector free the attempt, while its records may still await a write batch. */
-  void releaseAttempt() {
-    attempt = null;
+    return attempt;
   }
 }

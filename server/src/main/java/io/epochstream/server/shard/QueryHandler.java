@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries from the applied state. The caller has made sure that it is linearizable. */
@@ -88,28 +89,41 @@ final class QueryHandler {
   private void scanPage(Query.ScanQuery query, Consumer<Response> callback) {
     long nowMs = state.clock.getTimeMs();
     ListingScan<?> scan = Listings.createScan(state.route, query, nowMs);
-    List<CachedStream> candidates =
-        query instanceof Query.ListAttempts list
-            ? state.cache.findStreamsWithAttempts(nowMs, list.minIdleMs())
-            : null;
-    if (candidates != null) {
-      finishPage(scan, candidates, callback);
-      return;
+    if (query instanceof Query.ListAttempts list) {
+      List<ActiveAttempt> attempts = state.cache.listAttempts();
+      if (attempts != null) {
+        finishPage(
+            scan,
+            attempts,
+            active ->
+                active.getAttempt().getIdleMs(nowMs) >= list.minIdleMs() ? active.stream : null,
+            callback);
+        return;
+      }
     }
     List<CachedStream> unwritten = state.writer.listUnwrittenStreams();
     submitRead(
         Executors.callable(() -> scan.readRows(store), true),
-        result -> finishPage(scan, unwritten, callback));
+        result -> finishPage(scan, unwritten, stream -> stream, callback));
   }
 
-  private void finishPage(
-      ListingScan<?> scan, List<CachedStream> streams, Consumer<Response> callback) {
+  /** {@code streamFinder} returns null for a candidate that the page cannot contain. */
+  private <T> void finishPage(
+      ListingScan<?> scan,
+      List<T> candidates,
+      Function<T, @Nullable CachedStream> streamFinder,
+      Consumer<Response> callback) {
     runningReadCount++;
     slices.forEachSlice(
-        streams,
+        candidates,
         slice -> {
-          List<CachedStream> covered = new ArrayList<>(slice);
-          covered.removeIf(stream -> !scan.coversHash(stream.getHash()));
+          List<CachedStream> covered = new ArrayList<>();
+          for (T candidate : slice) {
+            CachedStream stream = streamFinder.apply(candidate);
+            if (stream != null && scan.coversHash(stream.getHash())) {
+              covered.add(stream);
+            }
+          }
           state.context.prefetcher.loadCachedStreams(covered);
           covered.forEach(stream -> scan.replaceStream(stream.getHash(), stream.getState()));
         },

@@ -13,7 +13,6 @@ import io.epochstream.server.shard.store.StreamId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,10 +32,11 @@ final class StreamCache {
   /** The number of ticks that one sweep for idle streams takes. */
   private static final int SWEEP_TICKS = 100;
 
+  private static final int STREAMS_PER_SWEEP_TASK = 64;
   private static final int MAX_EVICTION_CANDIDATES = 4096;
   private static final int MAX_IDLE_PRODUCERS = 8;
 
-  /** Bounds the loop task of {@link #findStreamsWithAttempts} to a few milliseconds. */
+  /** Bounds the loop task of {@link #listAttempts} to a few milliseconds. */
   private static final int MAX_SCANNED_ATTEMPTS = 32_768;
 
   private static final int STREAM_BYTES = 550;
@@ -64,6 +64,8 @@ final class StreamCache {
   private long coldAttemptCount;
 
   private boolean storedAttemptsCounted;
+  private int remainingSweepCount;
+  private boolean closed;
 
   private record ProducerLoad(CachedStream stream, String producer, int generation) {}
 
@@ -137,23 +139,14 @@ final class StreamCache {
     storedAttemptsCounted = true;
   }
 
-  /**
-   * Returns the shard's streams with an attempt that has been idle for {@code minIdleMs}, or null
-   * if the caller must scan the store for them.
-   */
-  @Nullable List<CachedStream> findStreamsWithAttempts(long nowMs, long minIdleMs) {
+  /** Returns all the shard's undecided attempts, or null if the caller must scan the store. */
+  @Nullable List<ActiveAttempt> listAttempts() {
     if (!storedAttemptsCounted
         || coldAttemptCount > 0
         || attempts.getSize() > MAX_SCANNED_ATTEMPTS) {
       return null;
     }
-    Set<CachedStream> matches = new LinkedHashSet<>();
-    for (ActiveAttempt active : attempts.listEntries()) {
-      if (active.getAttempt().getIdleMs(nowMs) >= minIdleMs) {
-        matches.add(active.stream);
-      }
-    }
-    return new ArrayList<>(matches);
+    return attempts.listEntries();
   }
 
   ActiveAttempt addAttempt(CachedStream stream, Attempt attempt) {
@@ -166,7 +159,7 @@ final class StreamCache {
     ActiveAttempt active = requireNonNull(findAttempt(attempt.getNumber()));
     attempts.removeEntry(active);
     setRetainedBytes(active, 0);
-    active.releaseAttempt();
+
     return active;
   }
 
@@ -231,12 +224,22 @@ final class StreamCache {
   }
 
   void runTick() {
-    for (int i = Math.min(evictionQueue.size(), evictionQueue.size() / SWEEP_TICKS + 16);
-        i > 0;
-        i--) {
-      considerNextStream(MAX_IDLE_MS);
+    if (remainingSweepCount == 0 && !evictionQueue.isEmpty()) {
+      remainingSweepCount = evictionQueue.size() / SWEEP_TICKS + 16;
+      sweepIdleStreams();
     }
     evictWhileFull(MAX_EVICTION_CANDIDATES);
+  }
+
+  private void sweepIdleStreams() {
+    remainingSweepCount = closed ? 0 : Math.min(remainingSweepCount, evictionQueue.size());
+    for (int i = 0; i < STREAMS_PER_SWEEP_TASK && remainingSweepCount > 0; i++) {
+      remainingSweepCount--;
+      considerNextStream(MAX_IDLE_MS);
+    }
+    if (remainingSweepCount > 0) {
+      context.backgroundTasks.execute(this::sweepIdleStreams);
+    }
   }
 
   /** Considers up to {@code candidateCount} streams. Those used in the current tick stay. */
@@ -257,6 +260,7 @@ final class StreamCache {
   }
 
   void close() {
+    closed = true;
     memory.releaseAll();
   }
 
@@ -266,8 +270,10 @@ final class StreamCache {
         && context.getTickTimeMs() - stream.lastUseMs >= minIdleMs
         && (context.isCacheFull() || stream.getState().getUndecidedAttemptCount() == 0)) {
       streams.removeEntry(stream);
-      stream.getState().listAttempts().forEach(this::removeAttempt);
-      coldAttemptCount += stream.getState().getUndecidedAttemptCount();
+      if (stream.getState().getUndecidedAttemptCount() > 0) {
+        stream.getState().listAttempts().forEach(this::removeAttempt);
+        coldAttemptCount += stream.getState().getUndecidedAttemptCount();
+      }
       stream.discardSpeculativeState();
       memory.addBytes(-stream.accountedBytes);
       stream.producerGeneration++;

@@ -40,7 +40,7 @@ final class BlockCodec implements AutoCloseable {
    * are not compressed. The pause doubles with each such block, up to this many times its size. See
    * journal/compression.md.
    */
-  private static final int MAX_SKIP_FACTOR = 64;
+  private static final int MAX_SKIP_FACTOR = 256;
 
   private final boolean compression;
   private final ByteBuf compressedBody = Unpooled.buffer(0);

@@ -17,7 +17,7 @@ final class BlockWriter {
   BlockWriter(Disk disk, long segmentBytes) {
     this.disk = disk;
     buffer =
-        ByteBuffer.allocate(
+        disk.allocateWriteBuffer(
             (int) Disk.alignUp(Math.min(segmentBytes, MAX_BUFFER_BYTES), disk.getBlockBytes()));
   }
 
