@@ -114,8 +114,8 @@ final class AttemptOutcomes {
     }
     stream.header.highestStartedAtMs =
         Math.max(stream.header.highestStartedAtMs, command.startedAtMs());
-    producer.setFences(producer.getFences().withRaisedFence(id.epoch()));
-    transitions.enforceFences(stream, producer, id.epoch());
+    transitions.enforceFences(
+        stream, producer, producer.getFences().withRaisedFence(id.epoch()), id.epoch());
     transitions.recordWrite(stream, producer);
     return StreamStateMachine.DONE;
   }

@@ -35,15 +35,18 @@ final class AttemptTransitions {
   }
 
   /**
-   * Enforces fences that were just raised to {@code epoch}. An unprepared attempt below a fence can
-   * never complete, so it is withdrawn. A prepared one may have completed, so it is at most hidden.
+   * Sets and enforces {@code fences}, which were raised to {@code epoch}. An unprepared attempt
+   * below a fence can never complete, so it is withdrawn. A prepared one may have completed, so it
+   * is at most hidden.
    */
-  void enforceFences(StreamState stream, ProducerState producer, Epoch epoch) {
+  void enforceFences(StreamState stream, ProducerState producer, TaskFences fences, Epoch epoch) {
+    boolean keepsTasks = fences.keepsTasksOf(producer.getFences());
+    producer.setFences(fences);
     Predicate<Attempt> isFenced =
         attempt ->
-            attempt.getEpoch().isSameTask(epoch)
-                || !producer.getFences().isTaskWritable(attempt.getEpoch());
-    for (Attempt attempt : producer.selectAttempts(isFenced)) {
+            attempt.getEpoch().isSameTask(epoch) || !fences.isTaskWritable(attempt.getEpoch());
+    for (Attempt attempt :
+        keepsTasks ? producer.listTaskAttempts(epoch) : producer.selectAttempts(isFenced)) {
       if (!attempt.isPrepared()) {
         withdrawAttempt(stream, producer, attempt);
       } else if (!attempt.isHidden() && attempt.getEpoch().isSameTask(epoch)) {
@@ -72,10 +75,10 @@ final class AttemptTransitions {
   /** Publishes {@code attempt}, finishes its task, and returns the offset of its first record. */
   long commitAttempt(StreamState stream, ProducerState producer, Attempt attempt) {
     Epoch epoch = attempt.getEpoch();
-    for (Attempt sibling :
-        producer.selectAttempts(
-            other -> other.getEpoch().isSameTask(epoch) && !other.getEpoch().equals(epoch))) {
-      withdrawAttempt(stream, producer, sibling);
+    for (Attempt sibling : producer.listTaskAttempts(epoch)) {
+      if (!sibling.getEpoch().equals(epoch)) {
+        withdrawAttempt(stream, producer, sibling);
+      }
     }
     long offset = stream.header.nextOffset;
     stream.header.nextOffset += attempt.recordCount;

@@ -71,8 +71,7 @@ final class AttemptWrites {
     if (stream.header.writeMode == WriteMode.UNCONFIGURED) {
       lifecycle.createStream(stream, WriteMode.ATTEMPTS, command.contentType(), Expiry.NEVER);
     }
-    producer.setFences(fences);
-    transitions.enforceFences(stream, producer, id.epoch());
+    transitions.enforceFences(stream, producer, fences, id.epoch());
     Attempt attempt = addAttempt(command, stream.header, producer);
     transitions.recordWrite(stream, producer);
     effects.onAttemptOpened(stream, attempt);
@@ -243,8 +242,7 @@ final class AttemptWrites {
     // An unprepared attempt is the highest of its task, so all the others are prepared.
     int maxPrepared = shard.getSettings().limits().maxPreparedAttemptsPerTask();
     if (producer.attempts.length > maxPrepared
-        && producer.selectAttempts(other -> other.getEpoch().isSameTask(id.epoch())).size()
-            > maxPrepared) {
+        && producer.listTaskAttempts(id.epoch()).size() > maxPrepared) {
       return Refusals.refuseLimit(id, maxPrepared, "prepared attempts per task");
     }
 

@@ -25,7 +25,7 @@ public final class ProducerState {
   private long highestTask;
   long[] fenceEntries = TaskFences.NONE.entries;
 
-  /** The undecided attempts, in the order in which they opened. */
+  /** The undecided attempts, in the order of their epochs. */
   Attempt[] attempts = NO_ATTEMPTS;
 
   byte[] outcomeHistory = OutcomeHistory.EMPTY;
@@ -81,7 +81,7 @@ public final class ProducerState {
 
   /** Returns the undecided attempts, in the order in which they opened. */
   public List<Attempt> getAttempts() {
-    return List.of(attempts);
+    return attempts.length <= 1 ? List.of(attempts) : selectAttempts(attempt -> true);
   }
 
   TaskFences getFences() {
@@ -100,8 +100,10 @@ public final class ProducerState {
   }
 
   void addAttempt(Attempt attempt) {
+    int index = ~indexOfAttempt(attempt.getEpoch());
     attempts = Arrays.copyOf(attempts, attempts.length + 1);
-    attempts[attempts.length - 1] = attempt;
+    System.arraycopy(attempts, index, attempts, index + 1, attempts.length - 1 - index);
+    attempts[index] = attempt;
   }
 
   void removeAttempt(Epoch epoch) {
@@ -113,12 +115,37 @@ public final class ProducerState {
     attempts = remaining;
   }
 
+  /** Returns the index of the attempt, or the complement of its insertion point. */
   private int indexOfAttempt(Epoch epoch) {
-    int index = attempts.length - 1;
-    while (index >= 0 && attempts[index].getEpoch().compareTo(epoch) != 0) {
-      index--;
+    int low = 0;
+    int high = attempts.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = attempts[middle].getEpoch().compareTo(epoch);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return index;
+    return ~low;
+  }
+
+  /**
+   * Returns a copy of the attempts of the task of {@code epoch}, in the order in which they opened.
+   */
+  List<Attempt> listTaskAttempts(Epoch epoch) {
+    int index = indexOfAttempt(new Epoch(epoch.run(), epoch.task(), 0));
+    int start = index < 0 ? ~index : index;
+    int end = start;
+    while (end < attempts.length && attempts[end].getEpoch().isSameTask(epoch)) {
+      end++;
+    }
+    return start == end
+        ? Collections.emptyList()
+        : Arrays.asList(Arrays.copyOfRange(attempts, start, end));
   }
 
   /** Returns the recent outcomes, oldest first. */
@@ -130,7 +157,10 @@ public final class ProducerState {
     return version > 0;
   }
 
-  /** Returns a read-only copy of the matching attempts, so that the caller can withdraw them. */
+  /**
+   * Returns a read-only copy of the matching attempts in the order in which they opened, so that
+   * the caller can withdraw them.
+   */
   List<Attempt> selectAttempts(Predicate<Attempt> filter) {
     List<Attempt> selected = Collections.emptyList();
     for (Attempt attempt : attempts) {
@@ -141,6 +171,7 @@ public final class ProducerState {
         selected.add(attempt);
       }
     }
+    selected.sort(ProducerTable.OPEN_ORDER);
     return selected;
   }
 }

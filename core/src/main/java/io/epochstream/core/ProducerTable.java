@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * a producer that the overlay has not copied has no change in flight.
  */
 final class ProducerTable {
-  private static final Comparator<Attempt> OPEN_ORDER =
-      Comparator.comparingLong(Attempt::getNumber);
+  static final Comparator<Attempt> OPEN_ORDER = Comparator.comparingLong(Attempt::getNumber);
 
   private final @Nullable ProducerTable applied;
 

@@ -54,6 +54,17 @@ final class TaskFences {
     return findEntry(epoch.run(), epoch.task()) >= 0;
   }
 
+  /** Returns whether each task that is writable in {@code previous} is still writable. */
+  boolean keepsTasksOf(TaskFences previous) {
+    int matchedIndex = 0;
+    for (int index = 0; index < entries.length; index += ENTRY_LONGS) {
+      if (previous.hasEntryAt(matchedIndex, entries[index + RUN], entries[index + TASK])) {
+        matchedIndex += ENTRY_LONGS;
+      }
+    }
+    return matchedIndex == previous.entries.length;
+  }
+
   int getWritableTaskCount() {
     return entries.length / ENTRY_LONGS;
   }
@@ -67,12 +78,14 @@ final class TaskFences {
     int ownIndex = findEntry(run, epoch.task());
     int higherIndex = ownIndex < 0 ? ~ownIndex : ownIndex + ENTRY_LONGS;
     var next = new LongArrayList((concurrentTasks.size() + 1) * ENTRY_LONGS);
+    int expectedIndex = 0;
     for (long task :
         concurrentTasks.isEmpty()
             ? Collections.<Long>emptySet()
             : ImmutableSortedSet.copyOf(concurrentTasks)) {
-      int index = findEntry(run, task);
+      int index = hasEntryAt(expectedIndex, run, task) ? expectedIndex : findEntry(run, task);
       if (index >= 0) {
+        expectedIndex = index + ENTRY_LONGS;
         addEntry(next, run, task, entries[index + MIN_ATTEMPT]);
       } else if (isAboveHighest(run, task)) {
         // It has not opened yet, and without an entry it would count as finished.
@@ -134,6 +147,10 @@ final class TaskFences {
       entries[index + MIN_ATTEMPT] = readVarLong(input);
     }
     return new TaskFences(highestRun, highestTask, entries);
+  }
+
+  private boolean hasEntryAt(int index, long run, long task) {
+    return index < entries.length && entries[index + TASK] == task && entries[index + RUN] == run;
   }
 
   private boolean isAboveHighest(long run, long task) {
