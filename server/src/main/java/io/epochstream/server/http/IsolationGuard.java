@@ -34,7 +34,7 @@ final class IsolationGuard {
       new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down");
 
   /** A peer whose JVM has just started accepts this many per poll without delaying its readers. */
-  private static final int MIN_DRAINED_TAILS_PER_POLL = 20;
+  private static final int MIN_DRAINED_TAILS_PER_POLL = 35;
 
   private static final int MAX_DRAIN_POLL_COUNT = 160;
 

@@ -236,7 +236,7 @@ class HttpConnectionTest {
   @Test
   void drainEndsTailsAtALimitedRateAndRefusesNewOnes() {
     String request = "GET /v1/events?stream=s HTTP/1.1\r\n\r\n";
-    List<EmbeddedChannel> readers = Stream.generate(EmbeddedChannel::new).limit(50).toList();
+    List<EmbeddedChannel> readers = Stream.generate(EmbeddedChannel::new).limit(80).toList();
     for (EmbeddedChannel reader : readers) {
       gateway.installHandlers(reader.pipeline());
       reader.writeInbound(Unpooled.copiedBuffer(request, UTF_8));
@@ -245,11 +245,11 @@ class HttpConnectionTest {
 
     gateway.drainTails(() -> drained.set(true));
     assertThat(sendText(request)).startsWith("HTTP/1.1 503");
-    for (int expectedCount : List.of(20, 40, 50)) {
+    for (int expectedCount : List.of(35, 70, 80)) {
       assertThat(readers)
           .filteredOn(reader -> !reader.outboundMessages().isEmpty())
           .hasSize(expectedCount);
-      assertThat(drained.get()).isEqualTo(expectedCount == 50);
+      assertThat(drained.get()).isEqualTo(expectedCount == 80);
       advancePolls(1);
     }
     readers.forEach(EmbeddedChannel::finishAndReleaseAll);
