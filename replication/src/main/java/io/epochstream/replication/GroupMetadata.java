@@ -7,9 +7,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
-/** The disk format of a snapshot marker's metadata and of a membership entry's payload. */
-record GroupMetadata(State state, Membership membership) {
-  private static final int FORMAT_VERSION = 1;
+/**
+ * The disk format of a snapshot marker's metadata and of a membership entry's payload.
+ *
+ * @param commitIndex the commit index when the marker was written, or 0 in an entry
+ */
+record GroupMetadata(State state, Membership membership, long commitIndex) {
+  private static final int FORMAT_VERSION = 2;
 
   /** The condition of the replica's state machine. */
   enum State {
@@ -24,13 +28,14 @@ record GroupMetadata(State state, Membership membership) {
     ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
     Fields.writeString(output, state.name());
     membership.write(output);
+    Fields.writeVarLong(output, commitIndex);
     return ByteBufUtil.getBytes(output);
   }
 
   /** Decodes {@code bytes}, which are empty for a group that the log does not hold. */
   static GroupMetadata decode(byte[] bytes) {
     if (bytes.length == 0) {
-      return new GroupMetadata(State.INSTALLING, Membership.NONE);
+      return new GroupMetadata(State.INSTALLING, Membership.NONE, 0);
     }
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     int version = input.readByte();
@@ -39,6 +44,7 @@ record GroupMetadata(State state, Membership membership) {
         "group metadata has format version %s, expected %s",
         version,
         FORMAT_VERSION);
-    return new GroupMetadata(State.valueOf(Fields.readString(input)), Membership.read(input));
+    return new GroupMetadata(
+        State.valueOf(Fields.readString(input)), Membership.read(input), Fields.readVarLong(input));
   }
 }

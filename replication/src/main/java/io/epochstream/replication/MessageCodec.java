@@ -38,7 +38,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 5;
+  static final int WIRE_VERSION = 6;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -110,6 +110,7 @@ final class MessageCodec {
           SNAPSHOT_HEADER,
           header.nonce(),
           header.stateIndex(),
+          header.minStateIndex(),
           header.marker().term(),
           header.marker().index());
       header.membership().write(output);
@@ -164,7 +165,11 @@ final class MessageCodec {
       case OPEN_SNAPSHOT -> new OpenSnapshot(readVarLong(input));
       case SNAPSHOT_HEADER ->
           new SnapshotHeader(
-              readVarLong(input), readVarLong(input), readPosition(input), Membership.read(input));
+              readVarLong(input),
+              readVarLong(input),
+              readVarLong(input),
+              readPosition(input),
+              Membership.read(input));
       case FETCH_PAGE -> new FetchPage(readVarLong(input), readVarLong(input));
       case SNAPSHOT_PAGE ->
           new SnapshotPage(readVarLong(input), readVarLong(input), readBytes(input));

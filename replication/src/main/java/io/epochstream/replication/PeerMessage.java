@@ -81,7 +81,8 @@ sealed interface PeerMessage {
   record OpenSnapshot(long nonce) implements TransferRequest {}
 
   /** Describes a pinned state. {@code marker} is committed, and not above {@code stateIndex}. */
-  record SnapshotHeader(long nonce, long stateIndex, LogPosition marker, Membership membership)
+  record SnapshotHeader(
+      long nonce, long stateIndex, long minStateIndex, LogPosition marker, Membership membership)
       implements TransferReply {}
 
   /** Asks for the next page of the snapshot that was opened with {@code nonce}. */

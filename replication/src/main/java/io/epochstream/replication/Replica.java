@@ -70,6 +70,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
           if (!stopped) {
             driver.start();
             startRecovery(seedNodeIds, true);
+            driver.applyCommitted();
           }
         });
   }
@@ -108,6 +109,11 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   /** Returns whether an earlier boot of this node may have applied the entry at {@code index}. */
   boolean mayHaveAppliedBefore(long index) {
     return index <= recoveredIndex;
+  }
+
+  /** Returns whether the replica is starting, or has committed entries to apply. */
+  boolean isReplaying() {
+    return (recovery == null && consensus == null) || driver.isReplaying();
   }
 
   TransferSource getSource() {

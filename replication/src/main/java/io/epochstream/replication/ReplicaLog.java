@@ -45,7 +45,7 @@ final class ReplicaLog {
     SnapshotMarker marker = wal.getSnapshotMarker(groupId);
     GroupMetadata metadata = GroupMetadata.decode(marker.membership());
     state = metadata.state();
-    commitIndex = marker.index();
+    commitIndex = Math.max(marker.index(), metadata.commitIndex());
     memberships.put(marker.index(), metadata.membership());
   }
 
@@ -235,16 +235,18 @@ final class ReplicaLog {
   /** Drops all entries, and continues after the committed {@code position}. Keeps term and vote. */
   void reset(LogPosition position, Membership membership, State newState) {
     state = newState;
+    commitIndex = position.index();
     writePosition = wal.resetGroup(groupId, createMarker(position, membership));
     memberships.clear();
     memberships.put(position.index(), membership);
     cache.clear();
-    commitIndex = position.index();
   }
 
   private SnapshotMarker createMarker(LogPosition position, Membership membership) {
     return new SnapshotMarker(
-        position.index(), position.term(), new GroupMetadata(state, membership).encode());
+        position.index(),
+        position.term(),
+        new GroupMetadata(state, membership, commitIndex).encode());
   }
 
   private void recordMembership(LogEntry entry) {

@@ -135,6 +135,8 @@ public final class ReplicationService {
     Replica parent = replicas.get(parentShardId);
     checkArgument(parent != null, "parent shard %s is not started", parentShardId);
     Membership membership = parent.getLog().getMembershipAt(splitIndex);
+    // The marker holds the commit index, so that a restart repeats the split without a leader.
+    parent.getLog().saveMarker(parent.getLog().getMarkerIndex(), parent.getLog().getState());
     Replica child = addReplica(childShardId, stateMachine);
     boolean stored = node.wal().getGroupIds().contains(childShardId);
     if (!stored) {
@@ -147,6 +149,12 @@ public final class ReplicationService {
       node.loop().execute(child::startWithoutRecovery);
     }
     return child;
+  }
+
+  /** Returns whether the local replica of {@code shardId} may have committed entries to apply. */
+  public boolean isReplaying(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica != null && replica.isReplaying();
   }
 
   /**

@@ -52,6 +52,26 @@ final class StateMachineDriver {
     return Math.max(log.getMarkerIndex(), stateMachine.getMinStateIndex());
   }
 
+  /** Returns the index of the split that set the state machine's range, or 0. */
+  long getRangeIndex() {
+    return stateMachine.getMinStateIndex();
+  }
+
+  /** Returns whether a committed entry, which may be a split, has yet to be applied. */
+  boolean isReplaying() {
+    return hasState && appliedIndex < log.getCommitIndex();
+  }
+
+  /**
+   * Returns whether a snapshot from after the split at {@code rangeIndex} may replace the state.
+   * Such a snapshot lacks the child's data, and this replica may have acknowledged the split.
+   */
+  boolean mayDiscardState(long rangeIndex) {
+    return !hasState
+        || log.getLastIndex() < rangeIndex
+        || (!isReplaying() && stateMachine.maySkipEntry(rangeIndex));
+  }
+
   /** Returns false if only a snapshot can make the state usable. */
   boolean hasState() {
     return hasState;

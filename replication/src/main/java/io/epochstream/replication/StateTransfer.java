@@ -49,6 +49,7 @@ final class StateTransfer {
   private final StateMachineDriver driver;
   private final int sourceId;
   private final LogPosition target;
+  private final boolean forced;
   private final Consumer<Outcome> callback;
   private final long nonce;
   private @Nullable TransferRequest request;
@@ -67,12 +68,14 @@ final class StateTransfer {
       StateMachineDriver driver,
       int sourceId,
       LogPosition target,
+      boolean forced,
       Consumer<Outcome> callback) {
     this.node = node;
     this.log = log;
     this.driver = driver;
     this.sourceId = sourceId;
     this.target = target;
+    this.forced = forced;
     this.callback = callback;
     nonce = node.loop().getRandom().nextLong();
   }
@@ -188,6 +191,10 @@ final class StateTransfer {
     }
     if (received.stateIndex() < driver.getMinStateIndex()) {
       // This replica cannot continue from that state. The source will apply more entries.
+      finish(Outcome.FAILED);
+      return;
+    }
+    if (!forced && !driver.mayDiscardState(received.minStateIndex())) {
       finish(Outcome.FAILED);
       return;
     }

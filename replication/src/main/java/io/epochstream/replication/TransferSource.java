@@ -161,7 +161,9 @@ final class TransferSource {
     driver.openSnapshot(
         reader ->
             snapshot.sendReply(
-                reader, new SnapshotHeader(nonce, reader.getIndex(), marker, membership)));
+                reader,
+                new SnapshotHeader(
+                    nonce, reader.getIndex(), driver.getRangeIndex(), marker, membership)));
   }
 
   private void send(int peerId, PeerMessage message) {

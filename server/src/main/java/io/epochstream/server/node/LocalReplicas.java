@@ -8,6 +8,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
@@ -115,11 +116,12 @@ final class LocalReplicas {
 
   /**
    * Deletes the log and the rows of a group that has removed this node. Does nothing during a
-   * split.
+   * split, or a replay that may reach one.
    */
   void deleteReplica(int groupId) {
     ShardReplica shard = shards.get(groupId);
-    if ((shard != null && shard.isSplitting()) || !deletingGroupIds.add(groupId)) {
+    if ((shard != null && (shard.isSplitting() || context.replication().isReplaying(groupId)))
+        || !deletingGroupIds.add(groupId)) {
       return;
     }
     LOG.info("Deleting the replica of shard {}", groupId);
@@ -161,6 +163,20 @@ final class LocalReplicas {
     return controller;
   }
 
+  /**
+   * Returns whether the shard after {@code parent}, which its latest split created, has had a
+   * leader. Until then, the parent's replicas from before the split are the child's other copies.
+   */
+  boolean hasEstablishedChild(ShardDescriptor parent) {
+    return parent.rangeIndex() == 0
+        || parent.endHash() == StreamHash.END
+        || context.map().getShards().stream()
+            .anyMatch(
+                shard ->
+                    shard.startHash() == parent.endHash()
+                        && (shard.rangeIndex() == 0 || !shard.version().equals(Version.INITIAL)));
+  }
+
   /** True if an identity file from the founding was restored beside a later store. */
   private static boolean isDescendant(ShardRoute route, ShardDescriptor shard) {
     return route.startHash() > shard.startHash() && route.startHash() < shard.endHash();
@@ -200,6 +216,12 @@ final class LocalReplicas {
             startChild(shardId, index, child);
             // A store that held the split without the child's log would never replay the entry.
             log.whenDurable(log.getAppendedPosition(), proceed);
+          }
+
+          @Override
+          public boolean isChildEstablished(long index) {
+            ShardDescriptor known = context.map().findShard(shardId);
+            return known != null && known.rangeIndex() >= index && hasEstablishedChild(known);
           }
 
           @Override

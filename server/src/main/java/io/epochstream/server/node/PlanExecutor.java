@@ -50,6 +50,9 @@ final class PlanExecutor {
       pacer.resetGroup(status.shardId());
       return false;
     }
+    if (!replicas.hasEstablishedChild(actual)) {
+      return true;
+    }
     boolean moving =
         !status.membership().learners().isEmpty()
             || status.membership().voters().size() != plan.voters().size();

@@ -44,6 +44,11 @@ class SplitTest implements RangeListener {
   }
 
   @Override
+  public boolean isChildEstablished(long index) {
+    return true;
+  }
+
+  @Override
   public void onRangeChanged() {
     rangeChangeCount++;
   }

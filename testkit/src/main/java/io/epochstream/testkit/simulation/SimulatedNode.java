@@ -108,13 +108,18 @@ final class SimulatedNode {
    * Submits {@code query} to the local replica, if any, as a client that ignores redirects would.
    */
   void submitQuery(Query query, Consumer<Response> callback) {
+    runOnReplica(query.getRoutingHash(), replica -> replica.submit(query, callback));
+  }
+
+  /** Queues {@code action} for the local replica whose range has {@code hash}, if any. */
+  void runOnReplica(long hash, Consumer<ShardService> action) {
     Node running = node;
     if (running != null && shardLoop != null) {
       shardLoop.execute(
           () -> {
-            ShardService replica = running.getDirectory().findReplica(query.getRoutingHash());
+            ShardService replica = running.getDirectory().findReplica(hash);
             if (replica != null) {
-              replica.submit(query, callback);
+              action.accept(replica);
             }
           });
     }

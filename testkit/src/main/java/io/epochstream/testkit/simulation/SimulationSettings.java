@@ -23,7 +23,7 @@ record SimulationSettings(
     long networkDelayNanos,
     long diskLatencyNanos,
     NodeSettings node) {
-  private static final ControllerSettings FIXED_PLACEMENT =
+  static final ControllerSettings FIXED_PLACEMENT =
       new ControllerSettings(
           new PlannerSettings(0, Duration.ofDays(1), Duration.ZERO),
           Duration.ofSeconds(1),

@@ -120,7 +120,7 @@ class OldDiskTest {
     }
   }
 
-  private static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {
+  static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {
     for (String host : cluster.getHosts()) {
       setDisconnected(cluster, node, host, isolated);
     }

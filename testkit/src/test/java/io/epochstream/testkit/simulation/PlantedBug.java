@@ -33,6 +33,20 @@ record PlantedBug(
       new PlantedBug(
           "no segment fsync", "storage.segment.SegmentWriter", "appendRows", removeCalls("sync"));
 
+  static final PlantedBug NO_DURABLE_SPLIT_COMMIT =
+      new PlantedBug(
+          "no durable commit of a split",
+          "replication.ReplicationService",
+          "startChildGroup",
+          removeCalls("saveMarker"));
+
+  static final PlantedBug SNAPSHOT_SKIPS_SPLIT =
+      new PlantedBug(
+          "a snapshot skips a split",
+          "replication.StateMachineDriver",
+          "mayDiscardState",
+          Advice.to(ReturnTrue.class));
+
   /** Returns the bugs that random seeds must expose. */
   static List<PlantedBug> listBugs() {
     return List.of(

@@ -1,0 +1,132 @@
+package io.epochstream.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.server.shard.ReplicaSettings;
+import io.epochstream.server.shard.ShardReplica;
+import io.epochstream.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Until a child shard has had a leader, its parent's unsplit replicas are copies of its data. */
+class SplitDurabilityTest {
+  private static final int PARENT_ID = 1;
+  private static final int CHILD_ID = 2;
+
+  /** Enough to release the log entries before them. */
+  private static final int RECORD_COUNT = 60;
+
+  @Test
+  void loneReplicaRepeatsASplitAfterAPowerLoss() {
+    assertThat(LongStream.rangeClosed(1, 8)).allMatch(SplitDurabilityTest::restartsWithChild);
+  }
+
+  @Test
+  void loneReplicaForgetsTheSplitWithoutItsCommitIndex() throws Exception {
+    PlantedBug.NO_DURABLE_SPLIT_COMMIT.runPlanted(
+        () -> assertThat(LongStream.rangeClosed(1, 8)).anyMatch(seed -> !restartsWithChild(seed)));
+  }
+
+  @Test
+  void snapshotWaitsUntilTheChildHasAMajority() {
+    assertThat(runScript(1, SplitDurabilityTest::keepsUnsplitState)).isTrue();
+  }
+
+  @Test
+  void snapshotLeavesOneCopyOfTheChildWithoutThatRule() throws Exception {
+    PlantedBug.SNAPSHOT_SKIPS_SPLIT.runPlanted(
+        () -> assertThat(runScript(1, SplitDurabilityTest::keepsUnsplitState)).isFalse());
+  }
+
+  private static boolean restartsWithChild(long seed) {
+    return runScript(
+        seed,
+        cluster -> {
+          SimulatedNode follower = getVoter(cluster, 1);
+          proposeSplit(cluster);
+          cluster.runFor(Duration.ofMillis(100));
+          cluster.nodes.forEach(SimulatedNode::cutPower);
+          follower.start();
+          cluster.runFor(Duration.ofSeconds(1));
+          return findStatus(follower, CHILD_ID).isPresent();
+        });
+  }
+
+  /**
+   * Only A applies the split. B acknowledges it, and C skips it by a snapshot. Returns whether B
+   * keeps its state while only C is reachable.
+   */
+  private static boolean keepsUnsplitState(SimulatedCluster cluster) {
+    SimulatedNode nodeA = getVoter(cluster, 0);
+    SimulatedNode nodeB = getVoter(cluster, 1);
+    SimulatedNode nodeC = getVoter(cluster, 2);
+    ScriptedClient client = new ScriptedClient(cluster);
+    OldDiskTest.setIsolated(cluster, nodeC, true);
+    cluster.network.resetConnections(nodeC.getHost(), 1);
+    LongStream.rangeClosed(1, RECORD_COUNT).forEach(client::commitRecord);
+    cluster.runFor(Duration.ofSeconds(6));
+    long splitIndex = findStatus(nodeA, PARENT_ID).orElseThrow().lastIndex() + 1;
+    proposeSplit(cluster);
+    cluster.awaitCondition(
+        "the split's commit",
+        () -> findStatus(nodeA, PARENT_ID).orElseThrow().commitIndex() == splitIndex);
+    nodeB.kill();
+    OldDiskTest.setIsolated(cluster, nodeC, false);
+    LongStream.rangeClosed(RECORD_COUNT + 1, 2 * RECORD_COUNT).forEach(client::commitRecord);
+    cluster.runFor(Duration.ofSeconds(6));
+
+    // B hears from all voters, but the child's replica on A is gone before it can lead.
+    nodeA.replaceStorage(NodeStorage.createEmpty());
+    nodeA.start();
+    nodeB.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(client.readTailOffset()).isEqualTo(2 * RECORD_COUNT);
+    return findStatus(nodeB, PARENT_ID).orElseThrow().appliedIndex() < splitIndex;
+  }
+
+  /** Leaves the client's stream in the parent. */
+  private static void proposeSplit(SimulatedCluster cluster) {
+    long hash = StreamHash.hashName(ScriptedClient.STREAM);
+    getVoter(cluster, 0)
+        .runOnReplica(
+            hash,
+            replica ->
+                assertThat(((ShardReplica) replica).proposeSplit(CHILD_ID, hash + 1)).isTrue());
+  }
+
+  private static SimulatedNode getVoter(SimulatedCluster cluster, int index) {
+    return cluster.getNode(
+        requireNonNull(cluster.placement.map.findPlan(PARENT_ID)).voters().get(index));
+  }
+
+  private static Optional<GroupStatus> findStatus(SimulatedNode node, int shardId) {
+    return node.getGroupStatuses().stream()
+        .filter(status -> status.shardId() == shardId)
+        .findFirst();
+  }
+
+  private static boolean runScript(long seed, Predicate<SimulatedCluster> script) {
+    Scheduler scheduler = new Scheduler(seed);
+    try (Trace trace = new Trace(scheduler, null)) {
+      NodeSettings node =
+          new NodeSettings(
+              ReplicaSettings.DEFAULT,
+              ReplicationSettings.DEFAULTS.withLogLimits(8 << 10, 8 << 10, 1 << 10),
+              SimulationSettings.FIXED_PLACEMENT,
+              2 << 10);
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              scheduler, trace, new SimulationSettings(3, 1, 3, 1, 250_000, 2_000_000, node));
+      cluster.runFor(Duration.ofSeconds(3));
+      return script.test(cluster);
+    }
+  }
+}
