@@ -75,3 +75,13 @@ the 500 ms limit:
 A standalone driver had reached 13,000 to 73,000 appends/s, but without fsync and with latencies of seconds at 2,000
 streams. Here every record is its own request and its own sync. Buffering a whole attempt until `prepare` would avoid
 both problems, but its appends would no longer be acknowledged.
+
+## Running all four targets in one search
+
+The transactional target spent two minutes per trial on its preload of 100,000 streams, even without transactions: 3,072 running
+steps over 192 partitions gave few records per sync. With 49,152 running steps and a 200 ms linger it takes under 10 s.
+
+Plain Kafka's trial at 700,000 appends/s was invalid on 14 shared CPUs, with a lag of 23 ms, while the brokers used 2.3 cores. Its client
+threads now run in the idle scheduling class, like the generator's collector. On an idle 32-core machine it then sustained
+1.5 million on 2.7 cores, with a lag of 1.4 ms and a worst p99 of 149 ms. On a generator without spare CPUs those threads would starve
+and Kafka would get the blame, so its trials need the headroom.

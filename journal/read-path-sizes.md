@@ -46,6 +46,9 @@ A gateway loop spends the same 11 µs per delivery for 900 and 9,000 readers ([s
 `many-readers.toml` passes with 1,000 readers, at a commit p99 of 90 ms. With 10,000 it reports 635 to 1,020 ms and is invalid: one
 generator thread parses and checks all readers of a stream. For the same reason, ordinary streams in the same file showed 303 ms.
 
+The generator now parses identical events once and bounds each poll (`9cdc40d`), and the workloads are
+`widening/many-readers-*.toml`. On an idle machine 10,000 readers then had 249 ms and ordinary streams 10 ms, in a valid run.
+
 ## Every reader reconnects
 
 `reconnect-storm.toml`: all readers return within 1 s. A loop takes 16 new connections per poll; that was not timed alone.
@@ -64,3 +67,6 @@ both of its cores: 36% in the I/O loops, 25% in storage threads, 15% in the shar
 
 The guess was that catch-up reads delay commits in the shards' read queues. A limit per loop (1f2feb5) showed no clear gain at 64 and
 doubled catch-up time at 16, so 8a48ce5 removes it.
+
+`6f24dc0` instead lets a caught-up reader's read pass the queued reads of history. It was not timed alone. With it, the first
+valid runs on an idle machine gave a catch-up p99 of 741 ms for 7,500 readers and 1,384 ms for 15,000, and worst windows of 51 and 195 ms.

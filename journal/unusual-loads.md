@@ -4,7 +4,7 @@
 
 Ten times the size of one load should cost at most ten times as much, and should not push ordinary streams past their
 limits. `bench/workloads/widening/` has the cases, and [the manual](../docs/unusual-loads.md) their figures. All runs were
-single, on a shared machine.
+single, on a shared machine unless they say otherwise.
 
 ## Parallel steps: a backlog that fed itself
 
@@ -20,7 +20,12 @@ That change broke an order in the Temporal adapter, which had named a completed 
 extra queries. I had not run its tests. See [the adapter's entry](temporal-adapter.md).
 
 What remains is linear per step: five scans of the producer's attempts and the rebuilt fence table take 0.45 cores over
-three replicas at 500 steps/s. Sorting the attempts by epoch would remove about half. It was not built.
+three replicas at 500 steps/s. Sorting the attempts by epoch seemed likely to remove about half.
+
+The case missed again at `873001b`: 209 ms on an idle machine, in an invalid run with two generator CPUs, and 37 ms in a
+valid one. The scans and the fence table were a third of the shard loops' profile. `f9800e2` sorts the attempts, and checks only
+the opened task's attempts unless the open superseded another task. That gave 20 ms, and 1.2 cores in the shard loops
+instead of 1.4. Two scans for prepared attempts remain.
 
 ## A million records: the reader that never caught up
 
@@ -31,7 +36,11 @@ about the writer's rate.
 Fixed 1 MiB pages would let 1,000 stalled readers hold a gigabyte. A page is therefore a 32nd of what the reader has
 consumed in this backlog, between 128 KiB and 1 MiB (df79506). That alone gave 9 ms at p50 and 733 ms at p99.
 
-## 4 MiB records: not fixed
+The p99 came from the commit. A paging reader is always about one page behind, and a cursor that lacked any record at the
+commit sent all 120 MB again. It now sends only the remainder and then the commit notice (`68015a3`). On an idle machine
+the provisional p99 was 1,466 ms before and 23 ms after, with other changes to the node in between.
+
+## 4 MiB records: at the limit
 
 Ordinary p99 was 41 to 100 ms in five runs, against 17 ms without the large records.
 
@@ -44,10 +53,17 @@ The profile shows about 15 ms of copying per record on the event loops of the th
 with at most 2 ms each. No single copy is worth removing. Splitting a record over several log entries would let other
 streams interleave, but changes the log format and the staging rule.
 
-## One-record attempts: not fixed
+A later profile showed followers reading these entries back from disk: one entry exceeded the 4 MiB log cache, which
+evicted it before it was applied. The cache now holds 32 MiB. On an idle machine `873001b` gave 24 ms, and 37 ms on tmpfs.
+I had expected tmpfs to be faster; it may pay for the first touch of each page. The shared machine's disk took 450 MB/s
+of synced writes, so three copies of one record need 28 ms there, and only splitting the record would give a margin.
+
+## One-record attempts: at the limit
 
 30,000 attempts/s add about one core, and the ordinary p99 fell from 97 to 42 ms over the measured 20 s, so compilation
 had probably not finished. The profile is flat: applying entries takes 0.7 cores and writing rows 0.25.
+
+On an idle machine, general work on the shard loop and the sockets gave 27 ms at `9cdc40d` and 24 ms at `873001b`.
 
 My first version of this workload gave its hottest stream 106 sequential steps/s. Each step waits for its `prepare`, so
 that stream fell 24 s behind. It now has a flatter distribution.
