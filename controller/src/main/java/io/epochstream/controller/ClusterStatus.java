@@ -9,7 +9,7 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.network.ControllerStatistics;
-import io.epochstream.controller.placement.OutageBrake;
+import io.epochstream.controller.placement.MassOutage;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param controller null if the controller has no reachable leader
  * @param settled whether no split, move, repair or removal is outstanding
- * @param repairSuspended whether the {@link OutageBrake} is engaged
+ * @param repairSuspended whether the {@link MassOutage} is engaged
  * @param pendingShardCount groups whose range, voters or preferred leader differ from their plan
  * @param underReplicatedShardCount groups with a voter that is down
  * @param unavailableShardCount groups without a majority of voters that are up
@@ -101,7 +101,7 @@ public record ClusterStatus(
         controller,
         requireNonNull(map.findShard(ClusterMap.CONTROLLER_GROUP_ID)).membership().voters(),
         settled,
-        OutageBrake.isEngaged(map),
+        MassOutage.isInProgress(map),
         pendingCount,
         underReplicatedCount,
         unavailableCount,

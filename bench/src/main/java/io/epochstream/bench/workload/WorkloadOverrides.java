@@ -13,8 +13,4 @@ public record WorkloadOverrides(
     @Nullable Double durationSeconds,
     double rateFactor) {
   public static final WorkloadOverrides NONE = new WorkloadOverrides(null, null, null, 1);
-
-  public WorkloadOverrides withRateFactor(double factor) {
-    return new WorkloadOverrides(scale, warmupSeconds, durationSeconds, factor);
-  }
 }

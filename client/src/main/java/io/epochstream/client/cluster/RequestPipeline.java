@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The unanswered commands of one stream in call order, or one query.
  *
- * <p>A leader may turn away an {@code open} and accept the pipelined append behind it, which it
- * then refuses as {@code NOT_OPEN}. So a success is final at once, but a refusal is final only when
+ * <p>A leader may reject an {@code open} and accept the pipelined append behind it, which it then
+ * refuses as {@code NOT_OPEN}. So a success is final at once, but a refusal is final only when
  * every earlier request has its final response. If one of those must be resent, the pipeline stops
  * sending, collects the outstanding responses, and resends in order everything that did not
  * succeed. That is safe because a refused request stores nothing.

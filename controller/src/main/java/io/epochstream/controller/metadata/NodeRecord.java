@@ -13,7 +13,7 @@ public record NodeRecord(Version version, NodeInfo info, int ringSlot, State sta
   /** What the operator has requested for a node. */
   public enum State {
     ACTIVE,
-    /** The node gives up its replicas, and remains a gateway. */
+    /** The node's replicas move to other nodes, and it remains a gateway. */
     DRAINING,
     /** The node drains, and then becomes {@link #REMOVED}. */
     REMOVING,

@@ -157,7 +157,7 @@ public final class Planner {
     nowNanos = timeNanos;
     if (nodesChanged) {
       nodesChanged = false;
-      brakeEngaged = (brakeEngaged || !downSinceNanos.isEmpty()) && OutageBrake.isEngaged(map);
+      brakeEngaged = (brakeEngaged || !downSinceNanos.isEmpty()) && MassOutage.isInProgress(map);
     }
     if (mapChanged) {
       mapChanged = false;

@@ -43,7 +43,7 @@ final class AttemptEndpoint {
                 exchange.sendJson(200, JsonReplies.createAttemptReply(results.get(0)));
               }
             });
-    batch.addCommand(() -> AttemptOperation.parseCommand(operation, fields));
+    batch.addCommand(() -> AttemptCommandParser.parseCommand(operation, fields));
     batch.start();
   }
 
@@ -61,13 +61,13 @@ final class AttemptEndpoint {
               exchange.sendJson(200, reply);
             });
     for (JsonFields fields : parseBody(exchange).getOperations()) {
-      batch.addCommand(() -> AttemptOperation.parseCommand(fields.getString("op"), fields));
+      batch.addCommand(() -> AttemptCommandParser.parseCommand(fields.getString("op"), fields));
     }
     batch.start();
   }
 
   private static JsonFields parseBody(HttpExchange exchange) {
-    return JsonBody.parseObject(exchange.getRequest().getBody(), AttemptOperation.FIELD_NAMES);
+    return JsonBody.parseObject(exchange.getRequest().getBody(), AttemptCommandParser.FIELD_NAMES);
   }
 
   /** A valid command, the index of its result, and its stream's content kind if that is known. */
@@ -141,7 +141,7 @@ final class AttemptEndpoint {
         if (step.command() instanceof Command.Append append) {
           ContentKind kind = step.kind() != null ? step.kind() : getDescribedKind(append.attempt());
           exchange.forwardRequest(
-              AttemptOperation.decodeRecords(append, kind),
+              AttemptCommandParser.decodeRecords(append, kind),
               response -> setResult(step, kind, response));
         } else {
           exchange.forwardRequest(step.command(), response -> setResult(step, null, response));

@@ -53,7 +53,7 @@ public final class HttpGateway {
     EventEncoder encoder = new EventEncoder(loop);
 
     AttemptEndpoint attempts = new AttemptEndpoint(new ContentKindCache(loop, channel));
-    for (String operation : AttemptOperation.NAMES) {
+    for (String operation : AttemptCommandParser.OPERATION_NAMES) {
       putRoute(
           HttpMethod.POST,
           "/v1/attempts/" + operation,

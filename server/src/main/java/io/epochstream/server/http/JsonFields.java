@@ -57,11 +57,11 @@ final class JsonFields {
         .toList();
   }
 
-  /** Returns the JSON text of each element of {@code records}. */
   boolean hasRecords() {
     return records != null;
   }
 
+  /** Returns the JSON text of each element of {@code records}. */
   RecordBatch getRecords() {
     if (records == null) {
       throw createTypeRefusal("records", "an array");

@@ -39,7 +39,7 @@ public final class SessionGroup {
   /** The one-record appends that a shard loop sustains with slack, from all I/O loops together. */
   public static final int NODE_APPENDS_PER_SECOND = 70_000;
 
-  /** A relay gives up early, because its client then resends to the leader. */
+  /** A relay has a short timeout, because its client then resends to the leader. */
   private static final ChannelOptions RELAY_OPTIONS =
       ChannelOptions.DEFAULT
           .withLinger(Duration.ofMillis(3))

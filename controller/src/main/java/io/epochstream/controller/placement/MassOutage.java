@@ -9,17 +9,17 @@ import java.util.Set;
  * Tells a mass outage, whose machines usually return with their data, from failures that need
  * repair.
  */
-public final class OutageBrake {
+public final class MassOutage {
   private static final int MAX_DOWN_PERCENT = 20;
   private static final int ALWAYS_REPAIRED_MACHINE_COUNT = 2;
 
-  private OutageBrake() {}
+  private MassOutage() {}
 
   /**
    * Returns whether too many machines have an active node that is down. Draining or removing such
-   * nodes releases the brake.
+   * nodes ends the outage.
    */
-  public static boolean isEngaged(ClusterMap map) {
+  public static boolean isInProgress(ClusterMap map) {
     Set<String> machines = new HashSet<>();
     Set<String> downMachines = new HashSet<>();
     for (NodeRecord node : map.getNodes()) {

@@ -15,8 +15,9 @@ import java.util.Base64;
 import java.util.List;
 
 /** Converts the JSON form of an attempt operation to its command. */
-final class AttemptOperation {
-  static final List<String> NAMES = List.of("open", "append", "prepare", "commit", "abort");
+final class AttemptCommandParser {
+  static final List<String> OPERATION_NAMES =
+      List.of("open", "append", "prepare", "commit", "abort");
 
   /**
    * An operation ignores the fields of the others, so that a client can reuse one base object. The
@@ -42,7 +43,7 @@ final class AttemptOperation {
 
   private static final JsonFactory FACTORY = new JsonFactory();
 
-  private AttemptOperation() {}
+  private AttemptCommandParser() {}
 
   /** Returns the command. An append's records are JSON text until {@link #decodeRecords}. */
   static Command.AttemptCommand parseCommand(String operation, JsonFields fields) {
@@ -72,7 +73,7 @@ final class AttemptOperation {
       case "abort" -> new Command.Abort(attempt, fields.getInteger("startedAtMs", 0));
       default ->
           throw RefusalException.invalidRequest(
-              "op is \"%s\", expected one of %s", operation, NAMES);
+              "op is \"%s\", expected one of %s", operation, OPERATION_NAMES);
     };
   }
 
