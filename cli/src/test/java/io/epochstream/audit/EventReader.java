@@ -7,7 +7,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +69,7 @@ final class EventReader implements AutoCloseable {
 
   private int readResponses() throws IOException, InterruptedException {
     while (true) {
-      HttpURLConnection connection =
-          (HttpURLConnection) api.chooseUrl(path).toURL().openConnection(Proxy.NO_PROXY);
+      HttpURLConnection connection = api.getSecurity().openConnection(api.chooseUrl(path));
       connection.setConnectTimeout(SOCKET_TIMEOUT_MS);
       connection.setReadTimeout(SOCKET_TIMEOUT_MS);
       connection.setRequestProperty("Accept", "text/event-stream");
@@ -105,8 +103,11 @@ final class EventReader implements AutoCloseable {
       } else if (line.isEmpty()) {
         lastEventId = fields.getOrDefault("id", lastEventId);
         if (fields.containsKey("data")) {
-          events.add(
-              new Event(fields.getOrDefault("event", "message"), Json.parse(fields.get("data"))));
+          Event event =
+              new Event(fields.getOrDefault("event", "message"), Json.parse(fields.get("data")));
+          if (!api.getSecurity().isTokenExpiry(event)) {
+            events.add(event);
+          }
           remainingEvents--;
         }
         fields.clear();

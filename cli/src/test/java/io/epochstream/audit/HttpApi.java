@@ -26,23 +26,37 @@ final class HttpApi {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private final HttpClient client;
+  private final ClientSecurity security;
   private final List<URI> urls;
-  private final Cache<Integer, IOException> failuresByPort =
+  private final Cache<String, IOException> failuresByNode =
       CacheBuilder.newBuilder().expireAfterWrite(REQUEST_TIMEOUT).build();
 
   HttpApi(List<URI> urls) {
+    this(urls, ClientSecurity.NONE);
+  }
+
+  HttpApi(List<URI> urls, ClientSecurity security) {
     this.urls = urls;
+    this.security = security;
+    client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(security.getSslContext())
+            .build();
+  }
+
+  ClientSecurity getSecurity() {
+    return security;
   }
 
   /** Returns {@code path} on a random node, preferring those without a recent I/O failure. */
   URI chooseUrl(String path) {
     List<URI> responsiveUrls =
-        urls.stream().filter(url -> failuresByPort.getIfPresent(url.getPort()) == null).toList();
+        urls.stream()
+            .filter(url -> failuresByNode.getIfPresent(url.getAuthority()) == null)
+            .toList();
     List<URI> candidates = responsiveUrls.isEmpty() ? urls : responsiveUrls;
     return URI.create(
         candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())) + path);
@@ -68,6 +82,7 @@ final class HttpApi {
               .timeout(requestTimeout)
               .header("Content-Type", "application/json")
               .method(method, HttpRequest.BodyPublishers.ofString(body));
+      security.addAuthorization(request::setHeader);
       for (int index = 0; index < headers.length; index += 2) {
         request.setHeader(headers[index], headers[index + 1]);
       }
@@ -79,7 +94,7 @@ final class HttpApi {
         }
         lastFailure = response.body();
       } catch (IOException e) {
-        failuresByPort.put(url.getPort(), e);
+        failuresByNode.put(url.getAuthority(), e);
         lastFailure = e.toString();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

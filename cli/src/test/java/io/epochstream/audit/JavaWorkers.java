@@ -19,11 +19,14 @@ final class JavaWorkers implements AutoCloseable {
   private final List<EpochStreamClient> clients = new ArrayList<>();
 
   JavaWorkers(List<URI> urls) {
+    this(urls, ClientSecurity.NONE);
+  }
+
+  JavaWorkers(List<URI> urls, ClientSecurity security) {
     for (int index = 0; index < CLIENT_COUNT; index++) {
-      EpochStreamClient.Builder builder = EpochStreamClient.builder();
+      EpochStreamClient.Builder builder = security.createClientBuilder(urls);
       // Below the node count, so that a new or restarted leader is reached through a relay.
       builder.softConnectionLimit(1 + index / 2);
-      urls.forEach(builder::url);
       builder.outcomeSource(
           attempt -> outcomesByWriter.getOrDefault(attempt.id().writer(), Outcome.RUNNING));
       clients.add(builder.build());
