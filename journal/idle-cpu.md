@@ -39,7 +39,30 @@ The likely cause of the memory gain is that the thread list no longer produces g
 load: earlier runs of the old version took 4.6 to 4.9 in the second minute, and 3.2 in the sixth. Under HTTP load the
 director's slack returned to 50 µs, and afterwards to 200 ms.
 
+## Without privileges
+
+The timer slack needed `CAP_SYS_NICE`, and left with the thread governor in `dd829d6`. An unprivileged node then took 3.6 to
+4.6 in its second minute, depending on the host's load, and the shard loop was 57% of that.
+
+| Option | Outcome |
+| --- | --- |
+| Idle groups stop ticking | Not built. The first write after a leader's silent loss would have to detect it |
+| An idle leader announces a heartbeat every 200 ms | Not built. It changes the frame format, and leaves little of the 500 ms for a failover |
+| After 30 s without a write, tick every 100 ms instead of 25 (`f30722b`) | Chosen |
+
+100 ms is below the failure timeout, so a busy peer needs no notice. A long tick counts as 25 ms of silence, which can only delay
+a timeout, and the first overdue heartbeat restores the short tick. `IdleNodeTest` holds an idle failover to 350 ms.
+
+Both versions ran side by side as an unprivileged user, on four CPUs of a busy host:
+
+| | Before | After |
+| --- | --- | --- |
+| CPU in the second minute | 4.60, 4.61, 4.61 | 3.65, 3.07, 3.14 |
+| CPU in the third minute | 3.61, 3.60, 3.62 | 2.43, 2.83, 2.58 |
+| CPU in the fifth minute | 3.06, 3.22, 3.12 | 2.22, 2.12, 2.13 |
+| The shard loop in the fifth minute: CPU, wake-ups/s | 1.75, 108 | 0.96, 50 |
+
 ## What remains
 
-In the seventh minute the shard loop takes 1.4, the JIT compiler 0.2 and the watchdog 0.15. Reaching 1% needs fewer
-heartbeats and ticks, on which failure detection depends, and was not tried.
+The second minute is still above the limit. ZGC's director alone takes 0.5 to 0.8, so 1% needs another collector as well as
+groups that stop ticking.
