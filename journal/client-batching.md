@@ -72,3 +72,10 @@ Real clients and sessions over loopback, three nodes, a stub in place of the sha
 
 Adaptive, with a linger of at most 25 ms. An idle node advises no delay. The frame interval is the one case in which a
 commit waits for a timer. It is capped at the time that a commit spends on the node anyway, so a fast node hardly uses it.
+
+## Sparse connections
+
+`retry-storm.toml` spreads 24,000 appends/s over 3,000 connections, so a linger of 25 ms merges almost nothing. Two valid
+runs on a shared machine missed only the acknowledgement p99 of 50 ms, with 98 and 54 ms. The linger now stops at 12 ms while
+frames hold under 1.3 requests and a loop gets under 6,000 a second. The next run passed with 31 ms, on 4.4 cores against
+4.1 and 4.7. The three versions also differ in other commits.

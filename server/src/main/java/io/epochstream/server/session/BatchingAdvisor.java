@@ -21,6 +21,12 @@ final class BatchingAdvisor {
 
   private static final double BUSY_TARGET_FACTOR = 8;
 
+  /** Bounds a linger that saves few frames, because each connection sends rarely. */
+  private static final int MAX_SPARSE_LINGER_MS = 12;
+
+  private static final double SPARSE_REQUESTS_PER_FRAME = 1.3;
+  private static final double SPARSE_TARGET_FACTOR = 3;
+
   private static final int LINGER_STEP_MS = 3;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -85,12 +91,11 @@ final class BatchingAdvisor {
     if (elapsedNanos < WINDOW_NANOS) {
       return false;
     }
-    boolean busy = computeSteps(frameCount / BUSY_TARGET_FACTOR, elapsedNanos) > 0;
     long lingerMs =
         Longs.constrainToRange(
             advice.lingerMs() + LINGER_STEP_MS * computeSteps((double) frameCount, elapsedNanos),
             0,
-            busy ? MAX_BUSY_LINGER_MS : MAX_LINGER_MS);
+            computeMaxLingerMs(elapsedNanos));
     responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
     int mergeWindowMs =
         mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);
@@ -104,6 +109,17 @@ final class BatchingAdvisor {
     responseCount = 0;
     totalResponseNanos = 0;
     return lingerChanged;
+  }
+
+  private int computeMaxLingerMs(long elapsedNanos) {
+    if (computeSteps(frameCount / BUSY_TARGET_FACTOR, elapsedNanos) > 0) {
+      return MAX_BUSY_LINGER_MS;
+    }
+    boolean sparse =
+        responseCount > 0
+            && responseCount < SPARSE_REQUESTS_PER_FRAME * frameCount
+            && computeSteps(frameCount / SPARSE_TARGET_FACTOR, elapsedNanos) <= 0;
+    return sparse ? MAX_SPARSE_LINGER_MS : MAX_LINGER_MS;
   }
 
   private long computeFrameIntervalMs(long lingerMs, long mergeWindowMs, long elapsedNanos) {
