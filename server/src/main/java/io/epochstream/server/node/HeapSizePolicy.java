@@ -18,6 +18,10 @@ final class HeapSizePolicy {
   private static final long MIN_HEADROOM_BYTES = 384L << 20;
 
   private static final long MIN_GARBAGE_BYTES = 32L << 20;
+
+  /** Streams and buffers also become garbage without allocation, when they expire. */
+  private static final int IDLE_INTERVAL_SECONDS = 120;
+
   private static final int MAX_LIMIT_PER_STREAM_MEMORY = 4;
 
   /** Connections and the log need heap however small the stream memory is. */
@@ -64,9 +68,9 @@ final class HeapSizePolicy {
    * load, when ZGC would fill the minimum headroom and keep the old garbage of an earlier burst.
    */
   boolean pollFullCollection() {
-    if (headroomBytes > MIN_HEADROOM_BYTES
-        || bytesSinceFullCollection < MIN_GARBAGE_BYTES
-        || secondsSinceFullCollection < intervalSeconds) {
+    long dueSeconds =
+        bytesSinceFullCollection < MIN_GARBAGE_BYTES ? IDLE_INTERVAL_SECONDS : intervalSeconds;
+    if (headroomBytes > MIN_HEADROOM_BYTES || secondsSinceFullCollection < dueSeconds) {
       return false;
     }
     bytesSinceFullCollection = 0;

@@ -42,11 +42,11 @@ class HeapSizePolicyTest {
     assertThat(countFullCollections(500, 30)).isZero();
     assertThat(countFullCollections(0, 50)).isOne();
     assertThat(policy.getLimitBytes()).isEqualTo(384 * MIB);
-    assertThat(countFullCollections(0, 3600)).isZero();
+    assertThat(countFullCollections(0, 100)).isZero();
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 50, 15", "5, 50, 32", "5, 400, 12", "50, 50, 0"})
+  @CsvSource({"0, 50, 4", "1, 50, 15", "5, 50, 32", "5, 400, 12", "50, 50, 0"})
   void onlyALightLoadGetsPeriodicFullCollections(
       long mibPerSecond, long collectionMs, int expectedCount) {
     policy.recordCollection(0, collectionMs);
