@@ -11,6 +11,10 @@ public abstract class FlushTarget {
   @Nullable Cancellable delayTimer;
   long delayDeadlineNanos;
 
+  protected final boolean isFlushDelayed() {
+    return delayTimer != null;
+  }
+
   /** Writes the output to the socket. */
   protected abstract void flushOutput(long nowNanos);
 }

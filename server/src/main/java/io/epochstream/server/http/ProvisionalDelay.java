@@ -28,7 +28,7 @@ final class ProvisionalDelay {
    *
    * @param gapNanos the time since its connection's previous one. After a long gap no second event
    *     is likely to join it, and a delay would save nothing.
-   * @param held whether the previous event is still unsent
+   * @param held whether the previous event is still being delayed
    */
   long computeDelayNanos(long nowNanos, long gapNanos, boolean held) {
 

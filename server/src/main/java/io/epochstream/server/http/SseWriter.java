@@ -108,17 +108,17 @@ final class SseWriter extends FlushTarget {
   /** Ends a provisional event. */
   void requestCoalescedFlush(FlushPriority priority) {
     long nowNanos = loop.nanoTime();
+    boolean held = isFlushDelayed();
     long delayNanos =
-        shared.provisionalDelay.computeDelayNanos(
-            nowNanos, nowNanos - lastProvisionalNanos, lastProvisionalNanos - lastFlushNanos > 0);
+        shared.provisionalDelay.computeDelayNanos(nowNanos, nowNanos - lastProvisionalNanos, held);
     lastProvisionalNanos = nowNanos;
+    // A held event has used most of its latency limit, so it must not also wait behind a backlog.
+    FlushPriority heldPriority =
+        priority == FlushPriority.PROVISIONAL ? FlushPriority.ACKNOWLEDGEMENT : priority;
     if (delayNanos == 0 || output.getSizeBytes() >= SseContext.MAX_WRITE_BYTES) {
-      requestFlush(priority);
+      requestFlush(held ? heldPriority : priority);
     } else {
-      shared.flushScheduler.scheduleFlushAt(
-          this,
-          priority == FlushPriority.PROVISIONAL ? FlushPriority.ACKNOWLEDGEMENT : priority,
-          nowNanos + delayNanos);
+      shared.flushScheduler.scheduleFlushAt(this, heldPriority, nowNanos + delayNanos);
     }
   }
 
