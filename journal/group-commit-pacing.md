@@ -30,7 +30,8 @@ The first 2 ms save 0.8 cores, and the next 3 ms only 0.3. No fixed value suits 
 rounds within 25 ms, and ingest, where CPU is the limit.
 
 The interval first grew with the square root of the write rate. That gave 3.7 ms at scale 0.25, and a commit p99 of 32 ms
-where half the interval gave 19. `0f83b5c` uses the cube root.
+where half the interval gave 19. `0f83b5c` uses the cube root. Since `71ecfbc` it stays at 1.6 ms from 8 to 38 MiB/s,
+and then grows linearly; [write-priorities.md](write-priorities.md) has the measurement.
 
 At 478,000 appends/s of ingest, the three log threads took 0.36 µs per append.
 

@@ -79,6 +79,8 @@ The adaptive delay stays: it saves as much under load, and an idle loop answers 
 3,000 events/s. Clients also batch, and with 40 ms the end-to-end provisional p99 was 76 to 126 ms against a limit of 100. With 20 ms
 it was 59 to 82 ms, on later commits and a shared machine. The price is about 0.1 to 0.2 cores at 100,000 single tokens per second.
 
+It later [returned to 40 ms](write-priorities.md).
+
 ## Priorities
 
 One event for 9,000 readers is 100 ms of writes. Writes therefore yield to input every millisecond, and readers after an event's

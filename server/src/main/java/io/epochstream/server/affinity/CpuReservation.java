@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a busy node's other threads off the CPUs of its I/O loops, as {@link ReservationPolicy}
  * decides, and lowers the priority of its collector, compiler and store threads. A loop that needs
  * 80% of a CPU otherwise gets 50% whenever one of those runs beside it. See
- * journal/node-threads.md.
+ * journal/cpu-reservation.md.
  *
  * <p>Without Linux, {@code taskset} and {@code renice} it does nothing.
  */
