@@ -16,7 +16,6 @@ import io.epochstream.server.shard.store.ListingScan;
 import io.epochstream.server.shard.store.Listings;
 import io.epochstream.server.shard.store.RecordReader;
 import io.epochstream.storage.KeyValueStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,21 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class QueryHandler {
   private static final int MAX_READ_BYTES = 4 << 20;
 
-  /** Bounds the memory of reads in progress, and leaves the read executor free for row loads. */
-  private static final int MAX_RUNNING_READS = 2;
-
-  /** Keeps live reads from starving the others. */
-  private static final int READS_PER_HISTORY_TURN = 4;
-
   private final AppliedState state;
   private final KeyValueStore store;
   private final BlockingExecutor readExecutor;
   private final SlicedIteration slices;
-  private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> queuedLiveReads = new ArrayDeque<>();
-  private int startedReadCount;
-  private int runningReadCount;
-  private boolean startingReads;
+  private final ReadScheduler reads = new ReadScheduler();
 
   QueryHandler(AppliedState state, BlockingExecutor readExecutor) {
     this.state = state;
@@ -56,11 +45,9 @@ final class QueryHandler {
   /** {@code stream} must stay pinned until {@code callback} has run. */
   void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read) {
-      (read.live() ? queuedLiveReads : queuedReads)
-          .add(() -> readCommitted(read, stream, callback));
-      startReads();
+      reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
     } else if (query instanceof Query.ReadStaged read) {
-      queueRead(() -> readStaged(read, stream, callback));
+      reads.queueRead(/* live= */ false, () -> readStaged(read, stream, callback));
     } else {
       Response refusal = checkIncarnation(stream.getState(), 0);
       callback.accept(
@@ -75,7 +62,7 @@ final class QueryHandler {
               ErrorCode.INVALID_REQUEST, "the cursor does not come from an earlier page"));
       return;
     }
-    queueRead(() -> scanPage(query, callback));
+    reads.queueRead(/* live= */ false, () -> scanPage(query, callback));
   }
 
   void close() {
@@ -113,7 +100,7 @@ final class QueryHandler {
       List<T> candidates,
       Function<T, @Nullable CachedStream> streamFinder,
       Consumer<Response> callback) {
-    runningReadCount++;
+    reads.acquireSlot();
     slices.forEachSlice(
         candidates,
         slice -> {
@@ -127,7 +114,7 @@ final class QueryHandler {
           state.context.prefetcher.loadCachedStreams(covered);
           covered.forEach(stream -> scan.replaceStream(stream.getHash(), stream.getState()));
         },
-        () -> finishRead(() -> callback.accept(scan.createPage())));
+        () -> reads.releaseSlot(() -> callback.accept(scan.createPage())));
   }
 
   private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
@@ -246,46 +233,14 @@ final class QueryHandler {
     return stream.getInfo(state.clock.getTimeMs());
   }
 
-  /** Runs {@code read}, which calls {@link #submitRead} at most once, when it has its turn. */
-  private void queueRead(Runnable read) {
-    queuedReads.add(read);
-    startReads();
-  }
-
-  private void startReads() {
-    // A read may finish inline, and a long queue of those must not recurse.
-    if (startingReads) {
-      return;
-    }
-    startingReads = true;
-    while (runningReadCount < MAX_RUNNING_READS
-        && !(queuedReads.isEmpty() && queuedLiveReads.isEmpty())) {
-      removeNextRead().run();
-    }
-    startingReads = false;
-  }
-
-  private Runnable removeNextRead() {
-    boolean prefersLive = ++startedReadCount % READS_PER_HISTORY_TURN != 0;
-    return queuedReads.isEmpty() || (prefersLive && !queuedLiveReads.isEmpty())
-        ? queuedLiveReads.remove()
-        : queuedReads.remove();
-  }
-
   private <T> void submitRead(Callable<T> operation, Consumer<T> callback) {
-    runningReadCount++;
+    reads.acquireSlot();
     Runnable unpinRecords = state.writer.pinRecords();
     readExecutor.submit(
         operation,
         result -> {
           unpinRecords.run();
-          finishRead(() -> callback.accept(result));
+          reads.releaseSlot(() -> callback.accept(result));
         });
-  }
-
-  private void finishRead(Runnable completion) {
-    runningReadCount--;
-    completion.run();
-    startReads();
   }
 }

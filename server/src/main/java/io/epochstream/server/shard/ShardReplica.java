@@ -42,11 +42,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Holds the entries, checkpoints and leader start that follow an unfinished split. */
   private final TaskGate logGate = new TaskGate();
 
-  /** Holds installations and deletions until the rows of an announced split are submitted. */
-  private final TaskGate storeGate = new TaskGate();
-
-  /** Holds them also while a deletion runs its steps. */
-  private final TaskGate deletionGate = new TaskGate();
+  private final StoreTaskQueue storeTasks;
 
   /** The row from which {@link #state} started. */
   private ShardRow row;
@@ -69,6 +65,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     this.clock = clock;
     this.row = row;
     this.storeReady = storeReady;
+    storeTasks = new StoreTaskQueue(context.writeExecutor);
     state = new AppliedState(context, clock, row, this::resumeAfterLoad);
     lastIndex = row.appliedIndex();
   }
@@ -137,7 +134,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   public boolean isSplitting() {
-    return logGate.isClosed() || storeGate.isClosed();
+    return logGate.isClosed() || storeTasks.awaitsSplit();
   }
 
   public int getCachedStreamCount() {
@@ -356,15 +353,15 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
                 resumeParent.run();
                 listener.onRangeChanged();
               });
-          storeGate.open();
-          child.storeGate.open();
+          storeTasks.onSplitSubmitted();
+          child.storeTasks.onSplitSubmitted();
         });
   }
 
   /** Returns the action that restarts from the split's row, unless the state is discarded first. */
   private Runnable suspendForSplit() {
     logGate.close();
-    storeGate.close();
+    storeTasks.onSplitAnnounced();
     state.close();
     AppliedState suspendedState = state;
     return () -> {
@@ -395,31 +392,11 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   private void deleteRows(boolean keepsRange, Runnable callback) {
     ShardDeletion deletion = new ShardDeletion(context.store, row, keepsRange);
-    Consumer<Boolean> guardedCallback = guardCallback(unused -> callback.run());
-    runStoreTask(() -> runDeletionStep(deletion, guardedCallback));
-  }
-
-  private void runDeletionStep(ShardDeletion deletion, Consumer<Boolean> callback) {
-    deletionGate.close();
-    context.writeExecutor.submit(
-        deletion::runStep,
-        hasMoreSteps -> {
-          if (hasMoreSteps) {
-            runDeletionStep(deletion, callback);
-          } else {
-            deletionGate.open();
-            callback.accept(true);
-          }
-        });
+    storeTasks.submitDeletion(deletion, guardCallback(unused -> callback.run()));
   }
 
   private <T> void submitWrite(Callable<T> operation, Consumer<T> callback) {
-    Consumer<T> guardedCallback = guardCallback(callback);
-    runStoreTask(() -> context.writeExecutor.submit(operation, guardedCallback));
-  }
-
-  private void runStoreTask(Runnable task) {
-    storeGate.runTask(() -> deletionGate.runTask(task));
+    storeTasks.submitWrite(operation, guardCallback(callback));
   }
 
   /** Returns a callback that does nothing once the current state is replaced. */
