@@ -84,11 +84,6 @@ public final class Attempt {
     return recordCount;
   }
 
-  /** Returns the size of the staged records with their length prefixes. */
-  public long getStagedBytes() {
-    return stagedBytes;
-  }
-
   /** Returns the time since the last accepted write. */
   public long getIdleMs(long nowMs) {
     return Math.max(0, nowMs - lastWriteMs);

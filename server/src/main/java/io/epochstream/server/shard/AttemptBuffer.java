@@ -32,7 +32,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   private long runBytes;
   private long firstSequence;
 
-  /** The number of leading runs that a write batch has picked up, and their end sequence. */
+  /** The number of leading runs that a write batch has captured, and their end sequence. */
   private int capturedCount;
 
   private long capturedEndSequence;
@@ -127,7 +127,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     return gatherRuns(copyRecords().runs());
   }
 
-  /** Returns the records that no write batch has picked up yet. */
+  /** Returns the records that no write batch has captured yet. */
   BufferedRecords captureRecords() {
     closeRun();
     fragments = null;

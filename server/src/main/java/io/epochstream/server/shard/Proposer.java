@@ -29,7 +29,7 @@ final class Proposer {
   private final ReplicaGroup group;
   private final Consumer<ShardEntry> appliedListener;
 
-  // An entry passes through these queues in order. A sealed one waits for room in the group.
+  // An entry passes through these queues in order. A sealed one waits for capacity in the group.
   private final ArrayDeque<Proposal> sealedProposals = new ArrayDeque<>();
   private final ArrayDeque<Proposal> uncommittedProposals = new ArrayDeque<>();
   private final ArrayDeque<ShardEntry> unappliedEntries = new ArrayDeque<>();

@@ -44,9 +44,4 @@ public record ReplicaSettings(
     return new ReplicaSettings(
         shardSettings, memoryBudgetBytes, batchBytes, intervalMs, minFreeDiskBytes);
   }
-
-  public ReplicaSettings withMinFreeDiskBytes(long bytes) {
-    return new ReplicaSettings(
-        shardSettings, memoryBudgetBytes, writeBatchBytes, writeIntervalMs, bytes);
-  }
 }

@@ -45,7 +45,7 @@ public final class ShardContext {
   /** Requests in progress and changes that are not in the store yet. Admission bounds it. */
   final MemoryAccount pendingMemory = new MemoryAccount(null);
 
-  /** The applied changes that no write batch has picked up yet. */
+  /** The applied changes that no write batch has captured yet. */
   final MemoryAccount unwrittenMemory = new MemoryAccount(pendingMemory);
 
   private final LongSupplier freeDiskBytes;

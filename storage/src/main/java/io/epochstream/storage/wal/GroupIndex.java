@@ -40,19 +40,14 @@ final class GroupIndex {
           firstIndex = record.index() + 1;
         }
       }
-      case REMOVE_GROUP -> throw new IllegalArgumentException("a group cannot apply its removal");
     }
   }
 
-  /** Applies {@code record} to its group in {@code groups}, which it may add or remove. */
+  /** Applies {@code record} to its group in {@code groups}, which it may add. */
   static void applyToGroups(Map<Integer, GroupIndex> groups, LogRecord record, long position) {
-    if (record.type() == LogRecord.Type.REMOVE_GROUP) {
-      groups.remove(record.groupId());
-    } else {
-      groups
-          .computeIfAbsent(record.groupId(), unused -> new GroupIndex())
-          .applyRecord(record, position);
-    }
+    groups
+        .computeIfAbsent(record.groupId(), unused -> new GroupIndex())
+        .applyRecord(record, position);
   }
 
   private void setMarker(LogRecord record) {

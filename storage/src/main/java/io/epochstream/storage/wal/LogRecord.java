@@ -29,7 +29,7 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
     SNAPSHOT_MARKER(4),
     /** A snapshot marker that also removes all entries. */
     RESET(5),
-    REMOVE_GROUP(6),
+
     /** The group's last index at the start of a segment, from which replay can begin. */
     LOG_END(7);
 

@@ -165,15 +165,8 @@ public final class WriteAheadLog implements AutoCloseable {
     return position;
   }
 
-  /** Removes the group's entries, snapshot marker and hard state. */
-  public long removeGroup(int groupId) {
-    long position = appendRecord(LogRecord.ofIndex(LogRecord.Type.REMOVE_GROUP, groupId, 0));
-    deleteUnusedSegments();
-    return position;
-  }
-
   /**
-   * Gives up the entries through {@code throughIndex}, which the snapshot marker must cover. A
+   * Releases the entries through {@code throughIndex}, which the snapshot marker must cover. A
    * release is not logged: after a restart, entries in surviving segments are readable again.
    */
   public void releasePrefix(int groupId, long throughIndex) {

@@ -276,8 +276,7 @@ class WriteAheadLogTest {
     long markerIndex = log.getSnapshotMarker(groupId).index();
     long index = random.nextLong(markerIndex, log.getLastIndex(groupId) + 1);
     switch (random.nextInt(20)) {
-      case 0 -> log.removeGroup(groupId);
-      case 1 -> log.resetGroup(groupId, new SnapshotMarker(random.nextInt(50), 3, new byte[2]));
+      case 0, 1 -> log.resetGroup(groupId, new SnapshotMarker(random.nextInt(50), 3, new byte[2]));
       case 2, 3 -> log.truncateSuffix(groupId, index + 1);
       case 4, 5 -> log.saveHardState(groupId, new HardState(random.nextInt(99), random.nextInt(5)));
       case 6, 7, 8 -> releaseThrough(groupId, index);

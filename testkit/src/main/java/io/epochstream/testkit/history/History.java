@@ -119,11 +119,6 @@ public final class History {
     return checker.getStream(stream).getKnownTailOffset();
   }
 
-  /** Returns the tail offset that the stream must reach once all outcomes are delivered. */
-  public long getCompletedRecordCount(String stream) {
-    return checker.getStream(stream).completedRecordCount;
-  }
-
   public boolean isCloseAcknowledged(String stream) {
     return checker.getStream(stream).closeAcknowledged;
   }
