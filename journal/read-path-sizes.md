@@ -70,3 +70,7 @@ doubled catch-up time at 16, so 8a48ce5 removes it.
 
 `6f24dc0` instead lets a caught-up reader's read pass the queued reads of history. It was not timed alone. With it, the first
 valid runs on an idle machine gave a catch-up p99 of 741 ms for 7,500 readers and 1,384 ms for 15,000, and worst windows of 51 and 195 ms.
+
+Eight running reads per shard on eight threads, instead of two on four, only moved the delay. Side by side with 10,500 readers
+on a shared machine, catch-up fell from 1,262 to 827 ms and the worst window rose from 128 to 177 ms. The read threads waited for
+a CPU three to five times as long as they ran, so the storm needs cheaper reads and not more of them. The constants stay.
