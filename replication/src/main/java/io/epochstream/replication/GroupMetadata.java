@@ -11,9 +11,10 @@ import io.netty.buffer.Unpooled;
  * The disk format of a snapshot marker's metadata and of a membership entry's payload.
  *
  * @param commitIndex the commit index when the marker was written, or 0 in an entry
+ * @param split the group's latest split entry, or the origin if there is none and in an entry
  */
-record GroupMetadata(State state, Membership membership, long commitIndex) {
-  private static final int FORMAT_VERSION = 2;
+record GroupMetadata(State state, Membership membership, long commitIndex, LogPosition split) {
+  private static final int FORMAT_VERSION = 3;
 
   /** The condition of the replica's state machine. */
   enum State {
@@ -29,13 +30,15 @@ record GroupMetadata(State state, Membership membership, long commitIndex) {
     Fields.writeString(output, state.name());
     membership.write(output);
     Fields.writeVarLong(output, commitIndex);
+    Fields.writeVarLong(output, split.term());
+    Fields.writeVarLong(output, split.index());
     return ByteBufUtil.getBytes(output);
   }
 
   /** Decodes {@code bytes}, which are empty for a group that the log does not hold. */
   static GroupMetadata decode(byte[] bytes) {
     if (bytes.length == 0) {
-      return new GroupMetadata(State.INSTALLING, Membership.NONE, 0);
+      return new GroupMetadata(State.INSTALLING, Membership.NONE, 0, LogPosition.ORIGIN);
     }
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     int version = input.readByte();
@@ -45,6 +48,9 @@ record GroupMetadata(State state, Membership membership, long commitIndex) {
         version,
         FORMAT_VERSION);
     return new GroupMetadata(
-        State.valueOf(Fields.readString(input)), Membership.read(input), Fields.readVarLong(input));
+        State.valueOf(Fields.readString(input)),
+        Membership.read(input),
+        Fields.readVarLong(input),
+        new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)));
   }
 }

@@ -224,7 +224,7 @@ final class Leadership {
         .forEach(this::addFollower);
     appendEntry(
         ReplicaLog.MEMBERSHIP_ENTRY,
-        new GroupMetadata(GroupMetadata.State.COMPLETE, target, 0).encode());
+        new GroupMetadata(GroupMetadata.State.COMPLETE, target, 0, LogPosition.ORIGIN).encode());
     return ChangeResult.ACCEPTED;
   }
 

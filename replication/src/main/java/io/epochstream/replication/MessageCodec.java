@@ -38,7 +38,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 6;
+  static final int WIRE_VERSION = 7;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -111,6 +111,8 @@ final class MessageCodec {
           header.nonce(),
           header.stateIndex(),
           header.minStateIndex(),
+          header.split().term(),
+          header.split().index(),
           header.marker().term(),
           header.marker().index());
       header.membership().write(output);
@@ -168,6 +170,7 @@ final class MessageCodec {
               readVarLong(input),
               readVarLong(input),
               readVarLong(input),
+              readPosition(input),
               readPosition(input),
               Membership.read(input));
       case FETCH_PAGE -> new FetchPage(readVarLong(input), readVarLong(input));

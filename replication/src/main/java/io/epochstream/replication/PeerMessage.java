@@ -82,7 +82,12 @@ sealed interface PeerMessage {
 
   /** Describes a pinned state. {@code marker} is committed, and not above {@code stateIndex}. */
   record SnapshotHeader(
-      long nonce, long stateIndex, long minStateIndex, LogPosition marker, Membership membership)
+      long nonce,
+      long stateIndex,
+      long minStateIndex,
+      LogPosition split,
+      LogPosition marker,
+      Membership membership)
       implements TransferReply {}
 
   /** Asks for the next page of the snapshot that was opened with {@code nonce}. */

@@ -264,7 +264,7 @@ final class Recovery {
       long term = getHighestTerm();
       log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
     }
-    transfer = new StateTransfer(node, log, driver, sourceId, target, forced, this::finishTransfer);
+    transfer = new StateTransfer(node, log, driver, sourceId, target, this::finishTransfer);
     transfer.start();
   }
 

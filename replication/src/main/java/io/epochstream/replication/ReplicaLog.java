@@ -37,6 +37,7 @@ final class ReplicaLog {
   private final EntryCache cache = new EntryCache();
   private State state;
   private long commitIndex;
+  private LogPosition splitPosition;
   private long writePosition;
 
   ReplicaLog(WriteAheadLog wal, int groupId) {
@@ -45,6 +46,7 @@ final class ReplicaLog {
     SnapshotMarker marker = wal.getSnapshotMarker(groupId);
     GroupMetadata metadata = GroupMetadata.decode(marker.membership());
     state = metadata.state();
+    splitPosition = metadata.split();
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
     memberships.put(marker.index(), metadata.membership());
   }
@@ -222,6 +224,15 @@ final class ReplicaLog {
     wal.whenDurable(writePosition, callback);
   }
 
+  LogPosition getSplitPosition() {
+    return splitPosition;
+  }
+
+  /** Sets the position of the latest committed split, which the next marker stores. */
+  void setSplitPosition(LogPosition position) {
+    splitPosition = position;
+  }
+
   /** Moves the marker to the committed {@code index}, and keeps all entries. */
   void saveMarker(long index, State newState) {
     Membership membership = getMembershipAt(index);
@@ -246,7 +257,7 @@ final class ReplicaLog {
     return new SnapshotMarker(
         position.index(),
         position.term(),
-        new GroupMetadata(state, membership, commitIndex).encode());
+        new GroupMetadata(state, membership, commitIndex, splitPosition).encode());
   }
 
   private void recordMembership(LogEntry entry) {

@@ -22,14 +22,6 @@ public interface ReplicatedStateMachine {
   }
 
   /**
-   * Returns whether a snapshot may replace the state, although the replica would then never apply
-   * the entry at {@code minStateIndex}, the source's {@link #getMinStateIndex}.
-   */
-  default boolean maySkipEntry(long minStateIndex) {
-    return true;
-  }
-
-  /**
    * Applies a committed entry. Indexes rise but may skip. An entry that Raft itself added is empty.
    */
   void apply(long index, byte[] entry);

@@ -135,6 +135,7 @@ public final class ReplicationService {
     Replica parent = replicas.get(parentShardId);
     checkArgument(parent != null, "parent shard %s is not started", parentShardId);
     Membership membership = parent.getLog().getMembershipAt(splitIndex);
+    parent.getLog().setSplitPosition(parent.getLog().getPosition(splitIndex));
     // The marker holds the commit index, so that a restart repeats the split without a leader.
     parent.getLog().saveMarker(parent.getLog().getMarkerIndex(), parent.getLog().getState());
     Replica child = addReplica(childShardId, stateMachine);

@@ -63,13 +63,17 @@ final class StateMachineDriver {
   }
 
   /**
-   * Returns whether a snapshot from after the split at {@code rangeIndex} may replace the state.
-   * Such a snapshot lacks the child's data, and this replica may have acknowledged the split.
+   * Starts to apply the committed entry at {@code split} if the log holds it, and returns whether
+   * that is unfinished. A later snapshot lacks the child's data, and this replica may have its only
+   * other copy.
    */
-  boolean mayDiscardState(long rangeIndex) {
-    return !hasState
-        || log.getLastIndex() < rangeIndex
-        || (!isReplaying() && stateMachine.maySkipEntry(rangeIndex));
+  boolean applyLoggedSplit(LogPosition split) {
+    if (!hasState || getRangeIndex() >= split.index() || !log.contains(split)) {
+      return false;
+    }
+    log.advanceCommitIndex(split.index());
+    applyCommitted();
+    return true;
   }
 
   /** Returns false if only a snapshot can make the state usable. */

@@ -49,7 +49,6 @@ final class StateTransfer {
   private final StateMachineDriver driver;
   private final int sourceId;
   private final LogPosition target;
-  private final boolean forced;
   private final Consumer<Outcome> callback;
   private final long nonce;
   private @Nullable TransferRequest request;
@@ -68,14 +67,12 @@ final class StateTransfer {
       StateMachineDriver driver,
       int sourceId,
       LogPosition target,
-      boolean forced,
       Consumer<Outcome> callback) {
     this.node = node;
     this.log = log;
     this.driver = driver;
     this.sourceId = sourceId;
     this.target = target;
-    this.forced = forced;
     this.callback = callback;
     nonce = node.loop().getRandom().nextLong();
   }
@@ -194,7 +191,8 @@ final class StateTransfer {
       finish(Outcome.FAILED);
       return;
     }
-    if (!forced && !driver.mayDiscardState(received.minStateIndex())) {
+    if (received.minStateIndex() > driver.getRangeIndex()
+        && driver.applyLoggedSplit(received.split())) {
       finish(Outcome.FAILED);
       return;
     }
@@ -226,6 +224,7 @@ final class StateTransfer {
   private void completeInstallation(SnapshotHeader installed) {
     download = null;
     downloadNanos = 0;
+    log.setSplitPosition(installed.split());
     LogPosition marker = installed.marker();
     boolean continuesSnapshot = log.contains(marker) || marker.index() < log.getMarkerIndex();
     if (continuesSnapshot && !log.getMembership().equals(Membership.NONE)) {

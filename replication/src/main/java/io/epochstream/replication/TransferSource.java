@@ -163,7 +163,12 @@ final class TransferSource {
             snapshot.sendReply(
                 reader,
                 new SnapshotHeader(
-                    nonce, reader.getIndex(), driver.getRangeIndex(), marker, membership)));
+                    nonce,
+                    reader.getIndex(),
+                    driver.getRangeIndex(),
+                    log.getSplitPosition(),
+                    marker,
+                    membership)));
   }
 
   private void send(int peerId, PeerMessage message) {

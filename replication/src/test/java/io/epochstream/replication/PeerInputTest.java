@@ -51,7 +51,7 @@ class PeerInputTest {
           new LogMismatch(-1, POSITION),
           new Unavailable(-1),
           new OpenSnapshot(-1),
-          new SnapshotHeader(-1, 305, 301, POSITION, MEMBERS),
+          new SnapshotHeader(-1, 305, 301, new LogPosition(2, 301), POSITION, MEMBERS),
           new FetchPage(-1, 7),
           new SnapshotPage(-1, 7, new byte[] {4, 5}));
 

@@ -219,12 +219,6 @@ final class LocalReplicas {
           }
 
           @Override
-          public boolean isChildEstablished(long index) {
-            ShardDescriptor known = context.map().findShard(shardId);
-            return known != null && known.rangeIndex() >= index && hasEstablishedChild(known);
-          }
-
-          @Override
           public void onRangeChanged() {
             directory.announceLeader(shardId);
           }

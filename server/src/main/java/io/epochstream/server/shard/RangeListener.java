@@ -10,9 +10,6 @@ public interface RangeListener {
    */
   void onSplit(long index, ShardReplica child, Runnable proceed);
 
-  /** Returns whether a majority holds the child of the split at {@code index}. */
-  boolean isChildEstablished(long index);
-
   /** A split is complete, or an installed snapshot has narrowed the range. */
   void onRangeChanged();
 }

@@ -227,13 +227,6 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   @Override
-  public boolean maySkipEntry(long minStateIndex) {
-    return !isSplitting()
-        && (minStateIndex <= getRangeIndex()
-            || requireNonNull(rangeListener).isChildEstablished(minStateIndex));
-  }
-
-  @Override
   public long getApplyBacklogBytes() {
     return gatedEntryBytes + state.applier.getBacklogBytes();
   }

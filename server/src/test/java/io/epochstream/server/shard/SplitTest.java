@@ -44,11 +44,6 @@ class SplitTest implements RangeListener {
   }
 
   @Override
-  public boolean isChildEstablished(long index) {
-    return true;
-  }
-
-  @Override
   public void onRangeChanged() {
     rangeChangeCount++;
   }

@@ -43,9 +43,9 @@ record PlantedBug(
   static final PlantedBug SNAPSHOT_SKIPS_SPLIT =
       new PlantedBug(
           "a snapshot skips a split",
-          "replication.StateMachineDriver",
-          "mayDiscardState",
-          Advice.to(ReturnTrue.class));
+          "replication.StateTransfer",
+          "startInstallation",
+          removeCalls("applyLoggedSplit"));
 
   /** Returns the bugs that random seeds must expose. */
   static List<PlantedBug> listBugs() {

@@ -36,14 +36,14 @@ class SplitDurabilityTest {
   }
 
   @Test
-  void snapshotWaitsUntilTheChildHasAMajority() {
-    assertThat(runScript(1, SplitDurabilityTest::keepsUnsplitState)).isTrue();
+  void replicaAppliesALoggedSplitBeforeASnapshot() {
+    assertThat(runScript(1, SplitDurabilityTest::recoversChild)).isTrue();
   }
 
   @Test
-  void snapshotLeavesOneCopyOfTheChildWithoutThatRule() throws Exception {
+  void snapshotDestroysTheLastCopyOfTheChildWithoutThatRule() throws Exception {
     PlantedBug.SNAPSHOT_SKIPS_SPLIT.runPlanted(
-        () -> assertThat(runScript(1, SplitDurabilityTest::keepsUnsplitState)).isFalse());
+        () -> assertThat(runScript(1, SplitDurabilityTest::recoversChild)).isFalse());
   }
 
   private static boolean restartsWithChild(long seed) {
@@ -61,10 +61,10 @@ class SplitDurabilityTest {
   }
 
   /**
-   * Only A applies the split. B acknowledges it, and C skips it by a snapshot. Returns whether B
-   * keeps its state while only C is reachable.
+   * Only A applies the split. B acknowledges it, and C skips it by a snapshot. A then loses its
+   * disk. Returns whether the child gets a leader.
    */
-  private static boolean keepsUnsplitState(SimulatedCluster cluster) {
+  private static boolean recoversChild(SimulatedCluster cluster) {
     SimulatedNode nodeA = getVoter(cluster, 0);
     SimulatedNode nodeB = getVoter(cluster, 1);
     SimulatedNode nodeC = getVoter(cluster, 2);
@@ -83,13 +83,12 @@ class SplitDurabilityTest {
     LongStream.rangeClosed(RECORD_COUNT + 1, 2 * RECORD_COUNT).forEach(client::commitRecord);
     cluster.runFor(Duration.ofSeconds(6));
 
-    // B hears from all voters, but the child's replica on A is gone before it can lead.
     nodeA.replaceStorage(NodeStorage.createEmpty());
     nodeA.start();
     nodeB.start();
     cluster.runFor(Duration.ofSeconds(5));
     assertThat(client.readTailOffset()).isEqualTo(2 * RECORD_COUNT);
-    return findStatus(nodeB, PARENT_ID).orElseThrow().appliedIndex() < splitIndex;
+    return findStatus(nodeB, CHILD_ID).filter(status -> status.leaderId() != 0).isPresent();
   }
 
   /** Leaves the client's stream in the parent. */
