@@ -1,0 +1,35 @@
+# The size of a node's heap
+
+## Problem
+
+After loading three million streams, a node had 80 MiB of live heap and 7 GB resident. The soft heap limit was 20 s of
+allocation, between 2 and 8 GiB, and ZGC returned unused memory only after five minutes.
+
+An idle node was worse than its resident size showed. ZGC commits its initial heap, 1/64 of the machine's memory, in a
+shared memory file, and pages that are not yet touched appear in no process's RSS. On a 125 GiB machine that file held
+2,016 MiB, while `RssShmem` was 76 MiB. With `InitialHeapSize=32m` it holds 40 to 100 MiB.
+
+## Steps
+
+Single runs on a shared machine.
+
+| Commit | Policy | What happened |
+| --- | --- | --- |
+| `c974980` | Retained data plus 20 s of allocation, at least 128 MiB; at most 4 GiB. Uncommit after 45 s | The peak was 4.6 GiB, and 1.0 GiB five minutes later. Under ingest a cycle of 1 to 2 s ran every 11 to 15 s |
+| `be6ce75` | The interval is 100 times the latest cycle's duration, from 15 to 60 s | At Saltgrove 0.1 the next cycle came after 49 s |
+| Not committed | No proactive cycles; 80 MiB of headroom keeps an idle node small | ZGC collected after every 2 MiB. It probably overestimates the rate from single pages |
+| `14f7b1b` | No proactive cycles; 384 MiB of headroom; under light load the node starts its own cycles | An idle node holds 105 to 160 MiB. A cycle of 2 to 4 s still fell into the first load |
+| `7360d04` | A limit of 32 MiB for the first 300 ms | That cycle was ZGC's third warm-up cycle, at 30% of the limit. All three now take 0.25 s at the start |
+
+An idle node then kept 90 to 110 MiB of heap after a burst, because it allocated too little to start another cycle. It now
+collects every two minutes.
+
+## What it costs
+
+- The heap grows on the event loops, at [about 0.9 ms per MiB](jit-warm-up.md#second-attempt). Before, half of that was paid
+  at the start for the first 2 GiB.
+- Longer intervals take more memory. `retry-storm.toml` reaches the limit of 4 GiB, where it took 3 GB per node.
+- The last two commits remove 0.4 cores of collection from ingest's warm-up, but the effect on its backlog is within the
+  noise. At 400,000 appends/s the worst window was 0.9 to 5.1 s in five runs with that cycle, and 1.0 to 4.1 s in four without.
+
+A fixed limit of 1.2 GB lost: at 400,000 appends/s the collectors of three nodes took up to 1.5 cores.
