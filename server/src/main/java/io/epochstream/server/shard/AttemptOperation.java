@@ -8,6 +8,7 @@ import static io.epochstream.protocol.Fields.writeVarLong;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.RecordBatch;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,11 @@ final class AttemptOperation extends Operation {
     writeVarLong(output, sequence);
     if (isAppend()) {
       writeVarLong(output, records.getRecordCount());
+      int sizeBytes = records.getSizeBytes();
+      if (sizeBytes > Proposer.MAX_BUFFER_BYTES) {
+        // The exact size, so that the proposer can take the array as the entry.
+        output.capacity(output.writerIndex() + Fields.getVarLongSize(sizeBytes) + sizeBytes);
+      }
       records.writeTo(output);
       recordsOffset = output.writerIndex() - records.getSizeBytes();
     }

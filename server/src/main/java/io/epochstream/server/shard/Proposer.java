@@ -25,6 +25,9 @@ final class Proposer {
   private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
   private static final int FULL_ENTRY_BYTES = 128 << 10;
 
+  /** The encoding buffer drops a larger array after each entry. */
+  static final int MAX_BUFFER_BYTES = 2 * FULL_ENTRY_BYTES;
+
   private final AppliedState state;
   private final ReplicaGroup group;
   private final Consumer<ShardEntry> appliedListener;
@@ -37,7 +40,7 @@ final class Proposer {
   /** Barriers whose leadership confirmation has arrived, in the order of their entry counts. */
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
 
-  private final ByteBuf openBuffer = Unpooled.buffer();
+  private ByteBuf openBuffer = Unpooled.buffer();
   private @Nullable ShardEntry openEntry;
   private @Nullable ShardSettings unloggedSettings;
   private long timeMs;
@@ -99,11 +102,13 @@ final class Proposer {
   /** Ends the open entry, so that the next operation gets a fresh time. */
   void sealOpenEntry() {
     if (openEntry != null) {
-      byte[] encoded = ByteBufUtil.getBytes(openBuffer);
+      boolean takesArray = openBuffer.capacity() > MAX_BUFFER_BYTES && !openBuffer.isWritable();
+      byte[] encoded = takesArray ? openBuffer.array() : ByteBufUtil.getBytes(openBuffer);
       openEntry.moveRecordsTo(encoded);
       sealedProposals.add(new Proposal(openEntry, encoded));
       openEntry = null;
-      openBuffer.clear().capacity(Math.min(openBuffer.capacity(), 2 * FULL_ENTRY_BYTES));
+      openBuffer =
+          openBuffer.capacity() > MAX_BUFFER_BYTES ? Unpooled.buffer() : openBuffer.clear();
       queueFlush();
     }
   }

@@ -34,6 +34,7 @@ final class CommitPacer {
   private long intervalNanos;
   private long sampleStartNanos;
   private long sampleBytes;
+  private double bytesPerSecond;
 
   /** {@code commitAction} ends each round. */
   CommitPacer(EventLoop loop, Runnable commitAction) {
@@ -41,6 +42,11 @@ final class CommitPacer {
     this.commitAction = commitAction;
     sampleStartNanos = loop.nanoTime();
     lastRoundNanos = sampleStartNanos;
+  }
+
+  /** Returns the write rate of the latest sample. */
+  double getBytesPerSecond() {
+    return bytesPerSecond;
   }
 
   void countBytes(int bytes) {
@@ -85,7 +91,7 @@ final class CommitPacer {
     if (elapsedNanos < SAMPLE_NANOS) {
       return;
     }
-    double bytesPerSecond = sampleBytes * 1e9 / elapsedNanos;
+    bytesPerSecond = sampleBytes * 1e9 / elapsedNanos;
     sampleStartNanos = lastRoundNanos;
     sampleBytes = 0;
     intervalNanos = computeIntervalNanos(bytesPerSecond);

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * halves the time and the CPU of an fsync. Owned by the loop.
  */
 final class SpareFiles {
+  /**
+   * A faster log gets no filled files: they double its disk traffic, and save little beside blocks
+   * that large.
+   */
+  static final int MAX_FILL_BYTES_PER_SECOND = 48 << 20;
+
   private static final String SUFFIX = ".spare";
   private static final int FILL_BYTES = 256 << 10;
 

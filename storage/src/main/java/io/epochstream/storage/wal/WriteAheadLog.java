@@ -351,7 +351,8 @@ public final class WriteAheadLog implements AutoCloseable {
     if (last != null
         && last.getValue().isWritable()
         && appendedPosition - last.getKey() < segmentBytes) {
-      if (durablePosition - last.getKey() > segmentBytes / 2) {
+      if (durablePosition - last.getKey() > segmentBytes / 2
+          && pacer.getBytesPerSecond() < SpareFiles.MAX_FILL_BYTES_PER_SECOND) {
         spareFiles.ensureAvailable(segmentBytes);
       }
       return createBlockAt(last.getValue(), appendedPosition);
