@@ -55,10 +55,11 @@ final class ClusterCommandsTest {
     startNode(directory, 3);
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(this::fetchStatus, status -> status.nodes().size() == 4 && status.settled());
-    // Two per node, and those that even out the leader load. The status is also settled between
-    // two rounds of the planner, so only PlannerTest can expect an exact count.
-    assertThat(fetchStatus().shards()).hasSizeBetween(8, 12);
+        .until(
+            this::fetchStatus,
+            status -> status.nodes().size() == 4 && status.settled() && status.shards().size() > 8);
+    // Two per node, and one from the next round of the planner, which evens out the leader load.
+    assertThat(fetchStatus().shards()).hasSize(9);
     assertThat(fetchStatus().nodes()).allMatch(node -> node.leaderCount() > 0);
 
     assertThat(runCommand(0, "drain", getUrlOption(), "4")).contains("replicas remain", "Complete");

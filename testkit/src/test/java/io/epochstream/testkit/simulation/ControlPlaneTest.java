@@ -10,6 +10,7 @@ import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.node.NodeIdentity;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +125,26 @@ final class ControlPlaneTest {
         .isInstanceOf(ControlMessage.Refused.class);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.placement.map.listRecords()).isEqualTo(cluster.foundingRecords);
+  }
+
+  @Test
+  void splitsEvenOutTheLeaderLoadAfterGrowth() {
+    SimulatedCluster cluster = startCluster(8);
+    ClusterMap map = cluster.placement.map;
+    cluster.addNode("machine9");
+    cluster.addNode("machine10");
+    cluster.runFor(Duration.ofSeconds(40));
+    cluster.pollCondition("the moves", cluster.placement::isSettled);
+
+    Map<Integer, Long> ledHashCounts =
+        map.getShards().stream()
+            .collect(
+                Collectors.groupingBy(
+                    shard -> shard.membership().voters().get(0),
+                    Collectors.summingLong(shard -> shard.endHash() - shard.startHash())));
+    assertThat(ledHashCounts.values())
+        .hasSize(10)
+        .allMatch(count -> count < 1.26 * StreamHash.END / 10);
   }
 
   @Test
