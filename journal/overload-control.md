@@ -54,3 +54,12 @@ A node under pressure tells its peers. One full disk stops new records on that n
 every entry and would otherwise crash. One busy follower is ignored for 30 s: it delays no commit, and throttling for a
 replica that is catching up after a restart would turn a masked fault into a visible one. The cost is that a machine that is
 permanently too slow, but not failed, sets the pace of its shards until an operator drains it.
+
+## Two single runs
+
+| Case | Result |
+| --- | --- |
+| 48,000 attempts/s for 5 s on six cores | `overload.toml`: on a shared 32-vCPU machine, open attempts had a provisional p99 of 360 ms, and latencies were normal 5 s after the burst |
+| Terminations and lost commits during that burst | `overload-terminations.toml`: on a busy machine, all 931 end markers and lost outcomes arrived, the last after 15.6 s |
+
+The burst also delays the generator, by 196 ms and 2.4 s at p99 in those two runs, so both count as invalid.

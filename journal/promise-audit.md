@@ -136,7 +136,7 @@ were tested without faults, and TLS not at all. A kill drops the log's unsynced 
 | --- | --- |
 | `4b47eda` | The load runs on every budget again; see [the simulation](simulation.md#coverage) |
 | `0fb4124` | The 2 ms test is back, with its original options. A client at its connection limit, which that test never covered, gets 2 ms for a killed relay and 280 ms for a silent one |
-| `f41c25d`, `23ec1ca` | Exact shard counts again, at each of the planner's 135 sizes |
+| `f41c25d`, `23ec1ca` | Exact shard counts again in `ClusterCommandsTest` and at each of the planner's 135 sizes. In `ControlPlaneTest` the count depends on timing (26 or 27), so it keeps its range, and a new case bounds the leader imbalance |
 | `b5706db` | Exactly 9 entries: a window of 8, and one for all other commands |
 | `FailoverTest`'s settling time | Removed, after a fix to [the failure detector](failure-detection.md) |
 | `ReplicaAudit`'s copy of the log | It reads the node's own log again, and opens it once |

@@ -129,3 +129,23 @@ replicas waited for them to apply it, and they needed the empty ones to elect a 
 
 With that change enabled only 7 s into a recovery, so that the faults stay the same, the seed elects a leader at 12.2 s and
 passes. The script in `RecoveryTest` times out without it.
+
+## One lost disk lost a shard
+
+In seed 1060324 at `cc679e6`, no node had a replica of shard 6, so its streams were gone. Nodes 1 and 2 had applied the
+split that created it. A power loss undid that in their stores, and node 1 then lost its disk. Node 3 installed the parent
+from a learner, without the child's range. Node 2 was removed from the parent before it learned again that the split had
+committed, and deleted its unsplit replica. The sweep of 100,000 seeds before it had not found this.
+
+The cause: nothing treated an unsplit replica as a copy of the child.
+
+| Option | Result |
+| --- | --- |
+| Flush the store before the child votes | Not built: the child's range would wait for the flush |
+| Store the commit index in the marker, at each split | `867b2f4`. It shares the fsync of the child's log |
+| The parent waits with its next change until the child has had a leader | `867b2f4`. No script covers this rule alone |
+| A replica that logged the split refuses later snapshots until then | `867b2f4`, removed in `1e1737b`. In the script it kept the last copy, but never served it |
+| The snapshot header names the split's term and index, and such a replica applies it first | `1e1737b` |
+
+The changes alter what the seed does, so it cannot confirm them. `SplitDurabilityTest` scripts the power loss and the
+snapshot, each with and without its rule.
