@@ -205,6 +205,31 @@ class ShardStorageTest {
   }
 
   @Test
+  void smallAndLargeAppendsKeepTheirOrderBeforeAndAfterTheWrite() {
+    List<String> expected = new ArrayList<>();
+    int[][] recordBytesByTask = {
+      {10, 20}, {30}, {10, 400_000, 10}, {50}, {70_000}, {40_000, 40_000}
+    };
+    for (int task = 0; task < recordBytesByTask.length; task++) {
+      TestAttempt writer = new TestAttempt("chat", task + 1, 1);
+      shard.execute(writer.open());
+      int sequence = 0;
+      for (int recordBytes : recordBytesByTask[task]) {
+        String record = expected.size() + "x".repeat(recordBytes);
+        expected.add(record);
+        shard.execute(writer.append(sequence++, record));
+      }
+      shard.execute(List.of(writer.prepare(sequence), writer.commit()));
+    }
+
+    assertThat(shard.readStream("chat", 1)).isEqualTo(expected);
+    assertThat(shard.readStream("chat", 1 << 20)).isEqualTo(expected);
+    shard.writeCheckpoints();
+    shard.electLeader(1);
+    assertThat(shard.readStream("chat", 1 << 20)).isEqualTo(expected);
+  }
+
+  @Test
   void interruptedInstallationLeavesAnEmptyReplica() {
     String[] records = createRecords(250, 10_000);
     shard.execute(attempt.writeAll(records));
