@@ -148,7 +148,7 @@ final class JavaWorkflow {
   }
 
   /** An outcome that cannot be sent is lost, and another client may have delivered it already. */
-  private static void sendOutcome(Runnable outcome) {
+  static void sendOutcome(Runnable outcome) {
     try {
       outcome.run();
     } catch (EpochStreamException e) {

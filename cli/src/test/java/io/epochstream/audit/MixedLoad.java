@@ -56,7 +56,11 @@ final class MixedLoad implements AutoCloseable {
     startCheck("refused requests", () -> AccessProbe.runUntil(api, isStopped::get));
     for (int index = 0; index < STREAM_COUNT; index++) {
       StreamLoad load = new StreamLoad(api, "%s/attempts/%03d".formatted(prefix, index));
-      load.startJavaClients(workers);
+      if (index % 4 == 1) {
+        load.startLongAttempts(workers);
+      } else {
+        load.startJavaClients(workers);
+      }
       if (index % 4 == 0) {
         load.startHttpWorkflow("workflow");
       }

@@ -50,6 +50,17 @@ final class StreamLoad implements AutoCloseable {
           new JavaWorkflow(workers, api, transcript, stream, JAVA_PRODUCER_PREFIX + name);
       workflows.add(executor.submit(() -> workflow.runUntil(isStopped::get, executor)));
     }
+    startJavaReaders(workers);
+  }
+
+  /** Starts one producer of {@link LongAttempts}, and one reader per view. */
+  void startLongAttempts(JavaWorkers workers) {
+    LongAttempts attempts = new LongAttempts(workers, transcript, stream);
+    workflows.add(executor.submit(() -> attempts.runUntil(isStopped::get)));
+    startJavaReaders(workers);
+  }
+
+  private void startJavaReaders(JavaWorkers workers) {
     Random random = new Random(stream.hashCode());
     for (TailView view : TailView.values()) {
       javaReaders.add(
