@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One node's view of the cluster, for operators.
  *
  * @param controller null if the controller has no reachable leader
- * @param settled whether no split, move, repair or removal is outstanding
+ * @param settled whether every change planned so far is complete. The planner may add more
  * @param repairSuspended whether the {@link MassOutage} is engaged
  * @param pendingShardCount groups whose range, voters or preferred leader differ from their plan
  * @param underReplicatedShardCount groups with a voter that is down

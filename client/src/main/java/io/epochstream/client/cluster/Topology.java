@@ -34,7 +34,11 @@ final class Topology {
   /** After this long without progress, the routing table itself may be out of date. */
   private static final long SEED_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int RANDOM_NODE_INTERVAL_TICKS = 10;
+  private static final int DISCOVERY_INTERVAL_TICKS = 10;
+
+  /** Connecting to all seeds at once would flood a large cluster whenever its clients are late. */
+  private static final int SEEDS_PER_INTERVAL = 3;
+
   private static final int ROUTE_CHECK_INTERVAL_TICKS = 20;
 
   interface Listener {
@@ -54,6 +58,9 @@ final class Topology {
   private final List<NodeConnection> connections = new ArrayList<>();
   private final Set<CachedShard> subscribedShards = new LinkedHashSet<>();
 
+  /** The replicas of the shards that had late work since the last tick. */
+  private final Set<Endpoint> awaitedEndpoints = new LinkedHashSet<>();
+
   /** The regions of the hash space whose routes were requested since the last tick. */
   private final BitSet requestedRegions = new BitSet(0);
 
@@ -61,6 +68,7 @@ final class Topology {
   private @Nullable String clusterId;
 
   private long tickCount;
+  private int firstSeedIndex;
   private boolean discoveryNeeded;
 
   private boolean closed;
@@ -89,7 +97,8 @@ final class Topology {
     CachedShard shard = routes.findShardByHash(hash);
     if (shard == null) {
       if (connections.isEmpty()) {
-        openConnection(routes.getEndpoint(seeds.get(loop.getRandom().nextInt(seeds.size()))));
+        firstSeedIndex = loop.getRandom().nextInt(seeds.size());
+        openConnection(routes.getEndpoint(seeds.get(firstSeedIndex)));
       }
       requestRoutes(hash);
       return null;
@@ -109,6 +118,7 @@ final class Topology {
     CachedShard shard = routes.findShardByHash(hash);
     if (shard != null) {
       shard.replicas.forEach(this::openConnection);
+      awaitedEndpoints.addAll(shard.replicas);
     }
     if (shard == null || !shard.hasUsableLeader()) {
       requestRoutes(hash);
@@ -143,11 +153,14 @@ final class Topology {
   void checkConnections(boolean requestStalled, boolean hasSubscriptions) {
     tickCount++;
     requestedRegions.clear();
+    // Any node may be asked for routes after a long wait. Before that, probing all connections
+    // would multiply the packets of a large cluster just when its network is slow.
+    boolean probesAll = hasSubscriptions || (requestStalled && discoveryNeeded);
     if (discoveryNeeded) {
       discoveryNeeded = false;
       connectSeeds();
       Collection<Endpoint> nodes = routes.getNodes();
-      if (!nodes.isEmpty() && tickCount % RANDOM_NODE_INTERVAL_TICKS == 0) {
+      if (!nodes.isEmpty() && tickCount % DISCOVERY_INTERVAL_TICKS == 0) {
         // The seeds may have left the cluster too.
         openConnection(List.copyOf(nodes).get(loop.getRandom().nextInt(nodes.size())));
       }
@@ -156,8 +169,9 @@ final class Topology {
       subscribedShards.forEach(shard -> shard.replicas.forEach(this::openConnection));
     }
     for (NodeConnection connection : connections) {
-      connection.checkLiveness(requestStalled || hasSubscriptions);
+      connection.checkLiveness(probesAll || awaitedEndpoints.contains(connection.getEndpoint()));
     }
+    awaitedEndpoints.clear();
     if (tickCount % NodeConnection.CLOSE_UNUSED_AFTER_TICKS == 0) {
       // The subscriptions that still exist mark their shards again.
       subscribedShards.clear();
@@ -286,7 +300,12 @@ final class Topology {
   }
 
   private void connectSeeds() {
-    seeds.forEach(seed -> openConnection(routes.getEndpoint(seed)));
+    long startIndex = firstSeedIndex + tickCount / DISCOVERY_INTERVAL_TICKS * SEEDS_PER_INTERVAL;
+    for (int i = 0; i < seeds.size(); i++) {
+      if (Math.floorMod(i - startIndex, seeds.size()) < SEEDS_PER_INTERVAL) {
+        openConnection(routes.getEndpoint(seeds.get(i)));
+      }
+    }
   }
 
   /** Returns the current or a new connection to {@code endpoint}, or null during its backoff. */

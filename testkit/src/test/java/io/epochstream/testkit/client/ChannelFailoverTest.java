@@ -142,6 +142,27 @@ class ChannelFailoverTest extends ChannelFixture {
   }
 
   @Test
+  void lateRequestsProbeOnlyTheReplicasOfTheirShard() {
+    openAttempt();
+    assertThat(cluster.connectCount).isGreaterThan(1);
+    List<RoutingTable.Entry> routes =
+        List.of(new RoutingTable.Entry(new ShardRoute(0, 0, StreamHash.END, List.of(1)), 2));
+    cluster
+        .nodes
+        .get(0)
+        .setRoutingTable(new RoutingTable("cluster", cluster.getTable().nodes(), routes));
+    cluster.runForMillis(10);
+    cluster.responseDelayNanos = 400_000_000;
+    int startFrameCount = cluster.clientFrameCount;
+    for (int sequence = 0; sequence < 10; sequence++) {
+      sendRequests(createAppend(sequence));
+      cluster.runForMillis(500);
+    }
+    assertThat(responses).hasSize(10);
+    assertThat(cluster.clientFrameCount - startFrameCount).isEqualTo(10);
+  }
+
+  @Test
   void missingRouteIsRequestedOnceForAllWaitingRequests() {
     cluster.nodes.forEach(
         node -> node.setRoutingTable(new RoutingTable("cluster", List.of(), List.of())));
