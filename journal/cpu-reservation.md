@@ -60,3 +60,7 @@ scheduler tick for a background thread.
 
 `saltgrove-faults.toml` at that scale needs six nodes for its sockets. They overloaded the six CPUs and missed every latency
 limit, without a violation.
+
+At scale 0.1, two runs with a compressed schedule of faults on a shared machine had no violation. The valid one had 135 ms in
+the window of the power loss, 176 in that of the partition, and 272 in that of a pause 19 s after a restart. The other was
+invalid through 23 ms of generator lag, and its worst window had 406 ms.
