@@ -64,3 +64,54 @@ shows in the nodes' own cost of 195 µs per append, against about 70 µs with th
   readers. `2f84335` fixes it, and the third run had no infinite sample among 6,740.
 - The generator's lag p99 was 242 ms in the window of the retry storm, where each thread closed about 4,000 sockets of lost workers
   at once. The closes are now spread out. That was not rerun at scale 1.
+
+## What the tunnel carries
+
+Between two machines, the tunnel carried 20,000 small round trips per second in each direction with a p99 of 7 to 15 ms on two or
+four cores. It had 132 ms on one core. The one pair with eight cores had 97 ms, and lost over two cores to steal. With many peers it
+costs far more per packet: about 1.3 cores for 21,000 packets/s. Its two processes took about half a core each, so the later runs use three-core machines.
+
+Packets per second of one server, in and out, including bare TCP acknowledgements:
+
+| Servers | Appends/s per server | Workers | Gateway subscriptions | Raft peers | SSE |
+| --- | --- | --- | --- | --- | --- |
+| 40 | 2,350 | 7,000 | 6,200 | 5,000 | 3,700 |
+| 113 | 3,400 | 28,500 | 12,500 with the peers | | 5,600 |
+| 113, with the probe fix, in the warm-up | 3,300 | 10,000 | 9,000 | 3,900 | 4,700 |
+
+The guess that peer traffic grows with the cluster was wrong: a node has four busy links at either size. But nearly every append and
+every delivery has a packet of its own, because each connection carries so little.
+
+## Liveness probes
+
+The second row has 2.6 worker frames per append. Whenever any request was 50 ms late, a client counted silence on all its connections,
+and pinged each after a second. 6,250 clients with over 100 connections each thus added packets exactly when the network was slow. `e790fe9`
+probes only the replicas of shards with late work. It also connects to three seeds at a time instead of all; that half was not measured.
+
+Both runs used `cc679e6` on 113 servers and 82 generators with three cores each, with pre-touched 3 GiB heaps, and without the nine VMs
+with the most steal. Generators ran at nice -10 with one thread. **Both missed the steady limits and are invalid.**
+
+| | `saltgrove-faults.toml` | `saltgrove.toml`, with the probe fix |
+| --- | --- | --- |
+| Generators merged | 82 | 80; two missed the start and sent no load |
+| Appends/s | 387,034 | 378,598 |
+| Violations; goodput | 0; 1.00 | 0; 1.00 |
+| Streams read back; records checked | 3.05 million; 299 million | 2.95 million; 127 million |
+| Server cores: processes; machines | 59; 226 | 60; 222 |
+| Generator cores: processes; machines | 37; 143 | 34; 124 |
+| Median TCP round trip on one server | 25 ms | 15 ms |
+| Commit visibility p50 | 147 ms | 62 ms |
+| Steady p99 (limit 25 ms) | 770 ms | 241 ms |
+| Worst window (limit 500 ms) | 2,638 ms | 293 ms |
+| Provisional p99 (limit 100 ms) | 516 ms | 167 ms |
+| Withdrawal p99 (limit 500 ms) | 2,589 ms | 124 ms |
+| Unreported outcome (limit 12 s) | 9.2 s | 5.7 s |
+| Reader failover p99 (limit 10 s) | 7.8 s | |
+| Generator lag p99 (valid up to 5 ms) | 30 ms | 7.7 ms |
+
+All five faults came within 3 s of their times. The worst windows were 2,638 ms for the retry storm, 1,475 around the power loss, 2,556 for the
+pause and 2,605 for the partition. The windows before any fault had 635 to 688 ms, which is the figure to compare with the second run.
+The fault run was not repeated with the fix.
+
+A server had about 6,000 worker connections, so the [relay](worker-connections.md) did not bound them. It is used only once a node advises a
+linger of 10 ms, which a lightly loaded node does not.

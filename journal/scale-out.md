@@ -49,6 +49,44 @@ generators during the read-back. No generator reported a violation.
   held it; the slow node was not identified.
 - A node needs about 30 s of load before it holds the limit.
 
+### Why single windows miss
+
+The guess for the 12 machines was an imbalance of shards, leaders or keys. It was wrong. Their logs show no election after the
+founding, and in a later run each of six nodes received between 16.57 and 17.05 million appends. Three other causes showed.
+
+**Unequal machines.** One of those 12 had the highest node CPU in all four runs at 70,000 and above: 1.4 to 1.6 cores against a median of
+1.1 to 1.3. Equal load cost 1.4 to 2.5 cores on eight other VMs. On 48 machines at `b3dd873`, one VM lost 1.7 of its 4 cores to steal, and the p99
+at 100,000 was 14 s. A node leads over 1% of the streams in any cluster below 100 nodes, so one overloaded node sets the p99.
+
+**First use of memory.** These VMs take 4 ms per MiB for it, and again for memory that was free for 12 s. At 80,000, three clusters
+fell 5 s or more behind in their third window. In the one that was examined, the heaps were growing from 1.0 to 2.8 GB, and the shard loops went from 55 to
+80% or more. The same cluster then ran at 110,000 with 430 ms in the generator that was examined. The later runs pre-touch the heap.
+
+**A gap in batching.** Shortly before `b3dd873`, six four-core machines held 120,000 and 150,000 with 381 and 256 ms, but 60,000 and 90,000
+with 2.4 and 2.5 s. All four runs were invalid. The merge window stayed closed at the lower rates, which that commit changed. Those runs also came first, so
+the memory may have contributed.
+
+The last run, on 48 three-core machines, had 120 generators with the first half of the [probe fix](full-scale-runs.md#liveness-probes), the file's
+streams and readers per server, and 25 s of warm-up. It was valid at 4.1 million appends/s, but two windows missed. One server
+had the most retransmissions, the busiest shard loop and 0.5 cores of steal then. The runs at 85,000 with 28 and 56 generators
+could not be merged, because one generator of each missed the start. Moving leaders away from a slow node was not built.
+
+A generator stayed valid at 34,000 appends/s per machine, and often not at 51,000. Letting its idle CPUs poll instead of halt
+raised its lag from about 3 to 12 ms.
+
+## Growth under more load
+
+| `saltgrove.toml` | Variant | Growth | Shrinking | Rolling restart |
+| --- | --- | --- | --- | --- |
+| Scale 0.05, one generator's figure | | 422 ms | Not run | Not run |
+| Scale 0.05, `b3dd873`, invalid | Snapshot pages of 128 KiB instead of 1 MiB | 602 ms | 123 ms | 930 ms |
+| Scale 0.05, `b3dd873`, invalid | Copies at 32 MiB/s instead of 128 | 545 ms | 322 ms | 1,008 ms |
+| Scale 0.03, `cc679e6` | | 406 ms | 156 ms | 317 ms |
+
+The guess that snapshot pages delayed the log on the shared connection was not confirmed: neither variant helped, so neither was
+committed. In those windows the first three machines were 75% busy, and a new node's JIT compiler took 0.6 to 0.8 cores. `edb8f5d`, which moves readers
+gradually before a node stops, came between the last two rows.
+
 ## Small machines
 
 Three nodes share one core, and 5% of the machines are suspended.
@@ -78,6 +116,6 @@ command but the start of its nodes.
 
 ## Open
 
-- A repair on one-core machines exceeds 500 ms. At 1,000 machines a leadership transfer took 36 ms at the median and
+- [Pacing](change-pacing.md) brought a repair on 100 one-core machines under 500 ms, and was not run on 1,000. At 1,000 machines a leadership transfer took 36 ms at the median and
   120 ms at p90, but up to 2.4 s. The slow ones that were examined had needed a second election.
 - The generators' files of the run on 1,000 machines were lost, except for their verdicts and one progress log.

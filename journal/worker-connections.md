@@ -50,4 +50,4 @@ never chosen. This was fixed before the Saltgrove runs above.
 
 Option 3. Commit `0fb4124` removed option 2. The relay saves no server CPU, but it bounds connections. Its cost is that a
 relayed commit can wait 300 ms for a silent relay. `ChannelRelayTest` kills, pauses and isolates the relay, and the
-simulation draws low connection limits. The bound itself has not been measured on a large cluster.
+simulation draws low connection limits. The bound did not hold [on 113 lightly loaded nodes](full-scale-runs.md#liveness-probes).
