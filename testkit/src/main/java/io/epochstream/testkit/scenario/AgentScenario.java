@@ -160,11 +160,6 @@ public final class AgentScenario {
     return engine.getCounters();
   }
 
-  /** Returns the engine, for example to inject worker faults. */
-  public WorkflowEngine getEngine() {
-    return engine;
-  }
-
   /**
    * Stops new steps, closes every second stream, drains the engine, reads all streams back, waits
    * for the readers, and closes all clients. Each of the three waits gets {@code timeoutNanos}.

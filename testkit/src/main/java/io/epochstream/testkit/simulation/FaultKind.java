@@ -1,6 +1,6 @@
 package io.epochstream.testkit.simulation;
 
-/** The faults that a {@link FaultInjector} draws from. */
+/** The faults that a {@link FaultScheduler} draws from. */
 enum FaultKind {
   /** The process dies, and its connections close. */
   KILL,

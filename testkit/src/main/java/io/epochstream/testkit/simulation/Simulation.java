@@ -108,7 +108,7 @@ public final class Simulation {
     SimulatedClient reader = cluster.addClient("reader");
     AgentScenario scenario = startAgents(cluster, workers, seed);
     PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader, cluster.nodes);
-    FaultInjector injector = new FaultInjector(cluster);
+    FaultScheduler injector = new FaultScheduler(cluster);
     injector.scheduleFaults();
     TopologyChanger topology = new TopologyChanger(cluster);
     if (cluster.settings.changesPlacement()) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * rarely repeat any one. The only restriction is the fault model: at most a minority of a shard's
  * replicas is between losing its state and recovering it.
  */
-final class FaultInjector {
+final class FaultScheduler {
   private static final long MIN_DURATION_NANOS = 10_000_000;
   private static final long MAX_DURATION_NANOS = 3_000_000_000L;
   private static final long MAX_CLOCK_STEP_MILLIS = Duration.ofDays(2).toMillis();
@@ -39,7 +39,7 @@ final class FaultInjector {
   private final long maxGapNanos;
   private boolean healed;
 
-  FaultInjector(SimulatedCluster cluster) {
+  FaultScheduler(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
     random = scheduler.getRandom();
