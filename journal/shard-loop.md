@@ -139,3 +139,24 @@ Besides the machine's noise, two causes keep the passing rate below the warm thr
 At 550,000 appends/s the shard loops take 2.4 cores, the I/O loops 1.2, the store's write thread 0.9,
 the collector 0.3 and the log 0.1. Untried: compiling before a node serves, and stream state in
 primitive arrays, which ZGC would neither trace nor guard with barriers.
+
+## Commits without objects
+
+[Larger commands](merge-window.md) left mostly the cost per attempt. A commit still kept three objects until its batch was
+sealed, and about twelve until it was stored. Since `0ac07d2`, a commit appends its header and its attempt's fragments to a
+chain that already is the value of the stream's commit row. Reads parse unwritten and stored rows with the same code.
+
+| Commit | Other changes |
+| --- | --- |
+| `0ac07d2` | Streams are captured in hash order. A large append stays in its log entry. The log cache grows from 4 to 32 MiB: 4 MiB was 0.2 s of a shard's log, and reading it back from disk took 5% of an overloaded node |
+| `b3dd873` | A logged open carries its stream's hash. An entry is prefetched before it is decoded. A varint is written with one store |
+| `cc679e6` | Keys, outcomes, empty selections and the usual strings of an open allocate less |
+| `1293c20` | The cache sweep and the attempt listing run in slices. The log writes from an aligned buffer |
+| `38a30d1` | A large append is encoded once, into an array of the entry's size |
+
+None was measured by itself. `ShardBenchmark 100000 20000 3` ran `3e1e087` beside `38a30d1` three times, on a busy
+machine. The three loops took 44 to 55 µs per attempt before and 36 to 50 µs after, which overlaps. They allocated 9.2 to
+11.7 KB before and 8.9 to 9.6 KB after. So these steps together are worth far less than the larger commands.
+
+With 100,000 streams under load, a node still has 1.6 million live objects, and a young collection takes 0.9 to 1.5 s every
+10 s. Eight objects per stream make up half of them.
