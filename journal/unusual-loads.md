@@ -67,3 +67,17 @@ On an idle machine, general work on the shard loop and the sockets gave 27 ms at
 
 My first version of this workload gave its hottest stream 106 sequential steps/s. Each step waits for its `prepare`, so
 that stream fell 24 s behind. It now has a flatter distribution.
+
+## Repeats on a busy machine
+
+At `4a0eefb` the three cases without a margin ran twice more, and all six runs were invalid. The first series ran beside
+`restart-3m`, whose worst window was 210 ms. In the second, another process used the same CPUs, steal was 2 to 6%, the cases had an 8 s
+warm-up on one running cluster, and `base` itself gave 26 ms. So these runs neither show nor exclude a regression.
+
+| Case | Ordinary p99, ms |
+| --- | --- |
+| `parallel-steps-1000` | 1,384; 125 |
+| `large-records-4mib` | 240; 49 |
+| `one-record-attempts-30k` | 72; 313 |
+
+In the first of these runs the backlog grew for 15 s, so a slow node may still fall further behind with many parallel steps.
