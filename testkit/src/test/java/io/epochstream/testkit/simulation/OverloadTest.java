@@ -66,20 +66,35 @@ class OverloadTest {
         .runPlanted(() -> assertThat(countElectionsUnderStarvation()).isPositive());
   }
 
-  private long countElectionsUnderStarvation() {
+  /** Without the watchdog, a seed has no election if short delays lengthen the timeout first. */
+  private static long countElectionsUnderStarvation() {
+    long electionCount = 0;
+    for (long seed = 1; seed <= 6; seed++) {
+      Scheduler scheduler = new Scheduler(seed);
+      try (Trace trace = new Trace(scheduler, null)) {
+        electionCount +=
+            countElectionsUnderStarvation(
+                new SimulatedCluster(
+                    scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1)));
+      }
+    }
+    return electionCount;
+  }
+
+  private static long countElectionsUnderStarvation(SimulatedCluster cluster) {
     ScriptedClient client = new ScriptedClient(cluster);
     cluster.runFor(Duration.ofSeconds(3));
-    long initialTerms = sumTerms();
+    long initialTerms = sumTerms(cluster);
     cluster.nodes.stream()
         .filter(node -> node.hasRole(GroupStatus.Role.LEADER))
         .forEach(node -> node.getProcess().setCpuDelayNanos(400_000_000));
     for (int task = 1; task <= 10; task++) {
       client.commitRecord(task);
     }
-    return sumTerms() - initialTerms;
+    return sumTerms(cluster) - initialTerms;
   }
 
-  private long sumTerms() {
+  private static long sumTerms(SimulatedCluster cluster) {
     return cluster.getNode(1).getGroupStatuses().stream().mapToLong(GroupStatus::term).sum();
   }
 }
