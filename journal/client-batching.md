@@ -77,5 +77,5 @@ commit waits for a timer. It is capped at the time that a commit spends on the n
 
 `retry-storm.toml` spreads 24,000 appends/s over 3,000 connections, so a linger of 25 ms merges almost nothing. Two valid
 runs on a shared machine missed only the acknowledgement p99 of 50 ms, with 98 and 54 ms. The linger now stops at 12 ms while
-frames hold under 1.3 requests and a loop gets under 6,000 a second. The next run passed with 31 ms, on 4.4 cores against
-4.1 and 4.7. The three versions also differ in other commits.
+frames hold under 1.3 requests and a loop gets under 6,000 a second. The next two runs passed with 31 and 33 ms, on
+4.4 and 4.1 cores against 4.1 and 4.7. The versions also differ in other commits.

@@ -36,7 +36,9 @@ after the heap inspection had paused two nodes.
 The last row is not live data. ZGC grew the heap during the preload, and had not returned it yet.
 
 The smaller run passed the checker. Both larger runs were stopped by a time limit during the final read-back, so they have
-no verdict.
+no verdict. Two later runs with three million streams and `--duration 300`, near `c974980` and at `7360d04`, finished without
+a violation. They ran on oversubscribed CPUs, were invalid through generator lag, and missed the latency limits, with worst
+windows of 1,253 and 643 ms. At the end of the second, the nodes had 204, 247 and 272 MB of live heap and native memory.
 
 | 25 cold reads a second, each of | Ordinary commit p99 by window | Catch-up p99 beyond 12.5 MB/s | Server cores |
 | --- | --- | --- | --- |

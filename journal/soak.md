@@ -17,5 +17,34 @@ records were in RocksDB, they probably filled the cache before the measurement b
 
 That was not the whole cause. In the third run the cache held 5 MB, and the three nodes still went from 1.1 to 1.5 GB, in
 steps at the times when the machine starved them for 10 s. The figure is the heap after the latest ZGC cycle, which is
-usually a young one, so it counts old garbage as live. That is the likely cause, and is not confirmed. In a separate run at
+usually a young one, so it counts old garbage as live. That was our guess. In a separate run at
 scale 0.2, one node's heap after a full collection was 59, 67 and 68 MB after one, five and six minutes.
+
+## Each part by itself
+
+A fourth run, at `7ddf161`, recorded the parts separately. Its growth was 1.04, so the 1.26 was not reproduced. Nor did a
+10 s pause of all processes cause a lasting step in a shorter run.
+
+| Part of one node | Course |
+| --- | --- |
+| Reachable heap, by class histogram | 47 MB after 7 minutes, 53 MB at the end |
+| Resident native memory | 175 to 240 MiB. Flat on two nodes, and 25 MiB higher on the third after 15 minutes |
+| Direct buffers, class metadata and compiled code, within that | 74 MiB, then 76 |
+| Heap after the latest ZGC cycle | Between 110 and 330 MiB, changing by up to 100 from one cycle to the next |
+
+The workload's limit is defined on the live heap, but the figure was the last row. It counts partly filled pages and whatever
+is allocated during a cycle, so it is two to seven times the live heap, and its noise exceeds the limit. The guess about
+young cycles was wrong for this run: its cycles were full ones.
+
+The reachable heap grew in byte arrays. In a dump from another run, the large ones were free slabs (17 MiB) and the cache
+of decoded blocks (6 of its 8 MiB), which this load fills slowly. Both are bounded.
+
+## With the live heap
+
+Since `127bd83` the figure is a class histogram's total plus resident native memory. It is about a third smaller, so the same
+15% allows fewer leaked bytes. The resident size is [a separate problem](heap-size.md), and stays near 0.7 GiB per node.
+
+| Version | Memory growth | Disk growth | Verdict, always without a violation |
+| --- | --- | --- | --- |
+| Near `c974980` | 1.062 | 1.014 | Invalid: generator lag of 60 ms on oversubscribed CPUs |
+| `dd829d6`, at a raised priority on those CPUs | 1.045 | 1.012 | Passed |
