@@ -34,7 +34,7 @@ A fourth run, at `7ddf161`, recorded the parts separately. Its growth was 1.04, 
 
 The workload's limit is defined on the live heap, but the figure was the last row. It counts partly filled pages and whatever
 is allocated during a cycle, so it is two to seven times the live heap, and its noise exceeds the limit. The guess about
-young cycles was wrong for this run: its cycles were full ones.
+young cycles was wrong for this run: all but one or two cycles per node were full ones.
 
 The reachable heap grew in byte arrays. In a dump from another run, the large ones were free slabs (17 MiB) and the cache
 of decoded blocks (6 of its 8 MiB), which this load fills slowly. Both are bounded.
@@ -48,3 +48,4 @@ Since `127bd83` the figure is a class histogram's total plus resident native mem
 | --- | --- | --- | --- |
 | Near `c974980` | 1.062 | 1.014 | Invalid: generator lag of 60 ms on oversubscribed CPUs |
 | `dd829d6`, at a raised priority on those CPUs | 1.045 | 1.012 | Passed |
+| `1339da4`, likewise | 1.049 | 1.010 | Passed |
