@@ -39,4 +39,6 @@ machine. The runs were not alternated, and other changes landed between them.
 delay alone accounts for 250 ms of a moved reader's latency. It stays, because a browser would keep a shorter one while
 the node is down.
 
-The whole of `all-events.toml` was not run again, nor was a larger scale.
+`all-events.toml` at scale 0.03 and commit `417fb7b` still missed the limit, with 610 ms and no violation. That run shared
+its CPUs with test suites, and is invalid: generator lag was 34 ms at p99, and steady visibility 129 ms. The windows after the
+restart began had 237 to 610 ms, and those just before it up to 393 ms. It has not run on a quiet machine, or at a larger scale.

@@ -149,3 +149,16 @@ The cause: nothing treated an unsplit replica as a copy of the child.
 
 The changes alter what the seed does, so it cannot confirm them. `SplitDurabilityTest` scripts the power loss and the
 snapshot, each with and without its rule.
+
+## The second sweep
+
+Seeds 1 to 100,000 at `6ce5a5f` took 1,046 s on 16 threads of a shared machine, and three failed. Of seeds 100,001 to
+120,000 at `417fb7b`, one failed. `SimulationTest` caught all six planted bugs at that commit.
+
+| Seed | Finding |
+| --- | --- |
+| 35873, 114594 | A slow read of any incarnation overlapped a delete and a create, and got `STREAM_REPLACED` instead of `STREAM_NOT_FOUND` |
+| 42035 | A follower stopped. It had checked that a producer's row was loaded, and then captured the stream for a write batch, which evicted that idle producer |
+| 65479 | A shard never recovered. One of its two voters had an old store beside a log committed to index 17, and its peers knew only of commits up to 8. The fix for splits above had left out the log's own marker |
+
+All three are open.
