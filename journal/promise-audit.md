@@ -153,3 +153,81 @@ only at a far higher limit. If a later attempt of the same producer overtakes an
 would be a moment later unless it were prepared. If it overtakes a `commit`, its `prepare` is `IN_DOUBT`. Attempts of
 different producers are ordered only once one has completed in its engine, which needs the reply to its `prepare`, so the
 other's `open` is in a later request and lists it. Waiting between attempts would cost one replication round for each.
+
+## The third audit, at `fc72dda`
+
+Another model that wrote none of the product covered what the second audit had left out, and the code that had changed
+since. It found no wrong answer, one client defect, and misses of the 500 ms target. `MixedLoad` holds its checks, and
+`SecuredFaultsTest` runs them on local processes.
+
+| Promise | Check | Planted bug, run once | How it failed |
+| --- | --- | --- | --- |
+| Everything holds over TLS, while tokens expire every 8 s | `TranscriptChecker` | None | See finding 1 |
+| A request without a sufficient token has no effect, in any node state | `AccessProbe` | A write grant allows a delete | Success instead of 403 |
+| A plain append is stored at most once | `PlainStreamCycles` | The client resends one without a producer | A duplicate |
+| A delayed copy never affects a later incarnation | `PlainStreamCycles` | Commands name no incarnation | A stream was missing when it had to exist |
+| A provisional reader that is behind at a commit gets every record | `LongAttempts` | The commit event comes up to 5 records early | `IDENTICAL_SEQUENCE` |
+| Visibility within 500 ms | `VisibilityProbe` | None | `MixedLoadChecksTest`, on invented samples |
+
+The load is too light to open the merge window. A build with the window always open held 7,482 appends, and passed.
+
+### Separate machines
+
+Three four-core VMs served `MixedLoad` with 12 streams, beside `saltgrove.toml` at scale 0.01, over TLS and a tunnelled
+network. Power losses dropped unsynced writes. A latency runs from a task's scheduled `open` to a Java reader, so it is an
+upper bound on visibility. The benchmark reported no violation in any run. It missed its latency limits, but was not told
+of the faults, and so also timed readers on failed machines.
+
+| Run | Faults | Result | p99 | Worst 5 s window |
+| --- | --- | --- | --- | --- |
+| 1 | On one machine at a time: a pause; partitions from the servers, from everyone, and one-way; a slow disk; a power loss; a graceful restart | **Failed** on finding 1. The transcripts passed; the other checks did not all finish | 996 ms | 2.8 s |
+| 2 | A replaced machine; two that join, with a pause meanwhile (6 to 12 shards); a power loss on all five. Tokens lasted 60 s | 219,905 records and 4,684 plain incarnations were right | 11.9 s | 4.7 s before the power loss, 13.8 s in it |
+| 3 | As run 1, with a trial fix for finding 1 | 283,725 records and 5,632 plain incarnations were right | 491 ms | 2.9 s |
+
+### Findings
+
+1. **A late handshake fails all of a Java client's requests.** A paused node resumed and rejected a hello whose token had
+   expired meanwhile. The client took that as final, although its supplier had a fresh token, and 7 of 24 timed writers
+   failed. The trial fix reconnects if the rejected hello is over 2 s old. It is not in the audited commit.
+2. **A pause of one node during a move stopped a shard for the whole 5 s.** The shard had begun to copy itself to a joining
+   node 5 s earlier. Its leader, which was not the paused node, stepped down and led again 0.2 s after the resume. This was
+   seen once, and the cause is unknown.
+3. **The end of a partition costs more than its start.** After a machine had been cut off from servers and clients, the
+   next window had 2.8 s in run 1 and 2.9 s in run 3. I suspect that leadership returns before clients have reconnected.
+4. Other windows above 500 ms: up to 1.0 s before any fault, 1.2 s in the pause, 1.6 s with the slow disk, 1.0 s at the end
+   of the one-way partition, 0.6 s around the replacement, and 1.0 s as machines joined.
+
+### All audit tests
+
+Each ran on a quiet six-core VM. The 97 default tests passed, and so did `PromisesUnderFaultsTest` with five replicas,
+`TopologyFaultsTest` (seeds 1 and 11), `SecuredFaultsTest`, `WatchdogTest`, `AttemptHandlesTest` and two memory tests.
+
+The stalled-reader test failed with a repeated record. Its own reader is wrong: it keeps an attempt's provisional copy when
+`records` arrives. With that corrected, 15 runs passed, and 8 of them met that case.
+
+Three runs at earlier commits failed while starved of CPU, none with a wrong answer:
+
+| Run | Failure | Cause |
+| --- | --- | --- |
+| `TopologyFaultsTest`, seed 11, load average 66 | No listing for 90 s after the power loss on all nodes | Unknown, because the logs were not kept. The cluster did recover |
+| The same on one core, to reproduce that | Two nodes could not listen after that power loss. The others took about a minute to start | The test's ports were in that VM's ephemeral range, and a client apparently connected to itself |
+| `SecuredFaultsTest`, load average 66 | A reader got no first subscription within 5 s | An undocumented timeout, which java-client.md now states |
+
+### Tests that were changed
+
+| Change | Verdict |
+| --- | --- |
+| `5d45a5e`: `ClusterCommandsTest` accepts 8 to 12 shards | Rejected. The old test raced the planner, but the range passes without a balancing split. `4029eb4` waits, and expects 9 |
+| `867b2f4`: `ControlPlaneTest` accepts 20 to 30 shards | Rejected for the same gap. `4029eb4` asserts the leader balance |
+| The restorations above, and reused names in the simulation | Accepted: each is at least as strict as what it replaced. The exact shard counts are observed, not derived |
+| A simulation with 24 workflows and a tiny budget may drain for 60 s | Accepted as added coverage with a minimum rate. It is looser than the original 15 s |
+| The simulation compares members with the running replicas | Accepted: the old check waited for a descriptor that a disk loss had erased |
+| `127bd83`: the soak measures the live heap | Accepted: that is the limit's definition. It no longer sees a heap that only grows in size |
+| `c43a69d`: `OverloadTest` uses six seeds | Accepted: stricter for the product. The planted bug must show in only one of them |
+| `224a726`, `1339da4`, `8c42f68`, `299a35f`, and format changes | Accepted: they follow a removed operation or changed behavior, with exact values |
+
+### Not covered
+
+Full-scale load, a merge window that real saturation opens, and key rotation during faults. TLS bypasses the direct socket
+calls, so only the local plaintext tests reached those. The TypeScript and Temporal clients, overload, the soak, and the
+deadlines for isolation were not audited again.
