@@ -58,7 +58,7 @@ final class Recovery {
   private boolean forced;
   private long nonce;
 
-  /** The state machine's minimum index, which had committed before this round of probes began. */
+  /** The lowest usable state's index, which had committed before this round of probes began. */
   private long requiredIndex;
 
   // The commit that probes announce; see recordProvenCommit.
@@ -275,7 +275,6 @@ final class Recovery {
    */
   private void recordProvenCommit(LogPosition best) {
     if (!forced
-        && requiredIndex > log.getMarkerIndex()
         && !driver.hasState()
         && best.index() >= requiredIndex
         && getAwaitedNodeIds().isEmpty()

@@ -207,6 +207,11 @@ final class Applier {
       return false;
     }
     CachedStream stream = requireNonNull(streamOperation.stream);
+    // A capture can evict the idle producer that the command needs.
+    writer.captureStream(stream);
+    if (!requireRows(streamOperation)) {
+      return false;
+    }
     recorder.applyCommand(operation, stream, streamOperation.command);
     stream.applierPinCount--;
     return true;

@@ -143,7 +143,10 @@ final class QueryHandler {
           Response cause = checkOffset(stream.getState(), info.incarnation(), query.offset());
           checkState(
               cause != null, "the store lacks offset %s of stream %s", query.offset(), stream.name);
-          callback.accept(cause);
+          // A read of any incarnation takes effect between the delete and the next create.
+          boolean replaced = stream.getState().getIncarnation() != info.incarnation();
+          callback.accept(
+              replaced && query.incarnation() == 0 ? refuseNotFound(stream.getState()) : cause);
         });
   }
 
@@ -213,8 +216,7 @@ final class QueryHandler {
 
   private @Nullable Response checkIncarnation(StreamState stream, long incarnation) {
     if (!stream.exists()) {
-      return new Response.Refused(
-          ErrorCode.STREAM_NOT_FOUND, "stream \"%s\" does not exist".formatted(stream.getName()));
+      return refuseNotFound(stream);
     }
     return incarnation == 0 || incarnation == stream.getIncarnation()
         ? null
@@ -222,6 +224,11 @@ final class QueryHandler {
             stream,
             ErrorCode.STREAM_REPLACED,
             "has incarnation %d, expected %d".formatted(stream.getIncarnation(), incarnation));
+  }
+
+  private static Response refuseNotFound(StreamState stream) {
+    return new Response.Refused(
+        ErrorCode.STREAM_NOT_FOUND, "stream \"%s\" does not exist".formatted(stream.getName()));
   }
 
   private Response refuseRead(StreamState stream, ErrorCode code, String reason) {
