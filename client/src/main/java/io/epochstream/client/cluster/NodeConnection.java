@@ -31,7 +31,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** The slowest transfer of one large message that does not count as silence: 160 KiB/s. */
   private static final int MIN_BYTES_PER_TICK = 8 << 10;
 
+  /** The token in an older hello may have expired while the node was paused or unreachable. */
+  private static final long MAX_HELLO_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final EventLoop loop;
+  private final long helloNanos;
   private final Topology topology;
   private final Endpoint endpoint;
   private final Connection connection;
@@ -63,6 +67,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   NodeConnection(
       EventLoop loop, Network network, Topology topology, Endpoint endpoint, Hello hello) {
     this.loop = loop;
+    this.helloNanos = loop.nanoTime();
     this.topology = topology;
     this.endpoint = endpoint;
     this.flushTimer = new FlushTimer(loop, this::flushMessages);
@@ -290,7 +295,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   @Override
   public void onReject(Response.Refused refusal) {
     close(refusal.detail());
-    topology.onReject(refusal);
+    if (loop.nanoTime() - helloNanos <= MAX_HELLO_AGE_NANOS) {
+      topology.onReject(refusal);
+    }
   }
 
   @Override

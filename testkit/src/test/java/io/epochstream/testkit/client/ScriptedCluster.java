@@ -29,6 +29,7 @@ import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
+import io.epochstream.server.session.Permissions;
 import io.epochstream.server.session.SessionGroup;
 import io.epochstream.server.session.ShardDirectory;
 import io.epochstream.server.shard.ShardService;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Real sessions on three simulated nodes, in front of one shard whose behavior a test scripts. */
 final class ScriptedCluster {
@@ -69,6 +71,7 @@ final class ScriptedCluster {
 
   private final RoutingTable table;
   private long term;
+  @Nullable Function<String, Permissions> authenticator;
 
   ScriptedCluster(long seed) {
     scheduler = new Scheduler(seed);
@@ -207,7 +210,14 @@ final class ScriptedCluster {
       EventLoop ioLoop = process.createLoop();
       sessions = new SessionGroup(ioLoop, process.createLoop(), this, Limits.DEFAULT);
       sessions.enableRelay(network.createEndpoint(process, ioLoop), HostAndPort.fromParts(host, 1));
-      network.listen(process, Service.CLIENT, ioLoop, sessions::acceptConnection);
+      network.listen(
+          process,
+          Service.CLIENT,
+          ioLoop,
+          connection ->
+              authenticator == null
+                  ? sessions.acceptConnection(connection)
+                  : sessions.acceptConnection(connection, authenticator));
     }
 
     void setLeader(ShardLeader update) {
