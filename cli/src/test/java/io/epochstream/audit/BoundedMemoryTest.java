@@ -258,6 +258,10 @@ class BoundedMemoryTest {
           type = line.substring("event:".length()).strip();
         } else if (line.startsWith("data:")) {
           assertThat(type).as(() -> line).isNotEqualTo("failure");
+          if (type.equals("records")) {
+            // Committed records replace the provisional copy of their attempt.
+            uncommitted.clear();
+          }
           uncommitted.addAll(
               Json.toStrings(Json.parse(line.substring("data:".length())).path("records")));
           if (type.equals("records") || type.equals("commit")) {
