@@ -188,7 +188,7 @@ of the faults, and so also timed readers on failed machines.
 
 1. **A late handshake fails all of a Java client's requests.** A paused node resumed and rejected a hello whose token had
    expired meanwhile. The client took that as final, although its supplier had a fresh token, and 7 of 24 timed writers
-   failed. The trial fix reconnects if the rejected hello is over 2 s old. It is not in the audited commit.
+   failed. It now reconnects if the rejected hello is over 2 s old; `ChannelTokenTest` covers that.
 2. **A pause of one node during a move stopped a shard for the whole 5 s.** The shard had begun to copy itself to a joining
    node 5 s earlier. Its leader, which was not the paused node, stepped down and led again 0.2 s after the resume. This was
    seen once, and the cause is unknown.
@@ -202,8 +202,8 @@ of the faults, and so also timed readers on failed machines.
 Each ran on a quiet six-core VM. The 97 default tests passed, and so did `PromisesUnderFaultsTest` with five replicas,
 `TopologyFaultsTest` (seeds 1 and 11), `SecuredFaultsTest`, `WatchdogTest`, `AttemptHandlesTest` and two memory tests.
 
-The stalled-reader test failed with a repeated record. Its own reader is wrong: it keeps an attempt's provisional copy when
-`records` arrives. With that corrected, 15 runs passed, and 8 of them met that case.
+The stalled-reader test failed with a repeated record. Its own reader was wrong: it kept an attempt's provisional copy when
+`records` arrived. With that corrected, 15 runs passed, and 8 of them met that case.
 
 Three runs at earlier commits failed while starved of CPU, none with a wrong answer:
 
