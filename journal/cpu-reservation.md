@@ -64,3 +64,7 @@ limit, without a violation.
 At scale 0.1, two runs with a compressed schedule of faults on a shared machine had no violation. The valid one had 135 ms in
 the window of the power loss, 176 in that of the partition, and 272 in that of a pause 19 s after a restart. The other was
 invalid through 23 ms of generator lag, and its worst window had 406 ms.
+
+Alone on a quiet VM, `417fb7b` then held the commit limit at scale 0.25 and missed only the provisional one;
+[performance.md](../docs/performance.md) has those runs. The fault run there failed at scale 0.15. Its last full-length pass
+was at scale 0.1 and commit `1bee348`, with 213 ms, and was not repeated, so a regression is not excluded.
