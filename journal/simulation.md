@@ -161,4 +161,5 @@ Seeds 1 to 100,000 at `6ce5a5f` took 1,046 s on 16 threads of a shared machine, 
 | 42035 | A follower stopped. It had checked that a producer's row was loaded, and then captured the stream for a write batch, which evicted that idle producer |
 | 65479 | A shard never recovered. One of its two voters had an old store beside a log committed to index 17, and its peers knew only of commits up to 8. The fix for splits above had left out the log's own marker |
 
-All three are fixed, and the four seeds pass. None has a scripted test, and the sweep was not repeated in full.
+All three are fixed, and the four seeds pass. None has a scripted test. Seeds 1 to 100,000 then all passed at `b170ff2`,
+in 788 s on 20 threads. They are the seeds that found the defects, so a new range may find more.
