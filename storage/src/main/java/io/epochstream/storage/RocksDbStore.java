@@ -182,8 +182,7 @@ public final class RocksDbStore implements KeyValueStore {
   @Override
   public void flush() {
     // RocksDB 11.8 can wait for one family's memtable id in another family, and return early. With
-    // every
-    // family in one atomic flush, waiting for any of them suffices. See
+    // every family in one atomic flush, waiting for any of them suffices. See
     // journal/library-assumptions.md.
     write(
         families.keySet().stream()

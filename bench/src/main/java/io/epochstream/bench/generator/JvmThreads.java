@@ -1,5 +1,6 @@
 package io.epochstream.bench.generator;
 
+import io.epochstream.server.affinity.LinuxScheduler;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -24,14 +25,11 @@ final class JvmThreads {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         if (THREAD_NAME.matcher(Files.readString(thread.resolve("comm"))).lookingAt()) {
-          new ProcessBuilder("chrt", "--idle", "--pid", "0", thread.getFileName().toString())
-              .redirectErrorStream(true)
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-              .start()
-              .onExit()
-              .join();
+          LinuxScheduler.setIdleClass(Long.parseLong(thread.getFileName().toString()));
         }
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     } catch (IOException e) {
       LOG.debug("The collector and compiler threads keep their scheduling class", e);
     }

@@ -53,6 +53,11 @@ public final class LinuxScheduler {
     runCommand("renice", Integer.toString(niceValue), "-p", Long.toString(threadId));
   }
 
+  /** Moves a thread to the idle scheduling class, which only a privileged process can undo. */
+  public static void setIdleClass(long threadId) throws IOException, InterruptedException {
+    runCommand("chrt", "--idle", "--pid", "0", Long.toString(threadId));
+  }
+
   private static boolean runCommand(String... command) throws IOException, InterruptedException {
     return new ProcessBuilder(command)
             .redirectErrorStream(true)
