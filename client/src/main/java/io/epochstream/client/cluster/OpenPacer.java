@@ -12,7 +12,7 @@ import java.util.Set;
  * worth of answered opens widens it by one. Pacing ends when no paced pipeline is left.
  */
 final class OpenPacer {
-  private final Set<RequestPipeline> waitingPipelines = new LinkedHashSet<>();
+  private final Set<ResendScheduler> waitingPipelines = new LinkedHashSet<>();
   private int sendingCount;
   private double windowSize = 1;
 
@@ -27,12 +27,12 @@ final class OpenPacer {
   }
 
   /**
-   * Returns whether {@code pipeline} may send now. If not, it gets {@link
-   * RequestPipeline#onWindowOpened} later.
+   * Returns whether the pipeline may send now. If not, {@code scheduler} gets {@link
+   * ResendScheduler#onWindowOpened} later.
    */
-  boolean addPipeline(RequestPipeline pipeline) {
+  boolean addPipeline(ResendScheduler scheduler) {
     if (sendingCount + 1 > windowSize) {
-      waitingPipelines.add(pipeline);
+      waitingPipelines.add(scheduler);
       return false;
     }
     sendingCount++;
@@ -47,16 +47,16 @@ final class OpenPacer {
     }
   }
 
-  void removePipeline(RequestPipeline pipeline) {
-    if (waitingPipelines.remove(pipeline)) {
+  void removePipeline(ResendScheduler scheduler) {
+    if (waitingPipelines.remove(scheduler)) {
       return;
     }
     sendingCount--;
     refusing = false;
     windowSize += windowSize < safeWindowSize ? 1 : 1 / windowSize;
     while (sendingCount + 1 <= windowSize && !waitingPipelines.isEmpty()) {
-      Iterator<RequestPipeline> oldest = waitingPipelines.iterator();
-      RequestPipeline next = oldest.next();
+      Iterator<ResendScheduler> oldest = waitingPipelines.iterator();
+      ResendScheduler next = oldest.next();
       oldest.remove();
       sendingCount++;
       next.onWindowOpened();

@@ -161,6 +161,15 @@ final class PendingRequest {
     return request instanceof Command.Trim && refusal.code() == ErrorCode.INVALID_REQUEST;
   }
 
+  /** Only {@code UNAVAILABLE} admits that an earlier transmission may have taken effect. */
+  Response.Refused qualifyFailure(Response.Refused refusal) {
+    return maybeApplied && refusal.code() != ErrorCode.UNAVAILABLE
+        ? new Response.Refused(
+            ErrorCode.UNAVAILABLE,
+            "the result is unknown after " + refusal.code() + ": " + refusal.detail())
+        : refusal;
+  }
+
   int getCostBytes() {
     return costBytes;
   }

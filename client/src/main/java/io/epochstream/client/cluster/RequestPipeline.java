@@ -7,7 +7,6 @@ import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.runtime.Cancellable;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,13 +29,11 @@ final class RequestPipeline {
   /** How long a deposed leader may take to answer a request that cannot be resent. */
   private static final long DEPOSED_LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A node admits opens per 100 ms, so the first, shortest backoffs would be wasted. */
-  private static final int SKIPPED_OPEN_BACKOFF_STEPS = 3;
-
   private final RequestTracker tracker;
   private final Object key;
   private final long hash;
   private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>(4);
+  private final ResendScheduler resendScheduler;
   private @Nullable NodeConnection target;
   private long startNanos;
 
@@ -47,24 +44,18 @@ final class RequestPipeline {
   private boolean relayed;
 
   private boolean resendNeeded;
-  private @Nullable Cancellable backoffTimer;
-  private boolean overloaded;
-  private int failureCount;
-
-  /** Not null while only the first request, an open, may be sent. */
-  private @Nullable OpenPacer pacer;
-
-  private boolean awaitsWindow;
 
   /** The retryable refusal that ended a request, which may explain the refusals behind it. */
   private Response.@Nullable Refused predecessorFailure;
 
+  /** The number of requests, from the head, that may inherit {@link #predecessorFailure}. */
   private int successorCount;
 
   RequestPipeline(RequestTracker tracker, Object key, long hash) {
     this.tracker = tracker;
     this.key = key;
     this.hash = hash;
+    this.resendScheduler = new ResendScheduler(tracker.loop, this);
   }
 
   long getRoutingHash() {
@@ -101,8 +92,7 @@ final class RequestPipeline {
             callback,
             tracker.loop.nanoTime(),
             tracker.options.requestTimeout().toNanos());
-    boolean isAppend = request instanceof Command.Append;
-    if (isAppend) {
+    if (request instanceof Command.Append) {
       tracker.relays.countAppend(pending.startNanos);
     }
     if (last == null) {
@@ -110,10 +100,17 @@ final class RequestPipeline {
       chooseTarget(request);
     }
     requests.add(pending);
-    if (pacer != null && !pending.dependsOn(requests.element())) {
-      stopPacing();
+    dispatchRequest(request, pending, last);
+    return true;
+  }
+
+  /** Sends a new request, unless it must wait for {@code previous}, a resend or the pacer. */
+  private void dispatchRequest(
+      Request request, PendingRequest pending, @Nullable PendingRequest previous) {
+    if (resendScheduler.isPaced() && !pending.dependsOn(requests.element())) {
+      resendScheduler.stopPacing();
       updateRoute();
-    } else if (last == null
+    } else if (previous == null
         && target != null
         && pending.isOpen()
         && target.getOpenPacer().isActive()) {
@@ -121,17 +118,16 @@ final class RequestPipeline {
       updateRoute();
     } else if (relayed && !mayRelay(request)) {
       leaveRelay();
-    } else if (last != null && !pending.mayFollow(last)) {
+    } else if (previous != null && !pending.mayFollow(previous)) {
       resendNeeded = true;
     } else if (target != null && !resendNeeded) {
       attachedCount++;
-      if (isAppend) {
+      if (request instanceof Command.Append) {
         target.addAppend(pending);
       } else {
         target.enqueueRequest(pending, /* mayLinger= */ false);
       }
     }
-    return true;
   }
 
   private void chooseTarget(Request first) {
@@ -159,6 +155,10 @@ final class RequestPipeline {
 
   void onResponse(PendingRequest request, Response response) {
     NodeConnection source = detachRequest(request);
+    long requiredIncarnation =
+        request.bound
+            ? IncarnationBinder.findRequiredIncarnation(response)
+            : IncarnationCommand.ANY;
     if (relayed
         && (response instanceof Response.Refused || response instanceof Response.NotLeader)) {
       if (!(response instanceof Response.Refused refusal) || refusal.code().isRetryable()) {
@@ -169,27 +169,30 @@ final class RequestPipeline {
     } else if (response instanceof Response.NotLeader notLeader) {
       tracker.topology.onNotLeader(hash, source);
       retryRequest(request, notLeader.maybeApplied());
-    } else if (request.bound
-        && IncarnationBinder.findRequiredIncarnation(response) != IncarnationCommand.ANY) {
-      rebindRequest(request, IncarnationBinder.findRequiredIncarnation(response));
+    } else if (requiredIncarnation != IncarnationCommand.ANY) {
+      rebindRequest(request, requiredIncarnation);
     } else if (response instanceof Response.Refused refusal) {
       onRefusal(request, refusal);
     } else {
-      if (request == requests.peekFirst()) {
-        failureCount = 0;
-      }
-      if (!relayed && response instanceof Response.Appended) {
-        tracker.relays.offerLeader(source, request.startNanos);
-      } else if (response instanceof Response.Written written) {
-        tracker.binder.onWritten(written);
-      }
-      tracker.completeRequest(request, response);
+      onSuccess(request, response, source);
     }
     removeFinishedRequests();
     if (resendNeeded) {
       updateRoute();
     }
     tracker.runCallbacks();
+  }
+
+  private void onSuccess(PendingRequest request, Response response, NodeConnection source) {
+    if (request == requests.peekFirst()) {
+      resendScheduler.resetFailureCount();
+    }
+    if (!relayed && response instanceof Response.Appended) {
+      tracker.relays.offerLeader(source, request.startNanos);
+    } else if (response instanceof Response.Written written) {
+      tracker.binder.onWritten(written);
+    }
+    tracker.completeRequest(request, response);
   }
 
   private void rebindRequest(PendingRequest request, long incarnation) {
@@ -206,27 +209,32 @@ final class RequestPipeline {
 
   private void onRefusal(PendingRequest request, Response.Refused refusal) {
     if (refusal.code() == ErrorCode.UNAVAILABLE) {
-      retryRequest(request, true);
+      retryRequest(request, /* maybeApplied= */ true);
     } else if (refusal.code() == ErrorCode.OVERLOADED
         && tracker.loop.nanoTime() - request.startNanos
             < tracker.options.overloadTimeout().toNanos()) {
-      request.lastOverload = refusal;
-      overloaded = true;
-      if (request == requests.peekFirst() && request.isOpen()) {
-        OpenPacer targetPacer = requireNonNull(target).getOpenPacer();
-        targetPacer.onOpenRefused();
-        failureCount = Math.max(failureCount, SKIPPED_OPEN_BACKOFF_STEPS);
-        if (pacer == null && requests.stream().allMatch(other -> other.dependsOn(request))) {
-          startPacing(targetPacer);
-        }
-      }
-      retryRequest(request, false);
+      onOverloaded(request, refusal);
     } else if (refusal.code().isRetryable()) {
       failRequest(request, refusal);
     } else {
       request.heldRefusal =
-          request.maySucceedAfter(refusal) ? qualifyFailure(request, refusal) : refusal;
+          request.maySucceedAfter(refusal) ? request.qualifyFailure(refusal) : refusal;
     }
+  }
+
+  private void onOverloaded(PendingRequest request, Response.Refused refusal) {
+    request.lastOverload = refusal;
+    resendScheduler.onOverloaded();
+    if (request == requests.peekFirst() && request.isOpen()) {
+      OpenPacer targetPacer = requireNonNull(target).getOpenPacer();
+      targetPacer.onOpenRefused();
+      resendScheduler.onOpenRefused();
+      if (!resendScheduler.isPaced()
+          && requests.stream().allMatch(other -> other.dependsOn(request))) {
+        startPacing(targetPacer);
+      }
+    }
+    retryRequest(request, /* maybeApplied= */ false);
   }
 
   private void retryRequest(PendingRequest request, boolean maybeApplied) {
@@ -235,57 +243,25 @@ final class RequestPipeline {
       failUnanswered(request);
       return;
     }
-    if (!resendNeeded || ((pacer != null || request.bound) && backoffTimer == null)) {
+    if (!resendNeeded
+        || ((resendScheduler.isPaced() || request.bound) && !resendScheduler.isBackingOff())) {
       resendNeeded = true;
-      long delayNanos = Backoff.RESEND.drawDelayNanos(++failureCount, tracker.loop.getRandom());
-      backoffTimer =
-          tracker.loop.schedule(
-              delayNanos,
-              () -> {
-                cancelBackoff();
-                updateRoute();
-              });
+      resendScheduler.startBackoff();
     }
   }
 
-  private void startPacing(OpenPacer targetPacer) {
-    pacer = targetPacer;
+  private void startPacing(OpenPacer pacer) {
     resendNeeded = true;
-    awaitsWindow = !targetPacer.addPipeline(this);
-  }
-
-  private void stopPacing() {
-    if (pacer != null) {
-      pacer.removePipeline(this);
-      pacer = null;
-      awaitsWindow = false;
-    }
-  }
-
-  void onWindowOpened() {
-    awaitsWindow = false;
-    // In a task, because a changed route would make this pipeline release the next, recursively.
-    tracker.loop.execute(this::updateRoute);
-  }
-
-  private void cancelBackoff() {
-    if (backoffTimer != null) {
-      backoffTimer.cancel();
-      backoffTimer = null;
-    }
-    overloaded = false;
+    resendScheduler.startPacing(pacer);
   }
 
   void onRoutesChanged() {
-    // The node that answered NotLeader may have announced that it now serves.
-    if (!overloaded) {
-      cancelBackoff();
-    }
+    resendScheduler.onRoutesChanged();
     updateRoute();
   }
 
   /** Follows a change of leader or connection, and resends if that is due. Runs no callback. */
-  private void updateRoute() {
+  void updateRoute() {
     if (requests.isEmpty()) {
       return;
     }
@@ -299,15 +275,11 @@ final class RequestPipeline {
     if (leader != target) {
       target = leader;
       resendNeeded = true;
-      stopPacing();
-      cancelBackoff();
+      resendScheduler.stopPacing();
+      resendScheduler.cancelBackoff();
       requests.forEach(this::abandonTransmission);
     }
-    if (resendNeeded
-        && leader != null
-        && backoffTimer == null
-        && attachedCount == 0
-        && !awaitsWindow) {
+    if (resendNeeded && leader != null && attachedCount == 0 && resendScheduler.mayResend()) {
       resendRequests(leader);
     }
   }
@@ -322,11 +294,11 @@ final class RequestPipeline {
         resendNeeded |= previous != null && !request.mayFollow(previous);
         if (!resendNeeded) {
           attachedCount++;
-          leader.enqueueRequest(request, false);
+          leader.enqueueRequest(request, /* mayLinger= */ false);
         }
         previous = request;
       }
-      resendNeeded |= pacer != null;
+      resendNeeded |= resendScheduler.isPaced();
     }
   }
 
@@ -351,7 +323,8 @@ final class RequestPipeline {
     }
     long waitNanos = nowNanos - requests.element().startNanos;
     if (waitNanos < RoutingChannel.TICK_NANOS
-        || (awaitsWindow && nowNanos - requests.element().deadlineNanos < 0)) {
+        || (resendScheduler.isAwaitingWindow()
+            && nowNanos - requests.element().deadlineNanos < 0)) {
       return false;
     }
     if (!relayed) {
@@ -397,16 +370,7 @@ final class RequestPipeline {
     }
     predecessorFailure = refusal;
     successorCount = requests.size();
-    tracker.completeRequest(request, qualifyFailure(request, refusal));
-  }
-
-  /** Only {@code UNAVAILABLE} admits that an earlier transmission may have taken effect. */
-  private static Response.Refused qualifyFailure(PendingRequest request, Response.Refused refusal) {
-    return request.maybeApplied && refusal.code() != ErrorCode.UNAVAILABLE
-        ? new Response.Refused(
-            ErrorCode.UNAVAILABLE,
-            "the result is unknown after " + refusal.code() + ": " + refusal.detail())
-        : refusal;
+    tracker.completeRequest(request, request.qualifyFailure(refusal));
   }
 
   private NodeConnection detachRequest(PendingRequest request) {
@@ -426,13 +390,13 @@ final class RequestPipeline {
         }
         boolean inherits = successorCount > 0 && dependsOnPredecessor(refusal.code());
         tracker.completeRequest(
-            head, inherits ? qualifyFailure(head, requireNonNull(predecessorFailure)) : refusal);
+            head, inherits ? head.qualifyFailure(requireNonNull(predecessorFailure)) : refusal);
       }
       requests.remove();
-      stopPacing();
+      resendScheduler.stopPacing();
       successorCount = Math.max(0, successorCount - 1);
     }
-    cancelBackoff();
+    resendScheduler.cancelBackoff();
     tracker.removePipeline(key);
   }
 
