@@ -3,4 +3,4 @@ package io.epochstream.client.tail;
 import io.epochstream.protocol.Epoch;
 
 /** Identifies an attempt within one incarnation of a stream. */
-record AttemptKey(String producer, Epoch epoch) {}
+public record AttemptKey(String producer, Epoch epoch) {}

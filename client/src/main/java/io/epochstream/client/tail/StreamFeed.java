@@ -133,19 +133,18 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   @Override
   public void onChange(StreamChange change) {
     if (change instanceof StreamChange.Staged staged) {
-      AttemptKey key = new AttemptKey(staged.producer(), staged.epoch());
-      stagedCounts.setCount(key, staged.sequence() + staged.records().getRecordCount());
       var event =
           new TailEvent.Provisional(
-              stream, key.producer(), key.epoch(), staged.sequence(), staged.records());
-      getCursors().forEach(cursor -> cursor.onStaged(key, event));
+              stream, staged.producer(), staged.epoch(), staged.sequence(), staged.records());
+      stagedCounts.setCount(
+          event.attemptKey(), staged.sequence() + staged.records().getRecordCount());
+      getCursors().forEach(cursor -> cursor.onStaged(event));
     } else if (change instanceof StreamChange.Committed committed) {
       applyCommit(committed);
     } else if (change instanceof StreamChange.Withdrawn withdrawn) {
-      AttemptKey key = new AttemptKey(withdrawn.producer(), withdrawn.epoch());
-      stagedCounts.removeAttempt(key);
-      var event = new TailEvent.Withdraw(stream, key.producer(), key.epoch());
-      getCursors().forEach(cursor -> cursor.onWithdrawn(key, event));
+      var event = new TailEvent.Withdraw(stream, withdrawn.producer(), withdrawn.epoch());
+      stagedCounts.removeAttempt(event.attemptKey());
+      getCursors().forEach(cursor -> cursor.onWithdrawn(event));
     } else if (change instanceof StreamChange.Ended ended) {
       stagedCounts.clear();
       end = new TailEvent.End(stream, ended.offset(), ended.reason());
@@ -159,18 +158,18 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     if (change.recordCount() == 0) {
       return;
     }
-    AttemptKey key = new AttemptKey(change.producer(), change.epoch());
-    stagedCounts.removeAttempt(key);
-    nextOffset = change.offset() + change.recordCount();
     var commit =
         new TailEvent.Commit(
-            stream, key.producer(), key.epoch(), change.offset(), change.recordCount());
+            stream, change.producer(), change.epoch(), change.offset(), change.recordCount());
+    stagedCounts.removeAttempt(commit.attemptKey());
+    nextOffset = change.offset() + change.recordCount();
     RecordBatch batch = change.records();
     TailEvent.Records records =
         batch == null
             ? null
-            : new TailEvent.Records(stream, change.offset(), key.producer(), key.epoch(), batch);
-    getCursors().forEach(cursor -> cursor.onCommitted(key, commit, records));
+            : new TailEvent.Records(
+                stream, change.offset(), change.producer(), change.epoch(), batch);
+    getCursors().forEach(cursor -> cursor.onCommitted(commit, records));
   }
 
   private void applySnapshot(StreamChange.Snapshot change) {

@@ -1,6 +1,5 @@
 package io.epochstream.client.tail;
 
-import com.google.common.primitives.Longs;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
@@ -14,27 +13,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * One reader's position in a stream. All calls are on the hub's loop.
  *
- * <p>A cursor buffers nothing. It knows what it has delivered: an offset, and a record count for
- * each undecided attempt. It passes on a live event that continues exactly from there. In every
- * other case (a new or paused cursor, a snapshot after a failover, a commit without its records)
- * {@link #advance} compares that state with the feed's and reads the difference.
+ * <p>A cursor buffers nothing. It passes on a live event that continues exactly from its {@link
+ * DeliveredState}. In every other case (a new or paused cursor, a snapshot after a failover, a
+ * commit without its records) {@link #advance} compares that state with the feed's and reads the
+ * difference.
  */
 public final class TailCursor implements Cancellable {
-  static final int PAGE_BYTES = 128 << 10;
-  private static final int MAX_PAGE_BYTES = 1 << 20;
-  private static final int BACKLOG_BYTES_PER_PAGE_BYTE = 32;
   private static final int MAX_CONCURRENT_STAGED_READS = 8;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /** A shorter delivered prefix of a committed attempt is sent again, as committed records. */
-  private static final int MIN_RETAINED_RECORD_COUNT = 64;
 
   private final EventLoop loop;
   private final StreamFeed feed;
   private final TailListener listener;
-  private final AttemptCounts deliveredCounts = new AttemptCounts();
-
-  private TailPosition position;
+  private final DeliveredState delivered;
+  private final PageSizer pageSizer = new PageSizer();
 
   private long initialTailOffset;
   private long describedSnapshotCount;
@@ -53,38 +45,30 @@ public final class TailCursor implements Cancellable {
    */
   private boolean outcomesDelivered;
 
-  /**
-   * The commit at {@link #position}, if only a prefix of its records was delivered. The remainder
-   * follows as provisional records, so that a reader that is slightly behind does not receive a
-   * long attempt twice.
-   */
-  private TailEvent.@Nullable Commit partialCommit;
-
-  /** The size of the pages that were delivered since the cursor last had nothing to read. */
-  private long deliveredBacklogBytes;
-
   TailCursor(
       EventLoop loop, StreamFeed feed, TailPosition start, boolean reset, TailListener listener) {
     this.loop = loop;
     this.feed = feed;
-    this.position = start;
+    this.delivered = new DeliveredState(start);
     this.resetPending = reset;
     this.listener = listener;
   }
 
   /** Returns the position after all delivered events, including the one being delivered. */
   public TailPosition getPosition() {
-    return position;
+    return delivered.getPosition();
   }
 
   /** Returns whether every committed record that the hub knows of has been delivered. */
   public boolean isAtTail() {
-    return position.offset() >= Math.max(initialTailOffset, feed.getNextOffset());
+    return delivered.getOffset() >= Math.max(initialTailOffset, feed.getNextOffset());
   }
 
   /** Returns whether the stream has ended and its last record has been delivered. */
   public boolean isAtEnd() {
-    return feed.getEnd() != null && position.incarnation() == feed.getIncarnation() && isAtTail();
+    return feed.getEnd() != null
+        && delivered.getIncarnation() == feed.getIncarnation()
+        && isAtTail();
   }
 
   /** Stops delivery. Pages that were already requested may still arrive. */
@@ -128,6 +112,7 @@ public final class TailCursor implements Cancellable {
   }
 
   private void onDescribed(Response response) {
+    TailPosition position = delivered.getPosition();
     StreamInfo info = null;
     if (response instanceof Response.Refused refusal) {
       boolean mayWait = position.incarnation() == 0 && position.offset() <= 0;
@@ -135,7 +120,7 @@ public final class TailCursor implements Cancellable {
         fail(refusal);
         return;
       }
-      position = TailPosition.START;
+      delivered.setPosition(TailPosition.START);
     } else {
       info = ((Response.Described) response).stream();
       Response.Refused refusal = position.findRefusal(info);
@@ -154,9 +139,8 @@ public final class TailCursor implements Cancellable {
   }
 
   private void bindIncarnation(StreamInfo info, long offset) {
-    boolean created = started && position.incarnation() == 0;
-    position = new TailPosition(info.incarnation(), offset);
-
+    boolean created = started && delivered.getIncarnation() == 0;
+    delivered.setPosition(new TailPosition(info.incarnation(), offset));
     if (created && !closed) {
       listener.onCreated(info);
     }
@@ -164,34 +148,30 @@ public final class TailCursor implements Cancellable {
 
   void onSnapshot(@Nullable StreamInfo info) {
     outcomesDelivered = false;
-    if (started && position.incarnation() == 0 && info != null && pendingRequestCount == 0) {
+    if (started && delivered.getIncarnation() == 0 && info != null && pendingRequestCount == 0) {
       bindIncarnation(info, 0);
     }
     advance();
   }
 
-  void onStaged(AttemptKey key, TailEvent.Provisional event) {
+  void onStaged(TailEvent.Provisional event) {
     if (acceptsLiveEvents()
-        && deliveredCounts.getCount(key) == event.sequence()
+        && delivered.getProvisionalCount(event.attemptKey()) == event.sequence()
         && (outcomesDelivered || event.sequence() > 0)) {
-      deliverProvisional(key, event);
+      deliverProvisional(event);
     } else {
       advance();
     }
   }
 
-  void onCommitted(AttemptKey key, TailEvent.Commit commit, TailEvent.@Nullable Records records) {
-    boolean contiguous = acceptsLiveEvents() && position.offset() == commit.offset();
-    if (contiguous && deliveredCounts.getCount(key) == commit.recordCount()) {
-      deliverCommit(commit);
+  void onCommitted(TailEvent.Commit commit, TailEvent.@Nullable Records records) {
+    boolean contiguous = acceptsLiveEvents() && delivered.getOffset() == commit.offset();
+    if (contiguous && delivered.getProvisionalCount(commit.attemptKey()) == commit.recordCount()) {
+      deliverEvent(commit);
     } else if (contiguous && records != null) {
-      deliverRecords(records);
-    } else {
-      if (outcomesDelivered
-          && position.offset() == commit.offset()
-          && deliveredCounts.getCount(key) >= MIN_RETAINED_RECORD_COUNT) {
-        partialCommit = commit;
-      }
+      deliverEvent(records);
+    } else if (outcomesDelivered) {
+      delivered.offerPartialCommit(commit);
       outcomesDelivered = false;
     }
     if (!outcomesDelivered) {
@@ -199,11 +179,11 @@ public final class TailCursor implements Cancellable {
     }
   }
 
-  void onWithdrawn(AttemptKey key, TailEvent.Withdraw event) {
+  void onWithdrawn(TailEvent.Withdraw event) {
     if (!acceptsLiveEvents()) {
       outcomesDelivered = false;
-    } else if (deliveredCounts.removeAttempt(key)) {
-      deliver(event);
+    } else if (delivered.getProvisionalCount(event.attemptKey()) > 0) {
+      deliverEvent(event);
     }
   }
 
@@ -212,7 +192,7 @@ public final class TailCursor implements Cancellable {
         && !closed
         && !paused
         && !resetPending
-        && position.incarnation() == feed.getIncarnation();
+        && delivered.getIncarnation() == feed.getIncarnation();
   }
 
   /** Takes the next step from the delivered state towards the feed's state. */
@@ -222,12 +202,12 @@ public final class TailCursor implements Cancellable {
     }
     if (resetPending) {
       resetPending = false;
-      deliver(new TailEvent.Reset(feed.getStream()));
+      deliverEvent(new TailEvent.Reset(feed.getStream()));
     }
     if (feed.getSnapshotCount() == 0) {
       return;
     }
-    if (position.incarnation() != feed.getIncarnation()) {
+    if (delivered.getIncarnation() != feed.getIncarnation()) {
       // Either the stream was deleted, or the feed lags and another snapshot will follow.
       if (describedSnapshotCount != feed.getSnapshotCount()) {
         describeStream();
@@ -235,69 +215,61 @@ public final class TailCursor implements Cancellable {
       return;
     }
     finishPartialCommit();
-    if (position.offset() < feed.getNextOffset()) {
-      if (position.offset() >= initialTailOffset) {
+    if (delivered.getOffset() < feed.getNextOffset()) {
+      if (delivered.getOffset() >= initialTailOffset) {
         reportCaughtUp();
       }
       readPage(
           new Query.Read(
-              feed.getStream(), position.incarnation(), getReadOffset(), getPageBytes(), isLive()));
-    } else if (position.offset() == feed.getNextOffset()) {
+              feed.getStream(),
+              delivered.getIncarnation(),
+              delivered.getReadOffset(),
+              pageSizer.getPageBytes(),
+              isLive()));
+    } else if (delivered.getOffset() == feed.getNextOffset()) {
       advanceAtTail();
     }
   }
 
   private void advanceAtTail() {
-    // Every committed attempt has left deliveredCounts, so one that is not visible was withdrawn.
+    // Every committed attempt has left the delivered state, so one that is not visible was
+    // withdrawn.
     if (!outcomesDelivered) {
       outcomesDelivered = true;
-      for (AttemptKey key : deliveredCounts.listAttempts()) {
+      for (AttemptKey key : delivered.listProvisionalAttempts()) {
         if (feed.getStagedCounts().getCount(key) == 0) {
-          deliveredCounts.removeAttempt(key);
-          deliver(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
+          deliverEvent(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
         }
       }
     }
     for (AttemptKey key : feed.getStagedCounts().listAttempts()) {
       long stagedCount = feed.getStagedCounts().getCount(key);
-      long sequence = deliveredCounts.getCount(key);
+      long sequence = delivered.getProvisionalCount(key);
       if (sequence < stagedCount && pendingRequestCount < MAX_CONCURRENT_STAGED_READS) {
         readPage(
             new Query.ReadStaged(
                 feed.getStream(),
-                position.incarnation(),
+                delivered.getIncarnation(),
                 key.producer(),
                 key.epoch(),
                 sequence,
-                getPageBytes()));
+                pageSizer.getPageBytes()));
       }
     }
     if (pendingRequestCount == 0) {
-      deliveredBacklogBytes = 0;
+      pageSizer.onTailReached();
       reportCaughtUp();
       TailEvent.End end = feed.getEnd();
       if (end != null) {
-        deliver(end);
+        deliverEvent(end);
         cancel();
       }
     }
   }
 
-  /**
-   * Each page takes a round trip to a majority, so a long backlog needs large pages. A stalled
-   * reader holds one page, so only a reader that has consumed many gets them.
-   */
-  private int getPageBytes() {
-    return (int)
-        Longs.constrainToRange(
-            Long.highestOneBit(deliveredBacklogBytes / BACKLOG_BYTES_PER_PAGE_BYTE),
-            PAGE_BYTES,
-            MAX_PAGE_BYTES);
-  }
-
   /** A reader that has fallen far behind again must not delay those at the tail. */
   private boolean isLive() {
-    return caughtUp && deliveredBacklogBytes < MAX_PAGE_BYTES;
+    return caughtUp && pageSizer.isBacklogShort();
   }
 
   private void readPage(Query query) {
@@ -319,8 +291,8 @@ public final class TailCursor implements Cancellable {
       } else {
         scheduleRetry();
       }
-    } else if (!paused || page.sizeBytes() <= 2L * PAGE_BYTES) {
-      deliveredBacklogBytes += page.sizeBytes();
+    } else if (!paused || page.sizeBytes() <= 2L * PageSizer.MIN_PAGE_BYTES) {
+      pageSizer.onPageDelivered(page.sizeBytes());
       page.events().forEach(this::deliverIfContiguous);
       advance();
     }
@@ -340,23 +312,20 @@ public final class TailCursor implements Cancellable {
 
   /** Delivers an event of a page, unless live events have superseded it since it was requested. */
   private void deliverIfContiguous(TailEvent event) {
-    if (closed) {
-      // The consumer may resume from the position, so it must not pass undelivered records.
-      return;
-    }
-    if (event instanceof TailEvent.Records records && records.offset() == getReadOffset()) {
-      if (partialCommit == null) {
-        deliverRecords(records);
+    if (event instanceof TailEvent.Records records
+        && records.offset() == delivered.getReadOffset()) {
+      if (delivered.getPartialCommit() == null) {
+        deliverEvent(records);
       } else {
         deliverRemainder(records);
       }
     } else if (event instanceof TailEvent.Provisional staged
-        && position.incarnation() == feed.getIncarnation()) {
-      AttemptKey key = new AttemptKey(staged.producer(), staged.epoch());
+        && delivered.getIncarnation() == feed.getIncarnation()) {
+      AttemptKey key = staged.attemptKey();
       // Records that the feed has not announced yet are left to its live events.
       long announcedCount = feed.getStagedCounts().getCount(key) - staged.sequence();
-      if (announcedCount > 0 && deliveredCounts.getCount(key) == staged.sequence()) {
-        deliverProvisional(key, truncateEvent(staged, announcedCount));
+      if (announcedCount > 0 && delivered.getProvisionalCount(key) == staged.sequence()) {
+        deliverProvisional(truncateEvent(staged, announcedCount));
       }
     }
   }
@@ -371,65 +340,41 @@ public final class TailCursor implements Cancellable {
         event.stream(), event.producer(), event.epoch(), event.sequence(), records);
   }
 
-  private void deliverProvisional(AttemptKey key, TailEvent.Provisional event) {
+  private void deliverProvisional(TailEvent.Provisional event) {
     if (event.records().getRecordCount() > 0) {
-      deliveredCounts.setCount(key, event.sequence() + event.records().getRecordCount());
-      deliver(event);
+      deliverEvent(event);
     }
-  }
-
-  /** Returns the offset of the first committed record that was not delivered in any form. */
-  private long getReadOffset() {
-    return partialCommit == null
-        ? position.offset()
-        : position.offset()
-            + deliveredCounts.getCount(
-                new AttemptKey(partialCommit.producer(), partialCommit.epoch()));
   }
 
   private void deliverRemainder(TailEvent.Records event) {
     deliverProvisional(
-        new AttemptKey(event.producer(), event.epoch()),
         new TailEvent.Provisional(
             event.stream(),
             event.producer(),
             event.epoch(),
-            event.offset() - position.offset(),
+            event.offset() - delivered.getOffset(),
             event.records()));
     finishPartialCommit();
   }
 
   private void finishPartialCommit() {
-    TailEvent.Commit commit = partialCommit;
-    if (commit != null && !closed && getReadOffset() == commit.offset() + commit.recordCount()) {
-      deliverCommit(commit);
+    TailEvent.Commit commit = delivered.getPartialCommit();
+    if (commit != null && delivered.getReadOffset() == commit.offset() + commit.recordCount()) {
+      deliverEvent(commit);
     }
-  }
-
-  private void deliverCommit(TailEvent.Commit commit) {
-    partialCommit = null;
-    deliveredCounts.removeAttempt(new AttemptKey(commit.producer(), commit.epoch()));
-    position = new TailPosition(position.incarnation(), commit.offset() + commit.recordCount());
-    deliver(commit);
-  }
-
-  private void deliverRecords(TailEvent.Records event) {
-    partialCommit = null;
-    deliveredCounts.removeAttempt(new AttemptKey(event.producer(), event.epoch()));
-    position =
-        new TailPosition(position.incarnation(), event.offset() + event.records().getRecordCount());
-    deliver(event);
   }
 
   private void reportCaughtUp() {
     if (!caughtUp) {
       caughtUp = true;
-      deliver(new TailEvent.CaughtUp(feed.getStream(), position.offset()));
+      deliverEvent(new TailEvent.CaughtUp(feed.getStream(), delivered.getOffset()));
     }
   }
 
-  private void deliver(TailEvent event) {
+  private void deliverEvent(TailEvent event) {
+    // The consumer may resume from the position, so it must not pass undelivered records.
     if (!closed) {
+      delivered.applyEvent(event);
       listener.onEvent(event);
     }
   }

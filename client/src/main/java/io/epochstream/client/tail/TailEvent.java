@@ -10,12 +10,23 @@ import io.epochstream.protocol.RecordBatch;
 public sealed interface TailEvent {
   String stream();
 
+  /** An event that concerns the records of one attempt. */
+  sealed interface AttemptEvent extends TailEvent {
+    String producer();
+
+    Epoch epoch();
+
+    default AttemptKey attemptKey() {
+      return new AttemptKey(producer(), epoch());
+    }
+  }
+
   /**
    * Committed records, which replace any provisional copy of their attempt. A large attempt arrives
    * as several events.
    */
   record Records(String stream, long offset, String producer, Epoch epoch, RecordBatch records)
-      implements TailEvent {}
+      implements AttemptEvent {}
 
   /** The end marker, which is the cursor's last event. */
   record End(String stream, long offset, String reason) implements TailEvent {}
@@ -23,14 +34,14 @@ public sealed interface TailEvent {
   /** Staged records, which continue those of the attempt that were already delivered. */
   record Provisional(
       String stream, String producer, Epoch epoch, long sequence, RecordBatch records)
-      implements TailEvent {}
+      implements AttemptEvent {}
 
   /** All {@code recordCount} records of the attempt were delivered, and are now committed. */
   record Commit(String stream, String producer, Epoch epoch, long offset, long recordCount)
-      implements TailEvent {}
+      implements AttemptEvent {}
 
   /** The consumer must drop the attempt's provisional records. */
-  record Withdraw(String stream, String producer, Epoch epoch) implements TailEvent {}
+  record Withdraw(String stream, String producer, Epoch epoch) implements AttemptEvent {}
 
   /** The consumer must drop all provisional records. The surviving ones follow. */
   record Reset(String stream) implements TailEvent {}

@@ -2,8 +2,8 @@ package io.epochstream.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.client.tail.AttemptKey;
 import io.epochstream.client.tail.TailEvent;
-import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,9 +13,7 @@ import java.util.Map;
  * text.
  */
 final class TextEventAligner {
-  private record Attempt(String producer, Epoch epoch) {}
-
-  private final Map<Attempt, Utf8Aligner> attemptAligners = new HashMap<>();
+  private final Map<AttemptKey, Utf8Aligner> attemptAligners = new HashMap<>();
   private Utf8Aligner committedAligner = new Utf8Aligner();
 
   Utf8Aligner getCommittedAligner() {
@@ -25,7 +23,7 @@ final class TextEventAligner {
   /** Returns {@code event} itself, whose encoding is shared, unless a character is split. */
   TailEvent alignEvent(TailEvent event) {
     if (event instanceof TailEvent.Records committed) {
-      attemptAligners.remove(new Attempt(committed.producer(), committed.epoch()));
+      attemptAligners.remove(committed.attemptKey());
       RecordBatch aligned = committedAligner.alignRecords(committed.records());
       return aligned.equals(committed.records())
           ? event
@@ -34,18 +32,16 @@ final class TextEventAligner {
     } else if (event instanceof TailEvent.Provisional staged) {
       RecordBatch aligned =
           attemptAligners
-              .computeIfAbsent(
-                  new Attempt(staged.producer(), staged.epoch()), unused -> new Utf8Aligner())
+              .computeIfAbsent(staged.attemptKey(), unused -> new Utf8Aligner())
               .alignRecords(staged.records());
       return aligned.equals(staged.records())
           ? event
           : new TailEvent.Provisional(
               event.stream(), staged.producer(), staged.epoch(), staged.sequence(), aligned);
     } else if (event instanceof TailEvent.Commit commit) {
-      committedAligner =
-          requireNonNull(attemptAligners.remove(new Attempt(commit.producer(), commit.epoch())));
+      committedAligner = requireNonNull(attemptAligners.remove(commit.attemptKey()));
     } else if (event instanceof TailEvent.Withdraw withdraw) {
-      attemptAligners.remove(new Attempt(withdraw.producer(), withdraw.epoch()));
+      attemptAligners.remove(withdraw.attemptKey());
     }
     return event;
   }

@@ -1,0 +1,92 @@
+package io.epochstream.client.tail;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one cursor has delivered: the committed records below a position, and a prefix of each
+ * undecided attempt. It follows from the delivered events, in the way that the consumer's state
+ * does.
+ */
+final class DeliveredState {
+  /** A shorter delivered prefix of a committed attempt is sent again, as committed records. */
+  private static final int MIN_RETAINED_RECORD_COUNT = 64;
+
+  private final AttemptCounts provisionalCounts = new AttemptCounts();
+  private TailPosition position;
+  private TailEvent.@Nullable Commit partialCommit;
+
+  DeliveredState(TailPosition start) {
+    position = start;
+  }
+
+  TailPosition getPosition() {
+    return position;
+  }
+
+  /** Replaces a relative start position, before any record is delivered from it. */
+  void setPosition(TailPosition resolvedPosition) {
+    position = resolvedPosition;
+  }
+
+  long getIncarnation() {
+    return position.incarnation();
+  }
+
+  long getOffset() {
+    return position.offset();
+  }
+
+  /** Returns the offset of the first committed record that was not delivered in any form. */
+  long getReadOffset() {
+    return partialCommit == null
+        ? position.offset()
+        : position.offset() + getProvisionalCount(partialCommit.attemptKey());
+  }
+
+  long getProvisionalCount(AttemptKey key) {
+    return provisionalCounts.getCount(key);
+  }
+
+  List<AttemptKey> listProvisionalAttempts() {
+    return provisionalCounts.listAttempts();
+  }
+
+  /**
+   * Returns the commit at the position, if only a prefix of its records was delivered. The
+   * remainder follows as provisional records, so that a reader that is slightly behind does not
+   * receive a long attempt twice.
+   */
+  TailEvent.@Nullable Commit getPartialCommit() {
+    return partialCommit;
+  }
+
+  /** Makes {@code commit} the partial commit, if it is next and its delivered prefix is long. */
+  void offerPartialCommit(TailEvent.Commit commit) {
+    if (position.offset() == commit.offset()
+        && getProvisionalCount(commit.attemptKey()) >= MIN_RETAINED_RECORD_COUNT) {
+      partialCommit = commit;
+    }
+  }
+
+  /** Records the delivery of {@code event}, which must continue exactly from this state. */
+  void applyEvent(TailEvent event) {
+    if (event instanceof TailEvent.Provisional staged) {
+      provisionalCounts.setCount(
+          staged.attemptKey(), staged.sequence() + staged.records().getRecordCount());
+    } else if (event instanceof TailEvent.Records committed) {
+      commitAttempt(
+          committed.attemptKey(), committed.offset() + committed.records().getRecordCount());
+    } else if (event instanceof TailEvent.Commit commit) {
+      commitAttempt(commit.attemptKey(), commit.offset() + commit.recordCount());
+    } else if (event instanceof TailEvent.Withdraw withdraw) {
+      provisionalCounts.removeAttempt(withdraw.attemptKey());
+    }
+  }
+
+  private void commitAttempt(AttemptKey key, long nextOffset) {
+    partialCommit = null;
+    provisionalCounts.removeAttempt(key);
+    position = new TailPosition(position.incarnation(), nextOffset);
+  }
+}
