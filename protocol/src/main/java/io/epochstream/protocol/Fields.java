@@ -11,6 +11,15 @@ import io.netty.buffer.ByteBuf;
 public final class Fields {
   private Fields() {}
 
+  /** Reads the version that starts {@code subject}, and throws unless it is {@code expected}. */
+  public static void checkFormatVersion(ByteBuf input, String subject, int expected) {
+    long version = readVarLong(input);
+    if (version != expected) {
+      throw new MalformedDataException(
+          subject + " format version is " + version + ", expected " + expected);
+    }
+  }
+
   /** Writes {@code value} as unsigned LEB128. A negative value takes ten bytes. */
   public static void writeVarLong(ByteBuf output, long value) {
     int size = getVarLongSize(value);

@@ -1,17 +1,15 @@
 package io.epochstream.replication;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
 /**
- * The disk format of a snapshot marker's metadata and of a membership entry's payload.
+ * The disk format of a snapshot marker's metadata.
  *
- * @param commitIndex the commit index when the marker was written, or 0 in an entry
- * @param split the group's latest split entry, or the origin if there is none and in an entry
+ * @param commitIndex the commit index when the marker was written
+ * @param split the group's latest split entry, or the origin if there is none
  */
 record GroupMetadata(State state, Membership membership, long commitIndex, LogPosition split) {
   private static final int FORMAT_VERSION = 3;
@@ -41,12 +39,7 @@ record GroupMetadata(State state, Membership membership, long commitIndex, LogPo
       return new GroupMetadata(State.INSTALLING, Membership.NONE, 0, LogPosition.ORIGIN);
     }
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
-    int version = input.readByte();
-    checkState(
-        version == FORMAT_VERSION,
-        "group metadata has format version %s, expected %s",
-        version,
-        FORMAT_VERSION);
+    Fields.checkFormatVersion(input, "group metadata", FORMAT_VERSION);
     return new GroupMetadata(
         State.valueOf(Fields.readString(input)),
         Membership.read(input),

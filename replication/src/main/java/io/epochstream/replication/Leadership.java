@@ -222,9 +222,7 @@ final class Leadership {
     target.getMembers().stream()
         .filter(nodeId -> !current.contains(nodeId))
         .forEach(this::addFollower);
-    appendEntry(
-        ReplicaLog.MEMBERSHIP_ENTRY,
-        new GroupMetadata(GroupMetadata.State.COMPLETE, target, 0, LogPosition.ORIGIN).encode());
+    appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(target));
     return ChangeResult.ACCEPTED;
   }
 

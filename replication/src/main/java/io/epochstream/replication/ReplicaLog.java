@@ -44,7 +44,7 @@ final class ReplicaLog {
     this.wal = wal;
     this.groupId = groupId;
     SnapshotMarker marker = wal.getSnapshotMarker(groupId);
-    GroupMetadata metadata = GroupMetadata.decode(marker.membership());
+    GroupMetadata metadata = GroupMetadata.decode(marker.metadata());
     state = metadata.state();
     splitPosition = metadata.split();
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
@@ -261,6 +261,6 @@ final class ReplicaLog {
   }
 
   private void recordMembership(LogEntry entry) {
-    memberships.put(entry.index(), GroupMetadata.decode(entry.payload()).membership());
+    memberships.put(entry.index(), MembershipEntry.decode(entry.payload()));
   }
 }

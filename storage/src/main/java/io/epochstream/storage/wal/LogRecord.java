@@ -54,7 +54,7 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
   }
 
   static LogRecord ofMarker(Type type, int groupId, SnapshotMarker marker) {
-    return new LogRecord(type, groupId, marker.index(), marker.term(), 0, marker.membership());
+    return new LogRecord(type, groupId, marker.index(), marker.term(), 0, marker.metadata());
   }
 
   int getEncodedBytes() {

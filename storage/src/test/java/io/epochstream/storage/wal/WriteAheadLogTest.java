@@ -293,7 +293,7 @@ class WriteAheadLogTest {
       SnapshotMarker marker = log.getSnapshotMarker(groupId);
       text.append(groupId)
           .append(log.getHardState(groupId))
-          .append(Arrays.toString(marker.membership()));
+          .append(Arrays.toString(marker.metadata()));
       for (long index = marker.index(); index <= log.getLastIndex(groupId); index++) {
         text.append(index).append('@').append(log.getTerm(groupId, index)).append(' ');
       }
