@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The nodes, the network and the history of one simulation. */
-final class SimulatedCluster {
+final class SimulatedCluster implements AutoCloseable {
   /** The virtual time within which a cluster without faults must finish any one task. */
   static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
@@ -103,9 +103,13 @@ final class SimulatedCluster {
     return store;
   }
 
-  /** Frees the native memory of all stores, which a simulated crash does not. */
-  void closeStores() {
+  /**
+   * Closes the trace, and frees the native memory of all stores, which a simulated crash does not.
+   */
+  @Override
+  public void close() {
     openStores.forEach(KeyValueStore::close);
+    trace.close();
   }
 
   SimulatedClient addClient(String host) {

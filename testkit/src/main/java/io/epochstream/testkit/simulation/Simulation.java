@@ -47,9 +47,9 @@ public final class Simulation {
    */
   public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     Scheduler scheduler = new Scheduler(seed);
-    try (Trace trace = new Trace(scheduler, traceOutput)) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler));
+    try (Trace trace = new Trace(scheduler, traceOutput);
+        SimulatedCluster cluster =
+            new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler))) {
       String failure = null;
       try {
         runWorkloads(cluster, seed);
@@ -57,7 +57,6 @@ public final class Simulation {
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         failure = Throwables.getStackTraceAsString(e) + cluster.describeReplicas();
       }
-      cluster.closeStores();
       return new SimulationResult(
           seed,
           failure,

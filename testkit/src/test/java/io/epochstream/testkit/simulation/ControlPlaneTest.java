@@ -19,9 +19,9 @@ import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +32,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 final class ControlPlaneTest {
-  private final Scheduler scheduler = new Scheduler(1);
-  private final Trace trace = new Trace(scheduler, null);
+  private final List<SimulatedCluster> clusters = new ArrayList<>();
 
   @AfterEach
-  void closeTrace() {
-    trace.close();
+  void closeClusters() {
+    clusters.forEach(SimulatedCluster::close);
   }
 
   @Test
@@ -104,7 +103,7 @@ final class ControlPlaneTest {
   @Test
   void requestsFromAnotherClusterAndConflictingJoinsAreRefused() {
     SimulatedCluster cluster = startCluster(4);
-    SimulatedProcess process = new SimulatedProcess(scheduler, "other", 0);
+    SimulatedProcess process = new SimulatedProcess(cluster.scheduler, "other", 0);
     EventLoop loop = process.createLoop();
     ControlClient client =
         new ControlClient(loop, cluster.network.createEndpoint(process, loop), "other");
@@ -229,10 +228,9 @@ final class ControlPlaneTest {
             ControllerSettings.DEFAULTS,
             64 << 10);
     SimulatedCluster cluster =
-        new SimulatedCluster(
-            scheduler,
-            trace,
-            new SimulationSettings(nodeCount, 1, 3, 2 * nodeCount, 250_000, 2_000_000, node));
+        ClusterFixture.startCluster(
+            1, new SimulationSettings(nodeCount, 1, 3, 2 * nodeCount, 250_000, 2_000_000, node));
+    clusters.add(cluster);
     cluster.pollCondition(
         "the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     return cluster;

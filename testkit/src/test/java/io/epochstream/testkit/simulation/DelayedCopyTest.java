@@ -14,7 +14,6 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,10 +32,7 @@ class DelayedCopyTest {
       new Command.Create(STREAM, CONTENT_TYPE, Expiry.NEVER, RECORD, false);
   private static final Command DELETE = new Command.Delete(STREAM, 0);
 
-  private final Scheduler scheduler = new Scheduler(1);
-  private final Trace trace = new Trace(scheduler, null);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+  private final SimulatedCluster cluster = ClusterFixture.startCluster(1);
   private final ScriptedClient observer = new ScriptedClient(cluster);
   private final SimulatedClient sender = cluster.addClient("sender");
   private final RecordingNetwork network = new RecordingNetwork(sender.network);
@@ -44,8 +40,8 @@ class DelayedCopyTest {
       new RoutingChannel(sender.loop, network, cluster.seeds, ChannelOptions.DEFAULT);
 
   @AfterEach
-  void closeTrace() {
-    trace.close();
+  void closeCluster() {
+    cluster.close();
   }
 
   @Test

@@ -1,11 +1,12 @@
 package io.epochstream.testkit.simulation;
 
+import static io.epochstream.testkit.simulation.ClusterFixture.setDisconnected;
+import static io.epochstream.testkit.simulation.ClusterFixture.setIsolated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.GroupStatus.Role;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,11 +46,7 @@ class OldDiskTest {
    * record with the old leader A before C wins. Returns the final tail offset.
    */
   private static long runForgottenVoteScript() {
-    Scheduler scheduler = new Scheduler(1);
-    try (Trace trace = new Trace(scheduler, null)) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+    try (SimulatedCluster cluster = ClusterFixture.startCluster(1)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
       cluster.runFor(Duration.ofSeconds(3));
@@ -93,11 +90,7 @@ class OldDiskTest {
 
   /** The only replica that holds a commit is cut off, and the other two have no trace of it. */
   private static TailOffsets runScript(long seed) {
-    Scheduler scheduler = new Scheduler(seed);
-    try (Trace trace = new Trace(scheduler, null)) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+    try (SimulatedCluster cluster = ClusterFixture.startCluster(seed)) {
       ScriptedClient client = new ScriptedClient(cluster);
       SimulatedNode nodeA = cluster.getNode(1);
       SimulatedNode nodeB = cluster.getNode(2);
@@ -118,17 +111,5 @@ class OldDiskTest {
       setIsolated(cluster, nodeA, false);
       return new TailOffsets(withoutA, withoutA < 0 ? client.readTailOffset() : -1);
     }
-  }
-
-  static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {
-    for (String host : cluster.getHosts()) {
-      setDisconnected(cluster, node, host, isolated);
-    }
-  }
-
-  private static void setDisconnected(
-      SimulatedCluster cluster, SimulatedNode node, String host, boolean disconnected) {
-    cluster.network.getLink(node.getHost(), host).setConditions(disconnected ? 1 : 0, 0);
-    cluster.network.getLink(host, node.getHost()).setConditions(disconnected ? 1 : 0, 0);
   }
 }

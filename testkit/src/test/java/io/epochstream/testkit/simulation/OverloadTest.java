@@ -10,21 +10,17 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.storage.MemoryDisk;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes that are short of disk space or CPU time. */
 class OverloadTest {
-  private final Scheduler scheduler = new Scheduler(1);
-  private final Trace trace = new Trace(scheduler, null);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+  private final SimulatedCluster cluster = ClusterFixture.startCluster(1);
 
   @AfterEach
-  void closeTrace() {
-    trace.close();
+  void closeCluster() {
+    cluster.close();
   }
 
   @Test
@@ -70,12 +66,8 @@ class OverloadTest {
   private static long countElectionsUnderStarvation() {
     long electionCount = 0;
     for (long seed = 1; seed <= 6; seed++) {
-      Scheduler scheduler = new Scheduler(seed);
-      try (Trace trace = new Trace(scheduler, null)) {
-        electionCount +=
-            countElectionsUnderStarvation(
-                new SimulatedCluster(
-                    scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1)));
+      try (SimulatedCluster cluster = ClusterFixture.startCluster(seed)) {
+        electionCount += countElectionsUnderStarvation(cluster);
       }
     }
     return electionCount;

@@ -5,17 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.replication.Membership;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PlacementObserverTest {
-  private final Scheduler scheduler = new Scheduler(1);
-  private final Trace trace = new Trace(scheduler, null);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+  private final SimulatedCluster cluster = ClusterFixture.startCluster(1);
   private final PlacementObserver observer = cluster.placement;
 
   @BeforeEach
@@ -24,8 +20,8 @@ class PlacementObserverTest {
   }
 
   @AfterEach
-  void closeTrace() {
-    trace.close();
+  void closeCluster() {
+    cluster.close();
   }
 
   @Test

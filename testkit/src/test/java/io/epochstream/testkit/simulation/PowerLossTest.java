@@ -8,7 +8,6 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.storage.CorruptStorageException;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -30,11 +29,7 @@ class PowerLossTest {
   }
 
   private static Response.Records readAfterPowerLoss() {
-    Scheduler scheduler = new Scheduler(1);
-    try (Trace trace = new Trace(scheduler, null)) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
+    try (SimulatedCluster cluster = ClusterFixture.startCluster(1)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
       cluster.runFor(Duration.ofSeconds(1));

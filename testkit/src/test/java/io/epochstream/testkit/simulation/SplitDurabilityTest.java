@@ -9,7 +9,6 @@ import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.server.shard.ShardReplica;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -69,7 +68,7 @@ class SplitDurabilityTest {
     SimulatedNode nodeB = getVoter(cluster, 1);
     SimulatedNode nodeC = getVoter(cluster, 2);
     ScriptedClient client = new ScriptedClient(cluster);
-    OldDiskTest.setIsolated(cluster, nodeC, true);
+    ClusterFixture.setIsolated(cluster, nodeC, true);
     cluster.network.resetConnections(nodeC.getHost(), 1);
     LongStream.rangeClosed(1, RECORD_COUNT).forEach(client::commitRecord);
     cluster.runFor(Duration.ofSeconds(6));
@@ -79,7 +78,7 @@ class SplitDurabilityTest {
         "the split's commit",
         () -> findStatus(nodeA, PARENT_ID).orElseThrow().commitIndex() == splitIndex);
     nodeB.kill();
-    OldDiskTest.setIsolated(cluster, nodeC, false);
+    ClusterFixture.setIsolated(cluster, nodeC, false);
     LongStream.rangeClosed(RECORD_COUNT + 1, 2 * RECORD_COUNT).forEach(client::commitRecord);
     cluster.runFor(Duration.ofSeconds(6));
 
@@ -113,17 +112,15 @@ class SplitDurabilityTest {
   }
 
   private static boolean runScript(long seed, Predicate<SimulatedCluster> script) {
-    Scheduler scheduler = new Scheduler(seed);
-    try (Trace trace = new Trace(scheduler, null)) {
-      NodeSettings node =
-          new NodeSettings(
-              ReplicaSettings.DEFAULT,
-              ReplicationSettings.DEFAULTS.withLogLimits(8 << 10, 8 << 10, 1 << 10),
-              SimulationSettings.FIXED_PLACEMENT,
-              2 << 10);
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              scheduler, trace, new SimulationSettings(3, 1, 3, 1, 250_000, 2_000_000, node));
+    NodeSettings node =
+        new NodeSettings(
+            ReplicaSettings.DEFAULT,
+            ReplicationSettings.DEFAULTS.withLogLimits(8 << 10, 8 << 10, 1 << 10),
+            SimulationSettings.FIXED_PLACEMENT,
+            2 << 10);
+    try (SimulatedCluster cluster =
+        ClusterFixture.startCluster(
+            seed, new SimulationSettings(3, 1, 3, 1, 250_000, 2_000_000, node))) {
       cluster.runFor(Duration.ofSeconds(3));
       return script.test(cluster);
     }
