@@ -1,9 +1,7 @@
 package io.epochstream.storage.wal;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.TreeMultiset;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.CorruptStorageException;
@@ -11,7 +9,6 @@ import io.epochstream.storage.Disk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -45,10 +42,9 @@ public final class WriteAheadLog implements AutoCloseable {
   private final BlockWriter writer;
   private final SpareFiles spareFiles;
   private final CommitPacer pacer;
-  private final TreeMap<Long, Segment> segments;
+  private final SegmentList segments;
   private final TreeMap<Integer, GroupIndex> groups;
   private final GroupIndex emptyGroup = new GroupIndex();
-  private final TreeMultiset<Long> activeReadPositions = TreeMultiset.create();
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(
           Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::sequence));
@@ -59,7 +55,6 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Whether a round ended during the current write, so that the next one starts at once. */
   private boolean writeOverdue;
 
-  private boolean deleting;
   private long writeStartNanos;
   private long appendedPosition;
   private long durablePosition;
@@ -82,7 +77,12 @@ public final class WriteAheadLog implements AutoCloseable {
     writer = new BlockWriter(disk, segmentBytes);
     spareFiles = new SpareFiles(disk, readExecutor);
     pacer = new CommitPacer(loop, this::startWrite);
-    segments = recovery.segments;
+    segments =
+        new SegmentList(
+            recovery.segments,
+            spareFiles,
+            this::findFirstEntryPosition,
+            task -> whenDurable(appendedPosition, task));
     groups = recovery.groups;
     appendedPosition = recovery.endPosition;
     durablePosition = recovery.endPosition;
@@ -161,7 +161,7 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Removes all entries and continues the log after {@code marker}. The hard state stays. */
   public long resetGroup(int groupId, SnapshotMarker marker) {
     long position = appendRecord(LogRecord.ofMarker(LogRecord.Type.RESET, groupId, marker));
-    deleteUnusedSegments();
+    segments.deleteUnusedSegments();
     return position;
   }
 
@@ -172,7 +172,7 @@ public final class WriteAheadLog implements AutoCloseable {
   public void releasePrefix(int groupId, long throughIndex) {
     checkIndex("throughIndex", groupId, throughIndex, 0, getSnapshotMarker(groupId).index());
     getGroup(groupId).releasePrefix(throughIndex);
-    deleteUnusedSegments();
+    segments.deleteUnusedSegments();
   }
 
   /** Returns the position of the latest write. */
@@ -273,26 +273,25 @@ public final class WriteAheadLog implements AutoCloseable {
         break;
       }
       long position = group.getPosition(index);
-      Segment segment = requireNonNull(segments.floorEntry(position)).getValue();
+      Segment segment = segments.getSegmentAt(position);
       locations.add(new EntryLocation(groupId, index, segment, position, payloadBytes));
     }
     long firstPosition = locations.get(0).position();
-    activeReadPositions.add(firstPosition);
+    segments.pinPosition(firstPosition);
     whenDurable(
         locations.get(locations.size() - 1).position(),
         () ->
             readExecutor.submit(
                 () -> locations.stream().map(EntryLocation::readEntry).toList(),
                 entries -> {
-                  activeReadPositions.remove(firstPosition);
-                  deleteUnusedSegments();
+                  segments.unpinPosition(firstPosition);
                   callback.accept(entries);
                 }));
   }
 
   /** Returns the total size of all segments. */
   public long getSizeBytes() {
-    return segments.isEmpty() ? 0 : appendedPosition - segments.firstKey();
+    return segments.isEmpty() ? 0 : appendedPosition - segments.getFirstPosition();
   }
 
   /** Returns the groups with entries in segments older than the newest {@code retainedBytes}. */
@@ -311,16 +310,11 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Closes the files without writing pending records. The executors must have stopped. */
   @Override
   public void close() {
-    segments.values().forEach(Segment::closeFiles);
+    segments.closeFiles();
   }
 
   private long getRetentionBoundary(long retainedBytes) {
-    return findSegmentBase(appendedPosition - retainedBytes);
-  }
-
-  private long findSegmentBase(long position) {
-    Long basePosition = segments.floorKey(position);
-    return basePosition == null ? 0 : basePosition;
+    return segments.findBasePosition(appendedPosition - retainedBytes);
   }
 
   private GroupIndex getGroup(int groupId) {
@@ -347,19 +341,16 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   private Block createBlock() {
-    Map.Entry<Long, Segment> last = segments.lastEntry();
-    if (last != null
-        && last.getValue().isWritable()
-        && appendedPosition - last.getKey() < segmentBytes) {
-      if (durablePosition - last.getKey() > segmentBytes / 2
+    Segment last = segments.findLastSegment();
+    if (last != null && last.isWritable() && appendedPosition - last.basePosition < segmentBytes) {
+      if (durablePosition - last.basePosition > segmentBytes / 2
           && pacer.getBytesPerSecond() < SpareFiles.MAX_FILL_BYTES_PER_SECOND) {
         spareFiles.ensureAvailable(segmentBytes);
       }
-      return createBlockAt(last.getValue(), appendedPosition);
+      return createBlockAt(last, appendedPosition);
     }
     long salt = loop.getRandom().nextLong() ^ appendedPosition;
-    Segment segment = new Segment(appendedPosition, salt, spareFiles.pollFileName());
-    segments.put(segment.basePosition, segment);
+    Segment segment = segments.addSegment(appendedPosition, salt);
     return createBlockAt(segment, segment.basePosition + Segment.HEADER_BYTES);
   }
 
@@ -396,7 +387,7 @@ public final class WriteAheadLog implements AutoCloseable {
             startWrite();
           }
           if (block.isFirstInSegment()) {
-            deleteUnusedSegments();
+            segments.deleteUnusedSegments();
           }
           notifyWaiters();
         });
@@ -408,52 +399,18 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
-  /**
-   * Deletes the oldest segment if nothing refers to it, and repeats. Deleting one at a time leaves
-   * no gap after a crash. Each deletion waits until the records that made the segment obsolete, and
-   * the next segment's copy of the hard state, are durable.
-   */
-  private void deleteUnusedSegments() {
-    if (deleting || segments.size() < 2) {
-      return;
-    }
-    long firstUsedPosition =
-        activeReadPositions.isEmpty() ? Long.MAX_VALUE : activeReadPositions.elementSet().first();
-    for (GroupIndex group : groups.values()) {
-      firstUsedPosition = Math.min(firstUsedPosition, group.getFirstPosition());
-    }
-
-    Segment oldest = requireNonNull(segments.firstEntry()).getValue();
-    if (findSegmentBase(firstUsedPosition) <= oldest.basePosition) {
-      return;
-    }
-    deleting = true;
-    whenDurable(
-        appendedPosition,
-        () ->
-            spareFiles.recycleSegment(
-                oldest,
-                segments.size(),
-                () -> {
-                  segments.remove(oldest.basePosition);
-                  deleting = false;
-                  deleteUnusedSegments();
-                }));
+  private long findFirstEntryPosition() {
+    return groups.values().stream()
+        .mapToLong(GroupIndex::getFirstPosition)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static void checkIndex(String name, int groupId, long index, long minimum, long maximum) {
     if (index < minimum || index > maximum) {
       throw new IllegalArgumentException(
-          name
-              + " "
-              + index
-              + " of group "
-              + groupId
-              + " is outside ["
-              + minimum
-              + ", "
-              + maximum
-              + "]");
+          "%s %s of group %s is outside [%s, %s]"
+              .formatted(name, index, groupId, minimum, maximum));
     }
   }
 }
