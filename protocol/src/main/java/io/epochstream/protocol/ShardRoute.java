@@ -7,4 +7,8 @@ import java.util.List;
  *
  * @param replicaNodeIds the voters, with the preferred leader first
  */
-public record ShardRoute(int id, long startHash, long endHash, List<Integer> replicaNodeIds) {}
+public record ShardRoute(int id, long startHash, long endHash, List<Integer> replicaNodeIds) {
+  public boolean containsHash(long hash) {
+    return hash >= startHash && hash < endHash;
+  }
+}

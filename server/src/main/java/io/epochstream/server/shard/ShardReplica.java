@@ -16,10 +16,7 @@ import io.epochstream.server.shard.store.ShardDeletion;
 import io.epochstream.server.shard.store.ShardRow;
 import io.epochstream.server.shard.store.SnapshotPageReader;
 import io.epochstream.server.shard.store.SnapshotPageWriter;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,20 +25,11 @@ import org.jspecify.annotations.Nullable;
  * This node's replica of one shard: it applies the shard's log, keeps the result in the store, and
  * serves requests while it leads. Once it is opened, all calls are on the shard loop. Requests must
  * have passed the request validator.
- *
- * <p>A split copies no stream. The replica writes its state, has the child's log made durable,
- * stores both shard rows atomically, and then restarts both halves from the store.
  */
 public final class ShardReplica implements ShardService, ReplicatedStateMachine {
   private final ShardContext context;
   private final ShardClock clock;
-
-  /** Callbacks of {@link #writeCheckpoint} in call order. They outlive a discarded state. */
-  private final ArrayDeque<LongConsumer> checkpointCallbacks = new ArrayDeque<>();
-
-  /** Holds the entries, checkpoints and leader start that follow an unfinished split. */
-  private final TaskGate logGate = new TaskGate();
-
+  private final LogGate logGate;
   private final StoreTaskQueue storeTasks;
 
   /** The row from which {@link #state} started. */
@@ -52,8 +40,6 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Whether the store matches {@link #row}, so that the state may start. */
   private boolean storeReady;
 
-  private long lastIndex;
-  private long gatedEntryBytes;
   private long earlierOperationCount;
   private @Nullable ReplicaGroup group;
   private @Nullable Leader leader;
@@ -67,7 +53,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     this.storeReady = storeReady;
     storeTasks = new StoreTaskQueue(context.writeExecutor);
     state = new AppliedState(context, clock, row, this::resumeAfterLoad);
-    lastIndex = row.appliedIndex();
+    logGate = new LogGate(row.appliedIndex());
   }
 
   /** Opens a founding shard, with its stored range if it has one. Blocks, on any thread. */
@@ -179,7 +165,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
       long routingHash,
       @Nullable AttemptHandle handle,
       Consumer<Response> callback) {
-    if (leader == null || !containsHash(routingHash)) {
+    if (leader == null || !getRoute().containsHash(routingHash)) {
       callback.accept(new Response.NotLeader(false));
     } else if (request instanceof Command.Commit) {
       long startNanos = context.loop.nanoTime();
@@ -208,7 +194,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
-    if (leader == null || !containsHash(StreamHash.hashName(stream))) {
+    if (leader == null || !getRoute().containsHash(StreamHash.hashName(stream))) {
       subscriber.onNotLeader();
       return () -> {};
     }
@@ -218,7 +204,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Includes entries that are still queued: nothing observes the state without them. */
   @Override
   public long getAppliedIndex() {
-    return lastIndex;
+    return logGate.getLastIndex();
   }
 
   @Override
@@ -228,7 +214,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public long getApplyBacklogBytes() {
-    return gatedEntryBytes + state.applier.getBacklogBytes();
+    return logGate.getHeldEntryBytes() + state.applier.getBacklogBytes();
   }
 
   @Override
@@ -238,15 +224,13 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
       discardState(this::startState);
     }
     checkArgument(
-        index > lastIndex,
+        index > logGate.getLastIndex(),
         "shard %s got index %s after index %s",
         getRoute().id(),
         index,
-        lastIndex);
-    lastIndex = index;
-    gatedEntryBytes += entry.length;
+        logGate.getLastIndex());
     boolean proposedHere = leader != null && entry.length > 0;
-    logGate.runTask(() -> applyEntry(index, entry, proposedHere));
+    logGate.addEntry(index, entry.length, () -> applyEntry(index, entry, proposedHere));
   }
 
   @Override
@@ -254,7 +238,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     checkState(leader == null, "shard %s leads already", getRoute().id());
     Leader newLeader = new Leader(state, requireNonNull(group, "the replica is not attached"));
     leader = newLeader;
-    logGate.runTask(() -> state.applier.whenApplied(newLeader::start));
+    logGate.addTask(() -> state.applier.whenApplied(newLeader::start));
   }
 
   @Override
@@ -276,9 +260,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Passes 0 to {@code callback} if the state is discarded first. */
   @Override
   public void writeCheckpoint(LongConsumer callback) {
-    long index = lastIndex;
-    checkpointCallbacks.add(callback);
-    logGate.runTask(() -> state.whenWritten(() -> checkpointCallbacks.remove().accept(index)));
+    logGate.addCheckpoint(task -> state.whenWritten(task), callback);
   }
 
   @Override
@@ -295,7 +277,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   public SnapshotInstaller installSnapshot() {
     discardState(() -> {});
     installing = true;
-    return new Installation();
+    return new SnapshotInstallation(
+        new SnapshotPageWriter(context.store, row), storeTasks, this::adoptInstalledRow);
   }
 
   void runTick() {
@@ -306,12 +289,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     }
   }
 
-  private boolean containsHash(long hash) {
-    return hash >= getRoute().startHash() && hash < getRoute().endHash();
-  }
-
   private void applyEntry(long index, byte[] entry, boolean proposedHere) {
-    gatedEntryBytes -= entry.length;
     SplitEntry split = SplitEntry.decode(entry);
     if (split != null) {
       logGate.close();
@@ -331,43 +309,38 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
         new ShardRow(split.getParentRoute(getRoute()), index, index, state.shard.copy());
     ShardReplica child = new ShardReplica(context, clock, childRow, /* storeReady= */ false);
     row = parentRow;
-    Runnable resumeParent = suspendForSplit();
-    Runnable resumeChild = child.suspendForSplit();
-    RangeListener listener = requireNonNull(rangeListener, "the replica has no range listener");
-    listener.onSplit(
-        index,
-        child,
-        () -> {
-          context.writeExecutor.submit(
-              Executors.callable(
-                  () -> ShardRow.writeSplit(context.store, parentRow, childRow), true),
-              result -> {
-                resumeChild.run();
-                resumeParent.run();
-                listener.onRangeChanged();
-              });
-          storeTasks.onSplitSubmitted();
-          child.storeTasks.onSplitSubmitted();
-        });
+    ShardSplit.start(
+        context, this, child, requireNonNull(rangeListener, "the replica has no range listener"));
   }
 
-  /** Returns the action that restarts from the split's row, unless the state is discarded first. */
-  private Runnable suspendForSplit() {
+  /** The replica does not resume if its state is discarded first. */
+  ShardSplit.Half suspendForSplit() {
     logGate.close();
     storeTasks.onSplitAnnounced();
     state.close();
     AppliedState suspendedState = state;
-    return () -> {
-      if (state == suspendedState) {
-        boolean wasLeader = isLeader();
-        replaceState(row);
-        startState();
-        if (wasLeader) {
-          onLeadershipGained();
-        }
-        logGate.open();
+    return new ShardSplit.Half(row, storeTasks, () -> resumeAfterSplit(suspendedState));
+  }
+
+  private void resumeAfterSplit(AppliedState suspendedState) {
+    if (state == suspendedState) {
+      boolean wasLeader = isLeader();
+      replaceState(row);
+      startState();
+      if (wasLeader) {
+        onLeadershipGained();
       }
-    };
+      logGate.open();
+    }
+  }
+
+  private void adoptInstalledRow(ShardRow installedRow) {
+    boolean narrowed = installedRow.route().endHash() < getRoute().endHash();
+    resetState(installedRow);
+    startState();
+    if (narrowed && rangeListener != null) {
+      rangeListener.onRangeChanged();
+    }
   }
 
   private void resumeAfterLoad(CachedStream stream) {
@@ -385,21 +358,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   private void deleteRows(boolean keepsRange, Runnable callback) {
     ShardDeletion deletion = new ShardDeletion(context.store, row, keepsRange);
-    storeTasks.submitDeletion(deletion, guardCallback(unused -> callback.run()));
-  }
-
-  private <T> void submitWrite(Callable<T> operation, Consumer<T> callback) {
-    storeTasks.submitWrite(operation, guardCallback(callback));
-  }
-
-  /** Returns a callback that does nothing once the current state is replaced. */
-  private <T> Consumer<T> guardCallback(Consumer<T> callback) {
-    AppliedState submittingState = state;
-    return result -> {
-      if (state == submittingState) {
-        callback.accept(result);
-      }
-    };
+    storeTasks.submitDeletion(deletion, callback);
   }
 
   private void startState() {
@@ -416,13 +375,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   private void resetState(ShardRow newRow) {
     replaceState(newRow);
-    lastIndex = newRow.appliedIndex();
-    logGate.reset();
-    gatedEntryBytes = 0;
-    for (LongConsumer callback : checkpointCallbacks) {
-      context.loop.execute(() -> callback.accept(0));
-    }
-    checkpointCallbacks.clear();
+    logGate.reset(newRow.appliedIndex(), context.loop);
   }
 
   /** Switches to a state that is not started yet. */
@@ -432,37 +385,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     storeReady = false;
     earlierOperationCount = getAppliedOperationCount();
     state.close();
+    storeTasks.startGeneration();
     row = newRow;
     state = new AppliedState(context, clock, newRow, this::resumeAfterLoad);
-  }
-
-  /** An installation into the current state. It does nothing once that state is replaced. */
-  private final class Installation implements SnapshotInstaller {
-    private final AppliedState emptyState = state;
-    private final SnapshotPageWriter pages = new SnapshotPageWriter(context.store, row);
-
-    @Override
-    public void writePage(byte[] page, Runnable callback) {
-      if (state == emptyState) {
-        submitWrite(() -> pages.writePage(page), rowCount -> callback.run());
-      }
-    }
-
-    @Override
-    public void finish(long index, Runnable callback) {
-      if (state == emptyState) {
-        submitWrite(() -> pages.finish(index), installedRow -> adoptRow(installedRow, callback));
-      }
-    }
-
-    private void adoptRow(ShardRow installedRow, Runnable callback) {
-      boolean narrowed = installedRow.route().endHash() < getRoute().endHash();
-      resetState(installedRow);
-      startState();
-      if (narrowed && rangeListener != null) {
-        rangeListener.onRangeChanged();
-      }
-      callback.run();
-    }
   }
 }

@@ -16,8 +16,19 @@ final class StoreTaskQueue {
   /** Closed while a deletion runs its steps. */
   private final TaskGate deletionGate = new TaskGate();
 
+  private int generation;
+
   StoreTaskQueue(BlockingExecutor writeExecutor) {
     this.writeExecutor = writeExecutor;
+  }
+
+  int getGeneration() {
+    return generation;
+  }
+
+  /** Drops the callbacks of all tasks submitted so far. The tasks themselves still run. */
+  void startGeneration() {
+    generation++;
   }
 
   /** Holds later tasks until {@link #onSplitSubmitted}. */
@@ -35,11 +46,22 @@ final class StoreTaskQueue {
   }
 
   <T> void submitWrite(Callable<T> operation, Consumer<T> callback) {
-    runTask(() -> writeExecutor.submit(operation, callback));
+    Consumer<T> guardedCallback = guardCallback(callback);
+    runTask(() -> writeExecutor.submit(operation, guardedCallback));
   }
 
-  void submitDeletion(ShardDeletion deletion, Consumer<Boolean> callback) {
-    runTask(() -> runDeletionStep(deletion, callback));
+  void submitDeletion(ShardDeletion deletion, Runnable callback) {
+    Consumer<Boolean> guardedCallback = guardCallback(unused -> callback.run());
+    runTask(() -> runDeletionStep(deletion, guardedCallback));
+  }
+
+  private <T> Consumer<T> guardCallback(Consumer<T> callback) {
+    int submittedGeneration = generation;
+    return result -> {
+      if (generation == submittedGeneration) {
+        callback.accept(result);
+      }
+    };
   }
 
   private void runDeletionStep(ShardDeletion deletion, Consumer<Boolean> callback) {
