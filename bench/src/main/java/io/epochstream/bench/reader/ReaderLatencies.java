@@ -1,5 +1,7 @@
 package io.epochstream.bench.reader;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.epochstream.bench.measure.Latency;
 import io.epochstream.bench.measure.Recorder;
 import io.epochstream.testkit.engine.AttemptSchedule;
@@ -76,6 +78,39 @@ final class ReaderLatencies {
             .anyMatch(
                 attempt ->
                     attempt.commitExpected || (attempt.withdrawalExpected && attempt.displayed));
+  }
+
+  /**
+   * Describes each expected delivery, with its scheduled time in the measured period and its age.
+   */
+  List<String> describeExpectations(long nowNanos) {
+    List<String> descriptions = new ArrayList<>();
+    for (TrackedAttempt attempt : attempts) {
+      AttemptSchedule schedule = attempt.schedule;
+      if (attempt.commitExpected) {
+        descriptions.add(
+            describeExpectation(
+                schedule.isOutcomeLost() ? "lost outcome" : "commit",
+                schedule.getCompletionNanos(),
+                nowNanos));
+      }
+      if (attempt.withdrawalExpected && attempt.displayed) {
+        descriptions.add(
+            describeExpectation("withdrawal", schedule.getWithdrawalNanos(), nowNanos));
+      }
+    }
+    if (terminationNanos != NEVER) {
+      descriptions.add(describeExpectation("end marker", terminationNanos, nowNanos));
+    }
+    return descriptions;
+  }
+
+  private String describeExpectation(String kind, long scheduledNanos, long nowNanos) {
+    return "%s due at %d ms, %d ms ago"
+        .formatted(
+            kind,
+            NANOSECONDS.toMillis(scheduledNanos - recorder.getTimeline().getStartNanos()),
+            NANOSECONDS.toMillis(nowNanos - scheduledNanos));
   }
 
   void onProvisional(AttemptSchedule schedule, long endSequence, long nowNanos) {

@@ -118,6 +118,17 @@ final class ReaderSession implements DeliveryListener {
       markRecoveryOffset();
     }
     checkRecovery();
+    if (latencies.hasExpectations()) {
+      readers.logMissingDeliveries(
+          "reader of %s (group %s, server %s, next offset %d, caught up: %b) did not get: %s"
+              .formatted(
+                  workflow.getStream(),
+                  group.name(),
+                  server,
+                  nextOffset,
+                  isCaughtUp(),
+                  String.join("; ", latencies.describeExpectations(context.loop().nanoTime()))));
+    }
     latencies.expireExpectations();
     finishCatchUp(NEVER);
     if (connection != null) {

@@ -26,9 +26,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The readers of one partition's streams. Owned by the partition's event loop. */
 public final class Readers {
+  private static final Logger logger = LoggerFactory.getLogger(Readers.class);
+  private static final int MAX_LOGGED_SESSIONS = 20;
   private static final long MIN_DELIVERY_TIMEOUT_MS = 1000L * Timeline.DRAIN_SECONDS;
   private static final int DISCONNECTS_PER_TASK = 16;
 
@@ -43,6 +47,7 @@ public final class Readers {
   private final SetMultimap<Workflow, ReaderSession> sessions = LinkedHashMultimap.create();
   private final Map<Workflow, Long> endingNanos = new HashMap<>();
   private final ArrayDeque<ReaderConnection> halfOpenConnections = new ArrayDeque<>();
+  private int loggedSessionCount;
 
   public Readers(
       Workload workload,
@@ -223,6 +228,14 @@ public final class Readers {
   public void close() {
     schedules.forEach(ReaderSchedule::close);
     halfOpenConnections.forEach(ReaderConnection::close);
+  }
+
+  /** Logs only the first descriptions, because an outage expires the deliveries of every reader. */
+  void logMissingDeliveries(String description) {
+    if (loggedSessionCount < MAX_LOGGED_SESSIONS) {
+      loggedSessionCount++;
+      logger.warn("Missing delivery: {}", description);
+    }
   }
 
   ReaderContext getContext() {

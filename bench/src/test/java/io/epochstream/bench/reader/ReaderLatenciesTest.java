@@ -53,6 +53,17 @@ class ReaderLatenciesTest {
   }
 
   @Test
+  void expectationsAreDescribedWithKindAndTimes() {
+    long startNanos = recorder.getTimeline().getStartNanos();
+    latencies.expectCommit(scheduleAttempt(AttemptFault.LOST_OUTCOME));
+    latencies.expectEndMarker(startNanos + 500_000 * MS);
+    assertThat(latencies.describeExpectations(startNanos + 515_000 * MS))
+        .satisfiesExactly(
+            first -> assertThat(first).startsWith("lost outcome due at "),
+            second -> assertThat(second).isEqualTo("end marker due at 500000 ms, 15000 ms ago"));
+  }
+
+  @Test
   void missingDeliveryIsInfinite() {
     latencies.expectCommit(scheduleAttempt(AttemptFault.NONE));
     latencies.expireExpectations();
