@@ -50,14 +50,37 @@ starts flushes itself, and a second call because it can return early for the sam
 | Assumption | What happens | Effect | Fix |
 | --- | --- | --- | --- |
 | The per-run lock keeps an instance alive until its task's completion call | A full cache evicts without that lock, and unwinds the workflow's threads | A write in a `finally` block was committed early, and again by the next instance | A write first checks whether its thread is being destroyed |
-| Workflow code runs after its task's started event | With `WAIT_CANCELLATION_REQUESTED`, the SDK resumes a parent while it handles an earlier event | Writes went to a buffer of the previous task and were dropped. An activity repeated an earlier one's number | The polled task supplies the number. Activity numbers never restart |
+| Workflow code runs after its task's started event | With `WAIT_CANCELLATION_REQUESTED`, the SDK resumes a parent while it handles an earlier event | Writes went to a buffer of the previous task and were dropped. An activity repeated an earlier one's number | See below |
 | OK from `RespondActivityTaskCompleted` means completed | Above the size limit, the server records a failure and answers OK. The SDK checks first only if it knows the limit | A failed activity's records were committed | Above 64 KiB, the history decides |
 | A local activity's promise fails only if the activity failed | It also fails if the recorded result cannot be decoded | A completed activity's records were dropped | Only the marker decides |
+| An activity whose promise fails has not completed | The same | The next workflow task treated it as concurrent, and overtook it if its commit was late | Only a Temporal failure counts |
 | A validator reaches the stream only through `EpochStream.write` | It can call a writer that the workflow stored | A validator's records were committed | A workflow's writer looks up its caller each time |
 
-Each has a test in `WorkflowOutputTest` or `ActivityOutputTest`. The second fix is incomplete: an activity that is
-scheduled before the started event cannot know that event's id in replay, so its number is below its workflow task's.
-`docs/temporal.md` lists the consequences under its limits.
+Each has a test in `WorkflowOutputTest`, `ActivityOutputTest` or `EarlyResumptionTest`.
+
+### Code that runs before its task's started event
+
+A task's number was the id of its started event, and its activities counted up from there. An activity that was scheduled
+before that event could not know the id, so it was numbered below its own workflow task. A rejected attempt of that task
+then fenced it for good. At first this was only documented.
+
+| Option | Result |
+| --- | --- |
+| Refuse the cancellation type | Not needed |
+| Hold the child's promise, or the activity, until the started event | Rejected: it reorders commands, so adding the plugin would break replay. Signal handlers run early too |
+| Detect the early execution and reserve numbers for it | Rejected: an attempt that failed before the cancellation's event has a higher number |
+| Count activities over the whole run, and put the started event's id in the low bits of a workflow task's number | Chosen. Workflow code needs no event id, and the completion call knows it |
+
+Reading `WFTBuffer` for that fix showed a worse fault. The SDK leaves replay at the history's last batch of events, and a
+sticky task's timeout ends a batch. So if the worker stopped after it requested the cancellation, the next worker ran the
+early code for the first time with `isReplaying` true, and **its records were lost**. The test reproduced it only after it
+polled the sticky queue once, because the server otherwise skips that queue without a timeout event.
+
+The child's promise cannot mark the start of early code: other callbacks run before it, and it is already complete if the
+child has ended. The interceptor therefore looks for the SDK's `CancelExternalStateMachine` on the stack when a callback
+thread is created, in runs that have such a child. It keeps the early writes apart, and the completion call includes them
+if the polled task's `previousStartedEventId` shows that no later task has completed. This depends on an internal class
+name; the test fails if an SDK upgrade changes it.
 
 ## HTTP and server-sent events
 

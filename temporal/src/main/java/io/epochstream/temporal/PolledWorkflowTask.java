@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PolledWorkflowTask {
   private final WorkflowExecution execution;
+  private final long previousStartedEventId;
   private final long startedEventId;
   private final long startedAtMicros;
   private final Set<LocalActivityRecords.Attempt> recordedLocalActivities = new HashSet<>();
@@ -29,6 +30,7 @@ final class PolledWorkflowTask {
 
   PolledWorkflowTask(PollWorkflowTaskQueueResponse task) {
     execution = task.getWorkflowExecution();
+    previousStartedEventId = task.getPreviousStartedEventId();
     startedEventId = task.getStartedEventId();
     startedAtMicros = Timestamps.toMicros(task.getStartedTime());
   }
@@ -43,13 +45,14 @@ final class PolledWorkflowTask {
       return request;
     }
     if (output == null) {
-      output = outputs.removeTaskOutput(execution.getRunId());
-    }
-    if (output == null) {
-      return request;
+      WorkflowTaskOutput registered = outputs.removeTaskOutput(execution.getRunId());
+      if (registered == null) {
+        return request;
+      }
+      output = registered.seal(previousStartedEventId);
     }
     if (writer == null) {
-      List<byte[]> records = output.sealRecords(recordedLocalActivities);
+      List<byte[]> records = output.getRecords(recordedLocalActivities);
       if (records.isEmpty()) {
         return request;
       }

@@ -16,32 +16,40 @@ import java.util.Set;
 /**
  * A task's number within its run, and the lower tasks that may still write.
  *
- * <p>The high bits of a number are the id of a WorkflowTaskStarted event. The low bits are 0 for
- * that workflow task, and count from 1 for the activities that it schedules. An activity receives
- * its position in a header. Ranges keep the headers of a wide fan-out constant in size.
+ * <p>Activities are numbered from 1, in the order in which their run schedules them. The high bits
+ * of a task number are the latest activity number. The low bits are 0 for that activity, and the id
+ * of the WorkflowTaskStarted event for a later workflow task. An activity's number cannot contain
+ * such an id, because workflow code may run before that event.
+ *
+ * <p>An activity receives its position in a header. Ranges keep the headers of a wide fan-out
+ * constant in size.
+ *
+ * @param concurrentActivities the numbers of the earlier activities that may still write
  */
-record TaskPosition(long task, ImmutableRangeSet<Long> concurrentTasks) {
+record TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
   static final String HEADER_NAME = "epochstream";
 
-  private static final int INDEX_BITS = 20;
-  private static final byte FORMAT_VERSION = 1;
+  private static final int EVENT_ID_BITS = 27;
+  private static final long MAX_EVENT_ID = (1L << EVENT_ID_BITS) - 1;
+  private static final byte FORMAT_VERSION = 2;
 
-  static long getWorkflowTask(long startedEventId) {
-    return startedEventId << INDEX_BITS;
-  }
-
-  static long getNextActivityTask(long startedEventId, long previousActivityTask) {
-    long task = Math.max(getWorkflowTask(startedEventId), previousActivityTask) + 1;
+  /** {@code activityCount} is the number of activities that earlier workflow tasks scheduled. */
+  static long getWorkflowTask(long activityCount, long startedEventId) {
     checkArgument(
-        getStartedEventId(task) == startedEventId,
-        "startedEventId %s has no number after task %s",
-        startedEventId,
-        previousActivityTask);
-    return task;
+        startedEventId > 0 && startedEventId <= MAX_EVENT_ID,
+        "startedEventId must be 1 to %s: %s",
+        MAX_EVENT_ID,
+        startedEventId);
+    return getActivityTask(activityCount) + startedEventId;
   }
 
+  static long getActivityTask(long activityNumber) {
+    return activityNumber << EVENT_ID_BITS;
+  }
+
+  /** Returns 0 for an activity. */
   static long getStartedEventId(long task) {
-    return task >> INDEX_BITS;
+    return task & MAX_EVENT_ID;
   }
 
   static Optional<TaskPosition> fromHeader(Map<String, Payload> header) {
@@ -62,7 +70,7 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentTasks) {
   }
 
   Payload toPayload() {
-    Set<Range<Long>> ranges = concurrentTasks.asRanges();
+    Set<Range<Long>> ranges = concurrentActivities.asRanges();
     ByteBuffer buffer = ByteBuffer.allocate(1 + Long.BYTES * (1 + 2 * ranges.size()));
     buffer.put(FORMAT_VERSION).putLong(task);
     ranges.forEach(range -> buffer.putLong(range.lowerEndpoint()).putLong(range.upperEndpoint()));
@@ -73,6 +81,8 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentTasks) {
   }
 
   List<Long> listConcurrentTasks() {
-    return List.copyOf(concurrentTasks.asSet(DiscreteDomain.longs()));
+    return concurrentActivities.asSet(DiscreteDomain.longs()).stream()
+        .map(TaskPosition::getActivityTask)
+        .toList();
   }
 }

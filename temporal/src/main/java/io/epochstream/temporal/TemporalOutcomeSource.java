@@ -67,7 +67,7 @@ final class TemporalOutcomeSource implements OutcomeSource {
     }
     long task = attempt.epoch().task();
     long startedEventId = TaskPosition.getStartedEventId(task);
-    boolean isWorkflowTask = task == TaskPosition.getWorkflowTask(startedEventId);
+    boolean isWorkflowTask = startedEventId > 0;
     Set<Long> closedActivities = new HashSet<>();
     boolean taskClosed = false;
     for (Iterator<HistoryEvent> events = history.readEventsInReverse(run); events.hasNext(); ) {
@@ -99,13 +99,12 @@ final class TemporalOutcomeSource implements OutcomeSource {
         case EVENT_TYPE_ACTIVITY_TASK_CANCELED ->
             closedActivities.add(
                 event.getActivityTaskCanceledEventAttributes().getScheduledEventId());
-        case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED ->
-            taskClosed |=
-                closedActivities.contains(event.getEventId()) && isScheduleOf(event, task);
         default -> {}
       }
-      if (event.getEventId() <= startedEventId) {
-        return taskClosed ? Outcome.FAILED : Outcome.RUNNING;
+      if (isWorkflowTask ? event.getEventId() <= startedEventId : isScheduleOf(event, task)) {
+        return taskClosed || closedActivities.contains(event.getEventId())
+            ? Outcome.FAILED
+            : Outcome.RUNNING;
       }
     }
     // The history is incomplete, so the stamp may be in the missing part.

@@ -1,9 +1,12 @@
 package io.epochstream.temporal;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.epochstream.temporal.WorkflowTaskOutput.EarlyOutput;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
@@ -11,9 +14,12 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
 import io.temporal.failure.CanceledFailure;
+import io.temporal.failure.TemporalFailure;
 import io.temporal.internal.sync.DestroyWorkflowThreadError;
 import io.temporal.internal.sync.ReadOnlyException;
+import io.temporal.workflow.ChildWorkflowCancellationType;
 import io.temporal.workflow.Workflow;
+import io.temporal.workflow.WorkflowInfo;
 import io.temporal.workflow.unsafe.WorkflowUnsafe;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,15 +30,22 @@ import org.jspecify.annotations.Nullable;
  * it does not affect determinism. The SDK runs one thread of an instance at a time.
  */
 final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
+  /** The only SDK class that runs workflow code before a task's started event. */
+  private static final String EARLY_RESUMPTION_CLASS =
+      "io.temporal.internal.statemachines.CancelExternalStateMachine";
+
   private final OutputRegistry outputs;
   private final Function<Object, byte[]> serializer;
   private final long instanceNumber;
 
-  /** Replay rebuilds this set. */
+  /** Activity numbers. Replay rebuilds this set. */
   private final RangeSet<Long> pendingActivities = TreeRangeSet.create();
 
   private @Nullable WorkflowTaskOutput taskOutput;
-  private long lastActivityTask;
+  private @Nullable EarlyOutput earlyOutput;
+  private @Nullable WorkflowInfo info;
+  private long activityCount;
+  private boolean mayResumeEarly;
 
   WorkflowInterceptor(
       WorkflowInboundCallsInterceptor next,
@@ -46,10 +59,41 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
   @Override
   public void init(WorkflowOutboundCallsInterceptor outboundCalls) {
+    info = Workflow.getInfo();
     // Displaces the output of a failed execution, even if this instance writes nothing.
     registerTaskOutput();
     EpochStream.setWorkflowWriter(this::writeRecord);
     super.init(new OutboundInterceptor(outboundCalls));
+  }
+
+  /**
+   * Detects that the SDK resumes the workflow before a task's started event, as it does when a
+   * child's cancellation is acknowledged under {@code WAIT_CANCELLATION_REQUESTED}. If a sticky
+   * task times out after that, the SDK reports replay although the code runs for the first time.
+   * Only the call stack shows such a resumption, which creates a callback thread before it runs any
+   * code.
+   */
+  @Override
+  public Object newCallbackThread(Runnable runnable, @Nullable String name) {
+    if (mayResumeEarly
+        && !isResumedEarly()
+        && StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames.anyMatch(
+                        frame -> frame.getClassName().equals(EARLY_RESUMPTION_CLASS)))) {
+      earlyOutput =
+          new EarlyOutput(
+              requireNonNull(info).getHistoryLength(),
+              new WorkflowTaskOutput(instanceNumber, activityCount, pendingActivities, null));
+      registerTaskOutput();
+    }
+    return super.newCallbackThread(runnable, name);
+  }
+
+  private boolean isResumedEarly() {
+    return earlyOutput != null
+        && earlyOutput.previousStartedEventId() == requireNonNull(info).getHistoryLength();
   }
 
   @Override
@@ -91,28 +135,23 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     }
   }
 
-  /** Does nothing in replay. Call it before changing {@link #pendingActivities}. */
+  /** Call it before changing {@link #pendingActivities} or {@link #activityCount}. */
   private void updateTaskOutput(Consumer<WorkflowTaskOutput> update) {
-    if (WorkflowUnsafe.isReplaying()) {
-      return;
-    }
-    if (taskOutput == null || taskOutput.isSealed()) {
+    if (taskOutput != null && !taskOutput.isSealed()) {
+      update.accept(taskOutput);
+    } else if (!WorkflowUnsafe.isReplaying()) {
       taskOutput = registerTaskOutput();
+      update.accept(taskOutput);
+    } else if (isResumedEarly()) {
+      update.accept(requireNonNull(earlyOutput).output());
     }
-    update.accept(taskOutput);
   }
 
   private WorkflowTaskOutput registerTaskOutput() {
-    WorkflowTaskOutput output = new WorkflowTaskOutput(instanceNumber, pendingActivities);
-    outputs.setTaskOutput(Workflow.getInfo().getRunId(), output);
+    var output =
+        new WorkflowTaskOutput(instanceNumber, activityCount, pendingActivities, earlyOutput);
+    outputs.setTaskOutput(requireNonNull(info).getRunId(), output);
     return output;
-  }
-
-  /** Returns the same increasing numbers in every replay. */
-  private long allocateActivityTask() {
-    lastActivityTask =
-        TaskPosition.getNextActivityTask(Workflow.getInfo().getHistoryLength(), lastActivityTask);
-    return lastActivityTask;
   }
 
   private final class OutboundInterceptor extends WorkflowOutboundCallsInterceptorBase {
@@ -121,26 +160,40 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     }
 
     @Override
+    public <R> ChildWorkflowOutput<R> executeChildWorkflow(ChildWorkflowInput<R> input) {
+      mayResumeEarly |=
+          input.getOptions().getCancellationType()
+              == ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED;
+      return super.executeChildWorkflow(input);
+    }
+
+    @Override
     public <R> ActivityOutput<R> executeActivity(ActivityInput<R> input) {
+      long activityNumber = activityCount + 1;
       TaskPosition position =
-          new TaskPosition(allocateActivityTask(), ImmutableRangeSet.copyOf(pendingActivities));
+          new TaskPosition(
+              TaskPosition.getActivityTask(activityNumber),
+              ImmutableRangeSet.copyOf(pendingActivities));
       input.getHeader().getValues().put(TaskPosition.HEADER_NAME, position.toPayload());
       ActivityOutput<R> output = super.executeActivity(input);
-      Range<Long> task = Range.closedOpen(position.task(), position.task() + 1);
-      updateTaskOutput(schedulingTask -> schedulingTask.addScheduledActivity(task));
-      pendingActivities.add(task);
+      // The scheduling task's position excludes this activity, even if the task writes only later.
+      updateTaskOutput(schedulingTask -> {});
+      activityCount = activityNumber;
+      Range<Long> activity = Range.closedOpen(activityNumber, activityNumber + 1);
+      pendingActivities.add(activity);
       output
           .getResult()
           .handle(
               (result, failure) -> {
                 updateTaskOutput(
                     receivingTask -> {
-                      if (failure == null) {
-                        receivingTask.addPredecessor(task);
+                      // A result that cannot be decoded is still a completion.
+                      if (!(failure instanceof TemporalFailure)) {
+                        receivingTask.addPredecessor(activity);
                       }
                     });
                 if (!isAbandoned(input.getOptions(), failure)) {
-                  pendingActivities.remove(task);
+                  pendingActivities.remove(activity);
                 }
                 return result;
               });

@@ -18,44 +18,52 @@ final class WorkflowTaskOutput {
     List<byte[]> getRecords(Set<LocalActivityRecords.Attempt> recordedAttempts);
   }
 
+  /**
+   * What code wrote after the task of {@code previousStartedEventId} and before the next task's
+   * started event, while the SDK reported replay. It is new if no later task has completed, which
+   * only the polled task shows.
+   */
+  record EarlyOutput(long previousStartedEventId, WorkflowTaskOutput output) {}
+
   private final long instanceNumber;
+  private final long activityCount;
+  private final @Nullable EarlyOutput earlyOutput;
   private final List<Segment> segments = new ArrayList<>();
 
   /**
-   * The activities pending at the task's start or scheduled by it, except the completed ones. The
-   * task may cancel an activity and then fail, and must not have fenced it.
+   * The activities pending at the task's start. The task may cancel an activity and then fail, and
+   * must not have fenced it.
    */
-  private final RangeSet<Long> writableActivities;
+  private final ImmutableRangeSet<Long> pendingActivities;
 
+  private final RangeSet<Long> completedActivities = TreeRangeSet.create();
   private @Nullable RecordBuffer lastBuffer;
   private boolean sealed;
 
-  WorkflowTaskOutput(long instanceNumber, RangeSet<Long> pendingActivities) {
+  WorkflowTaskOutput(
+      long instanceNumber,
+      long activityCount,
+      RangeSet<Long> pendingActivities,
+      @Nullable EarlyOutput earlyOutput) {
     this.instanceNumber = instanceNumber;
-    this.writableActivities = TreeRangeSet.create(pendingActivities);
+    this.activityCount = activityCount;
+    this.pendingActivities = ImmutableRangeSet.copyOf(pendingActivities);
+    this.earlyOutput = earlyOutput;
   }
 
   long getInstanceNumber() {
     return instanceNumber;
   }
 
-  /**
-   * Takes {@code startedEventId} from the polled task, because workflow code can run before that
-   * event: the SDK resumes it as soon as it sees that a child's cancellation was requested.
-   */
   synchronized TaskPosition getPosition(long startedEventId) {
-    long task = TaskPosition.getWorkflowTask(startedEventId);
     return new TaskPosition(
-        task, ImmutableRangeSet.copyOf(writableActivities.subRangeSet(Range.lessThan(task))));
-  }
-
-  synchronized void addScheduledActivity(Range<Long> activityTask) {
-    writableActivities.add(activityTask);
+        TaskPosition.getWorkflowTask(activityCount, startedEventId),
+        pendingActivities.difference(completedActivities));
   }
 
   /** Orders this task's records after those of an activity whose completion the task received. */
-  synchronized void addPredecessor(Range<Long> activityTask) {
-    writableActivities.remove(activityTask);
+  synchronized void addPredecessor(Range<Long> activity) {
+    completedActivities.add(activity);
   }
 
   synchronized void addRecord(byte[] record) {
@@ -77,11 +85,25 @@ final class WorkflowTaskOutput {
   }
 
   /**
-   * Ends the task, and returns its records. Each local activity contributes its attempt in {@code
-   * recordedAttempts}.
+   * Ends the task that follows that of {@code previousStartedEventId}, and returns its whole
+   * output.
    */
-  synchronized List<byte[]> sealRecords(Set<LocalActivityRecords.Attempt> recordedAttempts) {
+  synchronized WorkflowTaskOutput seal(long previousStartedEventId) {
     sealed = true;
+    if (earlyOutput == null || earlyOutput.previousStartedEventId() != previousStartedEventId) {
+      return this;
+    }
+    earlyOutput.output().addAll(segments, completedActivities);
+    return earlyOutput.output();
+  }
+
+  private synchronized void addAll(List<Segment> laterSegments, RangeSet<Long> predecessors) {
+    segments.addAll(laterSegments);
+    completedActivities.addAll(predecessors);
+  }
+
+  /** Each local activity contributes its attempt in {@code recordedAttempts}. */
+  synchronized List<byte[]> getRecords(Set<LocalActivityRecords.Attempt> recordedAttempts) {
     return segments.stream()
         .flatMap(segment -> segment.getRecords(recordedAttempts).stream())
         .toList();

@@ -11,10 +11,19 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedResponse;
 import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.converter.DataConverterException;
@@ -28,6 +37,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -239,6 +249,51 @@ class ActivityOutputTest extends TemporalTestBase {
         .rootCause()
         .hasMessageContaining("exceeds size limit");
     assertThat(readStream()).containsExactly("end:failed");
+  }
+
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void activityWithAnUndecodableResultAndALostCommitPrecedesItsSuccessor() {
+    ClientInterceptor dropCompletionResponse =
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+              @Override
+              public void start(Listener<R> listener, Metadata headers) {
+                super.start(
+                    new SimpleForwardingClientCallListener<R>(listener) {
+                      @Override
+                      public void onMessage(R response) {
+                        if (!(response instanceof RespondActivityTaskCompletedResponse)) {
+                          super.onMessage(response);
+                        }
+                      }
+                    },
+                    headers);
+              }
+            };
+          }
+        };
+    replaceWorker(createPluginBuilder(), dropCompletionResponse);
+    worker.addScript("activity", () -> EpochStream.write("completed"));
+
+    startWorkflow(
+        () -> {
+          var options = ActivityOptions.newBuilder().setStartToCloseTimeout(Duration.ofMinutes(1));
+          try {
+            Workflow.newUntypedActivityStub(options.build())
+                .execute("RunWithResult", Integer.class, "activity", 1);
+          } catch (DataConverterException | IllegalArgumentException e) {
+            EpochStream.write("not decoded");
+          }
+          Workflow.await(() -> false);
+        });
+
+    try (StreamReader reader = client.openReader(workflowId)) {
+      assertThat(readUntil(reader, "not decoded")).containsExactly("completed", "not decoded");
+    }
   }
 
   @Test

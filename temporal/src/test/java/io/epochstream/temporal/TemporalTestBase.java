@@ -10,6 +10,7 @@ import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.RecordBatch;
+import io.grpc.ClientInterceptor;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.time.Duration;
@@ -57,11 +58,11 @@ abstract class TemporalTestBase {
     replaceWorker(createPluginBuilder().resolverOptions(TestWorker.FAST_RESOLVER));
   }
 
-  void replaceWorker(EpochStreamPlugin.PluginBuilder plugin) {
+  void replaceWorker(EpochStreamPlugin.PluginBuilder plugin, ClientInterceptor... interceptors) {
     if (worker != null) {
       worker.close();
     }
-    worker = new TestWorker(servers.getTemporalTarget(), plugin.build(), workflowId);
+    worker = new TestWorker(servers.getTemporalTarget(), plugin.build(), workflowId, interceptors);
   }
 
   WorkflowStub startWorkflow(Runnable script) {

@@ -16,12 +16,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowStub;
 import io.temporal.client.WorkflowUpdateException;
 import io.temporal.worker.WorkerFactory;
-import io.temporal.workflow.Async;
-import io.temporal.workflow.CancellationScope;
-import io.temporal.workflow.ChildWorkflowCancellationType;
 import io.temporal.workflow.ChildWorkflowOptions;
-import io.temporal.workflow.CompletablePromise;
-import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -112,46 +107,6 @@ class WorkflowOutputTest extends TemporalTestBase {
         .containsExactly("before", "child activity", "child", "after", "end:completed");
   }
 
-  /** With this cancellation type, the SDK resumes the parent before its task's started event. */
-  @Test
-  void codeThatRunsBeforeItsTasksStartedEventKeepsItsOutput() {
-    CountDownLatch resumed = new CountDownLatch(1);
-    worker.addScript("child", () -> Workflow.await(() -> false));
-    worker.addScript(
-        "earlier",
-        () -> {
-          awaitLatch(resumed);
-          EpochStream.write("earlier activity");
-        });
-    worker.addScript("later", () -> EpochStream.write("later activity"));
-    startWorkflow(
-        () -> {
-          var options =
-              ChildWorkflowOptions.newBuilder()
-                  .setCancellationType(ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED)
-                  .build();
-          var child = Workflow.newChildWorkflowStub(TestWorker.ScriptedWorkflow.class, options);
-          CompletablePromise<Void> result = Workflow.newPromise();
-          CancellationScope scope =
-              Workflow.newCancellationScope(
-                  () -> result.completeFrom(Async.procedure(child::runScript, "child")));
-          scope.run();
-          Workflow.getWorkflowExecution(child).get();
-          Promise<Void> earlier = Async.procedure(() -> runActivity("earlier"));
-          scope.cancel();
-          result.exceptionally(failure -> null).get();
-          EpochStream.write("canceled");
-          runActivity("later");
-          earlier.get();
-        });
-
-    waitForCommit("later activity");
-    resumed.countDown();
-
-    assertThat(readStream())
-        .containsExactly("canceled", "later activity", "earlier activity", "end:completed");
-  }
-
   @Test
   void finallyBlockOfAnEvictedWorkflowWritesNothing() {
     ClientInterceptor evictBeforeCompletion =
@@ -165,13 +120,7 @@ class WorkflowOutputTest extends TemporalTestBase {
             return next.newCall(method, options);
           }
         };
-    worker.close();
-    worker =
-        new TestWorker(
-            servers.getTemporalTarget(),
-            createPluginBuilder().build(),
-            workflowId,
-            evictBeforeCompletion);
+    replaceWorker(createPluginBuilder(), evictBeforeCompletion);
 
     startWorkflow(
         () -> {

@@ -1,0 +1,192 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.TestWorker.runActivity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall;
+import io.grpc.MethodDescriptor;
+import io.temporal.activity.ActivityOptions;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.client.WorkflowStub;
+import io.temporal.common.RetryOptions;
+import io.temporal.workflow.Async;
+import io.temporal.workflow.CancellationScope;
+import io.temporal.workflow.ChildWorkflowCancellationType;
+import io.temporal.workflow.ChildWorkflowOptions;
+import io.temporal.workflow.CompletablePromise;
+import io.temporal.workflow.Promise;
+import io.temporal.workflow.Workflow;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+/**
+ * With the child cancellation type {@code WAIT_CANCELLATION_REQUESTED}, the SDK resumes the parent
+ * before its task's started event.
+ */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class EarlyResumptionTest extends TemporalTestBase {
+  @Test
+  void codeThatRunsBeforeItsTasksStartedEventKeepsItsOutput() {
+    CountDownLatch resumed = new CountDownLatch(1);
+    worker.addScript("child", () -> Workflow.await(() -> false));
+    worker.addScript(
+        "earlier",
+        () -> {
+          awaitLatch(resumed);
+          EpochStream.write("earlier activity");
+        });
+    worker.addScript("later", () -> EpochStream.write("later activity"));
+    startWorkflow(
+        () -> {
+          Runnable cancelChild = startChild();
+          Promise<Void> earlier = Async.procedure(() -> runActivity("earlier"));
+          cancelChild.run();
+          EpochStream.write("canceled");
+          runActivity("later");
+          earlier.get();
+        });
+
+    waitForCommit("later activity");
+    resumed.countDown();
+
+    assertThat(readStream())
+        .containsExactly("canceled", "later activity", "earlier activity", "end:completed");
+  }
+
+  @Test
+  void activityIsNotFencedByARejectedAttemptOfItsSchedulingTask() {
+    CountDownLatch running = new CountDownLatch(1);
+    CountDownLatch signaled = new CountDownLatch(1);
+    worker.addScript("child", () -> Workflow.await(() -> false));
+    worker.addScript("signal", () -> {});
+    worker.addScript("activity", () -> EpochStream.write("activity"));
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              startChild().run();
+              EpochStream.write("canceled");
+              // Temporal rejects the first execution, which ends the run despite a new signal.
+              if (running.getCount() > 0) {
+                running.countDown();
+                awaitLatch(signaled);
+              } else {
+                runActivityOnce("activity");
+              }
+            });
+    awaitLatch(running);
+    workflow.signal("runInSignal", "signal");
+    signaled.countDown();
+
+    assertThat(readStream()).containsExactly("canceled", "activity", "end:completed");
+  }
+
+  /**
+   * The SDK reports replay for all events before the timeout of a sticky task, even for those that
+   * no task has completed.
+   */
+  @Test
+  void outputAppearsOnceIfItsStickyTaskTimesOut() {
+    replaceWorker(createPluginBuilder(), new StickyTimeoutInterceptor());
+    worker.addScript("child", () -> Workflow.await(() -> false));
+    worker.addScript("activity", () -> EpochStream.write("activity"));
+    startWorkflow(
+        () -> {
+          Runnable cancelChild = startChild();
+          EpochStream.write("before");
+          cancelChild.run();
+          EpochStream.write("canceled");
+          runActivityOnce("activity");
+          EpochStream.write("after");
+        });
+
+    assertThat(readStream())
+        .containsExactly("before", "canceled", "activity", "after", "end:completed");
+    assertThat(worker.getClient().streamHistory(workflowId))
+        .anyMatch(HistoryEvent::hasWorkflowTaskTimedOutEventAttributes);
+  }
+
+  /** Returns an action that cancels the child and waits until the request is recorded. */
+  private static Runnable startChild() {
+    var options =
+        ChildWorkflowOptions.newBuilder()
+            .setCancellationType(ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED)
+            .build();
+    var child = Workflow.newChildWorkflowStub(TestWorker.ScriptedWorkflow.class, options);
+    CompletablePromise<Void> result = Workflow.newPromise();
+    CancellationScope scope =
+        Workflow.newCancellationScope(
+            () -> result.completeFrom(Async.procedure(child::runScript, "child")));
+    scope.run();
+    Workflow.getWorkflowExecution(child).get();
+    return () -> {
+      scope.cancel();
+      result.exceptionally(failure -> null).get();
+    };
+  }
+
+  private static void runActivityOnce(String name) {
+    var options =
+        ActivityOptions.newBuilder()
+            .setStartToCloseTimeout(Duration.ofMinutes(1))
+            .setRetryOptions(RetryOptions.newBuilder().setMaximumAttempts(1).build())
+            .build();
+    Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options).runScript(name);
+  }
+
+  /**
+   * Names a sticky queue that no worker polls, so that each task replays the history. The task
+   * after the cancellation request also times out on that queue.
+   */
+  private final class StickyTimeoutInterceptor implements ClientInterceptor {
+    @Override
+    public <Q, R> ClientCall<Q, R> interceptCall(
+        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+        @Override
+        @SuppressWarnings("unchecked") // The copy has the type of the request.
+        public void sendMessage(Q request) {
+          if (request instanceof RespondWorkflowTaskCompletedRequest completion) {
+            var copy = completion.toBuilder();
+            var queue =
+                copy.getStickyAttributesBuilder()
+                    .getWorkerTaskQueueBuilder()
+                    .setName(UUID.randomUUID().toString());
+            if (completion.getCommandsList().stream()
+                .anyMatch(Command::hasRequestCancelExternalWorkflowExecutionCommandAttributes)) {
+              // Temporal bypasses a sticky queue that has had no recent poll.
+              var unused =
+                  worker
+                      .getClient()
+                      .getWorkflowServiceStubs()
+                      .blockingStub()
+                      .withDeadlineAfter(3, TimeUnit.SECONDS)
+                      .pollWorkflowTaskQueue(
+                          PollWorkflowTaskQueueRequest.newBuilder()
+                              .setNamespace(completion.getNamespace())
+                              .setIdentity("stopped worker")
+                              .setTaskQueue(queue)
+                              .build());
+            }
+            super.sendMessage((Q) copy.build());
+          } else {
+            super.sendMessage(request);
+          }
+        }
+      };
+    }
+  }
+}
