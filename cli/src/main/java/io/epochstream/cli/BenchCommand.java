@@ -89,6 +89,14 @@ final class BenchCommand implements Callable<Integer> {
   private int maxProbeCount = 20;
 
   @Option(
+      names = "--ramp",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      description =
+          "Whether a trial's new servers first carry half its rate. The default is true for --find-max, and false for --rate.")
+  private @Nullable Boolean ramps;
+
+  @Option(
       names = "--rate",
       paramLabel = "RATES",
       split = ",",
@@ -194,7 +202,12 @@ final class BenchCommand implements Callable<Integer> {
     List<RateSeries> series = new ArrayList<>();
     for (String target : targets) {
       series.add(
-          new RateSeries(files.get(0), overrides, createRunOptions(target), this::printLine));
+          new RateSeries(
+              files.get(0),
+              overrides,
+              createRunOptions(target),
+              ramps == null ? findsMax : ramps,
+              this::printLine));
     }
     List<Double> givenRates = findsMax ? startRates : rates;
     if (givenRates.isEmpty()) {
@@ -218,6 +231,9 @@ final class BenchCommand implements Callable<Integer> {
     checkArgument(!findsMax || rates.isEmpty(), "--find-max takes --start-rate instead of --rate");
     checkArgument(maxProbeCount > 0, "--max-probes must be positive, but is %s", maxProbeCount);
     checkArgument(findsMax || startRates.isEmpty(), "--start-rate needs --find-max");
+    checkArgument(
+        ramps == null || (isSeries() && addresses.isEmpty()),
+        "--ramp needs --find-max or --rate, on local servers");
     checkArgument(
         startRates.size() <= 1 || startRates.size() == targets.size(),
         "--start-rate has %s values for %s targets",

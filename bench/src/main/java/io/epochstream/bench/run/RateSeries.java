@@ -18,14 +18,21 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one workload on one target at several rates, each time on new local servers. */
+/**
+ * Runs one workload on one target at several rates, each time on new local servers.
+ *
+ * <p>With a <em>ramp</em>, the new servers first carry a probe at half the rate, on other streams.
+ * The trial then measures running servers instead of their start. See journal/find-max.md.
+ */
 public final class RateSeries {
   private static final double PROBE_SECONDS = 2 * Timeline.WINDOW_SECONDS;
+  private static final double RAMP_RATE_SHARE = 0.5;
 
   private final Path workloadFile;
   private final WorkloadOverrides overrides;
   private final Workload baseWorkload;
   private final RunOptions options;
+  private final boolean ramps;
   private final Consumer<String> progress;
   private final List<Trial> trials = new ArrayList<>();
   private @Nullable Report reportedRun;
@@ -54,10 +61,12 @@ public final class RateSeries {
       Path workloadFile,
       WorkloadOverrides overrides,
       RunOptions options,
+      boolean ramps,
       Consumer<String> progress) {
     this.workloadFile = workloadFile;
     this.overrides = overrides;
     this.options = options;
+    this.ramps = ramps && options.urls().isEmpty();
     this.progress = progress;
     baseWorkload = WorkloadParser.parseFile(workloadFile, overrides);
     checkArgument(
@@ -140,10 +149,7 @@ public final class RateSeries {
             .formatted(name, Math.round(workload.getAppendsPerSecond())));
     Trial trial;
     try {
-      Report report =
-          ReportBuilder.buildReport(
-              new WorkloadRun(workload, options.withSubdirectory(name), progress, listener)
-                  .collectSamples());
+      Report report = runWorkload(workload, options.withSubdirectory(name), listener);
       trial = Trial.of(report);
       if (isPreferred(trial)) {
         reportedRun = report;
@@ -157,6 +163,30 @@ public final class RateSeries {
       throw new FailedTrialException();
     }
     return trial;
+  }
+
+  /** Returns the report of {@code workload}, or that of its ramp if the ramp has failed. */
+  private Report runWorkload(
+      Workload workload, RunOptions trialOptions, WorkloadRun.StatusListener listener)
+      throws IOException, InterruptedException {
+    WorkloadRun run = new WorkloadRun(workload, trialOptions, progress, listener);
+    if (!ramps) {
+      return ReportBuilder.buildReport(run.collectSamples());
+    }
+    double rampRate =
+        getFixedRate() + RAMP_RATE_SHARE * (workload.getAppendsPerSecond() - getFixedRate());
+    Workload ramp = parseWorkload(rampRate, Math.min(PROBE_SECONDS, workload.durationSeconds()));
+    WorkloadRun rampRun =
+        new WorkloadRun(
+            ramp, trialOptions.withSubdirectory("ramp"), progress, new OverloadDetector(ramp));
+    try (LocalServers servers = new LocalServers(workload, trialOptions, progress)) {
+      Report rampReport = ReportBuilder.buildReport(rampRun.collectSamples(servers));
+      Trial rampTrial = Trial.of(rampReport);
+      progress.accept("ramp: " + rampTrial.formatLine());
+      return hasFailed(rampTrial)
+          ? rampReport
+          : ReportBuilder.buildReport(run.collectSamples(servers));
+    }
   }
 
   /**

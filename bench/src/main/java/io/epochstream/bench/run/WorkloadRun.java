@@ -2,8 +2,6 @@ package io.epochstream.bench.run;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.epochstream.bench.backend.CpuAllocation;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.SupportedWorkload;
@@ -16,8 +14,6 @@ import io.epochstream.bench.measure.Timeline;
 import io.epochstream.bench.report.RunSamples;
 import io.epochstream.bench.workload.Workload;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -80,35 +76,25 @@ public final class WorkloadRun {
             "bench-" + Long.toString(startTime.toEpochMilli(), Character.MAX_RADIX));
       }
     }
-    target.checkInstalled();
-    CpuAllocation cpus =
-        CpuAllocation.allocateCores(
-            workload.limits().serverCores(), options.topology().machineCount());
-    Path directory =
-        options.dataDirectory() == null
-            ? Files.createTempDirectory("epochstream-bench-")
-            : options.dataDirectory();
-    progress.accept("starting servers in " + directory);
-    RunSamples samples;
-    try (Deployment deployment =
-            target.startServers(workload, options.topology(), cpus, directory);
-        ShutdownCleanup unused =
-            options.dataDirectory() == null ? new ShutdownCleanup(deployment, directory) : null) {
-      samples = driveLoad(deployment, cpus, "bench");
-    } catch (OverloadDetector.OverloadException e) {
-      if (options.dataDirectory() == null) {
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    try (LocalServers servers = new LocalServers(workload, options, progress)) {
+      return collectSamples(servers);
+    }
+  }
+
+  /** Runs the workload on new streams of {@code servers}. */
+  RunSamples collectSamples(LocalServers servers) throws IOException, InterruptedException {
+    try {
+      RunSamples samples = driveLoad(servers.deployment, servers.cpus, servers.createRunId());
+      if (samples.result().violationCount() > 0 || !samples.failures().isEmpty()) {
+        servers.keepFiles();
+      }
+      return samples;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      if (!(e instanceof OverloadDetector.OverloadException)) {
+        servers.keepFiles();
       }
       throw e;
     }
-    if (options.dataDirectory() == null
-        && samples.result().violationCount() == 0
-        && samples.failures().isEmpty()) {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    } else {
-      progress.accept("server data and logs are kept in " + directory);
-    }
-    return samples;
   }
 
   private RunSamples driveLoad(Deployment deployment, CpuAllocation cpus, String runId)

@@ -106,7 +106,8 @@ final class KafkaClients {
                   partition -> partition + consumerCount)
               .mapToObj(partition -> new TopicPartition(TOPIC, partition))
               .toList();
-      executor.execute(() -> consumePartitions(partitions));
+      KafkaConsumer<ByteBuffer, byte[]> consumer = createConsumer(partitions);
+      executor.execute(() -> consumeMessages(consumer));
     }
   }
 
@@ -180,21 +181,28 @@ final class KafkaClients {
     return producer;
   }
 
-  private void consumePartitions(List<TopicPartition> partitions) {
+  /** Returns a consumer that is positioned after the messages of earlier runs. */
+  private KafkaConsumer<ByteBuffer, byte[]> createConsumer(List<TopicPartition> partitions) {
     Map<String, Object> settings = new HashMap<>(commonSettings);
     settings.putAll(
         Map.of(
             "isolation.level",
             "read_committed",
             "auto.offset.reset",
-            "earliest",
+            "latest",
             "max.poll.records",
             10_000,
             "max.partition.fetch.bytes",
             MAX_MESSAGE_BYTES));
-    try (KafkaConsumer<ByteBuffer, byte[]> consumer =
-        new KafkaConsumer<>(settings, new ByteBufferDeserializer(), new ByteArrayDeserializer())) {
-      consumer.assign(partitions);
+    KafkaConsumer<ByteBuffer, byte[]> consumer =
+        new KafkaConsumer<>(settings, new ByteBufferDeserializer(), new ByteArrayDeserializer());
+    consumer.assign(partitions);
+    partitions.forEach(consumer::position);
+    return consumer;
+  }
+
+  private void consumeMessages(KafkaConsumer<ByteBuffer, byte[]> consumer) {
+    try (consumer) {
       while (true) {
         for (ConsumerRecord<ByteBuffer, byte[]> message : consumer.poll(Duration.ofSeconds(1))) {
           KafkaStream stream = streamsByKey.get(message.key());
