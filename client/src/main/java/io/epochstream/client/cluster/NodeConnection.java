@@ -28,6 +28,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private static final int PING_AFTER_TICKS = 20;
   private static final int CLOSE_AFTER_TICKS = 80;
 
+  // See verifyPath.
+  private static final long STALE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int REPLACE_STALE_AFTER_TICKS = 3;
+
   /** The slowest transfer of one large message that does not count as silence: 160 KiB/s. */
   private static final int MIN_BYTES_PER_TICK = 8 << 10;
 
@@ -60,7 +64,17 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private int silentTicks;
 
   private int unusedTicks;
-  private boolean closedAsUnused;
+
+  /** The requests and pings that were sent and have no reply yet, including abandoned ones. */
+  private int unansweredCount;
+
+  /** The latest time at which neither direction was stalled. */
+  private long verifiedNanos;
+
+  /** The ticks until this connection is replaced unless a frame arrives, or 0. */
+  private int replacementTicks;
+
+  private boolean skipsBackoff;
   private boolean welcomed;
   private @Nullable String closeReason;
 
@@ -68,6 +82,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       EventLoop loop, Network network, Topology topology, Endpoint endpoint, Hello hello) {
     this.loop = loop;
     this.helloNanos = loop.nanoTime();
+    this.verifiedNanos = helloNanos;
     this.topology = topology;
     this.endpoint = endpoint;
     this.flushTimer = new FlushTimer(loop, this::flushMessages);
@@ -186,6 +201,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       PendingRequest request = requests.get(nextUnsentId);
       if (request != null) {
         RequestPipeline pipeline = request.pipeline;
+        unansweredCount++;
         if (!encoder.writeRequest(
             request.id, request.buildRequest(), pipeline.getRoutingHash(), pipeline.isRelayed())) {
           refuseOversizedRequest(request.id);
@@ -214,14 +230,18 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   /**
-   * Closes a half-open or unused connection. Failover does not depend on it.
+   * Closes a half-open, stalled or unused connection. Leaving a failed leader does not depend on
+   * it.
    *
    * @param awaitsPushes whether silence matters even if no request is in flight
    */
   void checkLiveness(boolean awaitsPushes) {
     if (requests.isEmpty() && subscriptions.isEmpty() && ++unusedTicks > CLOSE_UNUSED_AFTER_TICKS) {
-      closedAsUnused = true;
-      close("unused");
+      closeWithoutBackoff("unused");
+      return;
+    }
+    if (replacementTicks > 0 && --replacementTicks == 0) {
+      closeWithoutBackoff("silent although its node leads");
       return;
     }
     if (!awaitsPushes && inFlightCount == 0) {
@@ -239,9 +259,29 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     flushTimer.scheduleImmediateFlush();
   }
 
-  void sendPing() {
+  /**
+   * Replaces this connection unless its node, which is known to lead, answers soon. If the node has
+   * restarted after a power loss, the ping draws a reset. After a partition, either direction may
+   * be in TCP's retransmission backoff for as long as the partition lasted, and only a new
+   * connection is prompt. One that has worked recently is kept, so that a busy leader does not lose
+   * its clients.
+   */
+  void verifyPath() {
+    if (replacementTicks == 0 && loop.nanoTime() - verifiedNanos > STALE_AFTER_NANOS) {
+      sendPing();
+      replacementTicks = REPLACE_STALE_AFTER_TICKS;
+    }
+  }
+
+  private void sendPing() {
     encoder.writePing();
+    unansweredCount++;
     flushTimer.scheduleImmediateFlush();
+  }
+
+  private void closeWithoutBackoff(String reason) {
+    skipsBackoff = true;
+    close(reason);
   }
 
   void close(String reason) {
@@ -255,8 +295,25 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onFrame(ByteBuf frame) {
     if (closeReason == null) {
       silentTicks = 0;
+      int awaitedCount = unansweredCount;
+      if (awaitedCount == 0) {
+        markVerified();
+      }
       ServerMessageDecoder.decodeFrame(frame, this);
+      if (unansweredCount < awaitedCount) {
+        markVerified();
+      }
     }
+  }
+
+  private void markVerified() {
+    verifiedNanos = loop.nanoTime();
+    replacementTicks = 0;
+  }
+
+  @Override
+  public void onPong() {
+    unansweredCount--;
   }
 
   @Override
@@ -265,7 +322,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       closeReason = welcomed ? "connection lost" : "connection failed";
     }
     endpoint.recordFailure(closeReason, loop);
-    if (closedAsUnused) {
+    if (skipsBackoff) {
       endpoint.resetBackoff();
     }
     topology.onConnectionClosed(this);
@@ -316,6 +373,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   @Override
   public void onResponse(long requestId, Response response) {
+    unansweredCount--;
     PendingRequest request = requests.get(requestId);
     if (request != null) {
       request.pipeline.onResponse(request, response);
@@ -324,6 +382,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   @Override
   public void onAppendAck(long requestId) {
+    unansweredCount--;
     PendingRequest request = requests.get(requestId);
     if (request != null) {
       request.pipeline.onResponse(request, new Response.Appended(request.getEndSequence()));

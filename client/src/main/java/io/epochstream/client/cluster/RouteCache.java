@@ -27,6 +27,9 @@ final class RouteCache {
     /** Whether {@link #leader} has answered that it does not lead. */
     boolean leaderRefused;
 
+    /** The latest replica to report that it knows no leader, until it names one. */
+    @Nullable Endpoint leaderlessReplica;
+
     long nextRouteCheckTick;
 
     private long endHash;

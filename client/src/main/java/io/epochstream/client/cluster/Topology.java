@@ -218,9 +218,25 @@ final class Topology {
   void onLeader(ShardLeader report, Endpoint source) {
     CachedShard shard = routes.findShardById(report.shardId());
     Endpoint leader = routes.findNode(report.nodeId());
-    // A report without a leader is ignored: an isolated replica's high term must not hide a leader.
-    if (shard == null || leader == null) {
+    if (shard == null) {
       return;
+    }
+    if (leader == null) {
+      // The known leader stays: an isolated replica's high term must not hide it.
+      shard.leaderlessReplica = source;
+      return;
+    }
+    // A gateway's own node finds the unchanged leader again when its partition ends.
+    boolean regained = source == shard.leaderlessReplica;
+    if (regained) {
+      shard.leaderlessReplica = null;
+    }
+    if (regained || report.term() > shard.term) {
+      leader.resetBackoff();
+      NodeConnection connection = leader.getConnection();
+      if (connection != null) {
+        connection.verifyPath();
+      }
     }
     // A node's own claim of a lower term counts only if the known leader is of no use, because a
     // shard that an operator recovered from an old replica may continue at a lower term.
@@ -230,11 +246,6 @@ final class Topology {
       shard.term = report.term();
       shard.leaderRefused = false;
       leader.resetBackoff();
-      NodeConnection connection = leader.getConnection();
-      if (leader != source && connection != null) {
-        // If the leader has restarted after a power loss, the ping draws a reset at once.
-        connection.sendPing();
-      }
       listener.onRoutesChanged();
     }
   }

@@ -34,6 +34,8 @@ public final class ServerMessageDecoder {
     void onChange(long subscriptionId, StreamChange change);
 
     void onSubscriptionEnd(long subscriptionId, Response cause);
+
+    void onPong();
   }
 
   private ServerMessageDecoder() {}
@@ -68,7 +70,7 @@ public final class ServerMessageDecoder {
           }
           handler.onReject(refusal);
         }
-        case WireProtocol.PONG -> {} // The arrival of any frame shows that the server is alive.
+        case WireProtocol.PONG -> handler.onPong();
         default -> throw new MalformedDataException("unknown server message type " + type);
       }
     }

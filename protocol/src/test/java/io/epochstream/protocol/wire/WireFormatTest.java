@@ -216,7 +216,10 @@ class WireFormatTest {
         case 2 ->
             server.writeSubscriptionEnd(
                 id, expectCall("onSubscriptionEnd", id, new Response.NotLeader(false)));
-        case 3 -> server.writePong();
+        case 3 -> {
+          expectedCalls.add(List.of("onPong"));
+          server.writePong();
+        }
         case 4 -> {} // Leaves a gap in the acknowledged ids.
         default -> server.writeAppendAck(expectCall("onAppendAck", id));
       }

@@ -207,10 +207,14 @@ public final class SessionGroup {
     public void onLeaderChanged(ShardLeader leader) {
       toIoLoop.execute(
           () -> {
-            leaders.put(leader.shardId(), leader);
+            ShardLeader previous = leaders.put(leader.shardId(), leader);
             RoutingTable current = table;
             if (current != null && leader.nodeId() != 0) {
-              List<ShardLeader> update = List.of(leader);
+              // The interruption of a term tells clients that a partition may have ended.
+              List<ShardLeader> update =
+                  previous != null && previous.nodeId() == 0 && previous.term() == leader.term()
+                      ? List.of(previous, leader)
+                      : List.of(leader);
               sessions.forEach(session -> session.pushRoutes(current, update));
             }
           });

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a connection on a {@link SimulatedNetwork}, with its packets in flight. */
 final class SimulatedSocket implements Connection {
+  // The bounds of Linux's retransmission timeout.
   private static final long MIN_RETRANSMISSION_NANOS = 200_000_000;
-  private static final long MAX_RETRANSMISSION_NANOS = 3_200_000_000L;
+  private static final long MAX_RETRANSMISSION_NANOS = 120_000_000_000L;
+
   private static final long MAX_RESUME_DELAY_NANOS = 10_000_000;
 
   private final SimulatedNetwork network;
