@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus.Role;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,6 +200,29 @@ class RecoveryTest {
     }
 
     cluster.proposing = true;
+    cluster.awaitProgress();
+  }
+
+  /**
+   * As above, but node 3 has a log whose checkpoint is ahead of its store, and node 1 no replica.
+   */
+  @Test
+  void checkpointBesideAnOldStoreTellsTheOnlySourceWhatHasCommitted() {
+    TestCluster cluster = new TestCluster(10, 3, 1).start();
+    cluster.runMillis(200);
+    AtomicBoolean checkpointed = new AtomicBoolean();
+    cluster.getNode(3).service.shutdown(() -> checkpointed.set(true));
+    cluster.waitUntil("the checkpoint of the shutdown", checkpointed::get);
+    for (TestNode node : cluster.nodes) {
+      node.crash();
+      node.durableStates.clear();
+    }
+    cluster.getNode(1).boot();
+    cluster.restartNode(2);
+    cluster.restartNode(3);
+    assertThat(cluster.getNode(2).getStatus(0).commitIndex())
+        .isLessThan(cluster.getNode(3).getStatus(0).commitIndex());
+
     cluster.awaitProgress();
   }
 
