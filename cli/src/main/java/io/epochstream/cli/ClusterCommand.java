@@ -77,7 +77,7 @@ final class ClusterCommand {
               node.machine(),
               node.zone(),
               node.state(),
-              node.down() ? "down" : "up",
+              describeHealth(node),
               node.replicaCount(),
               node.plannedReplicaCount(),
               node.leaderCount()));
@@ -85,8 +85,15 @@ final class ClusterCommand {
     lines.forEach(line -> options.printResult(line, line));
   }
 
+  private static String describeHealth(NodeStatus node) {
+    if (node.down()) {
+      return "down";
+    }
+    return node.recovering() ? "recovering" : "up";
+  }
+
   private static String formatRow(Object... cells) {
-    return "%-5s %-22s %-16s %-10s %-9s %-6s %8s %7s %7s".formatted(cells);
+    return "%-5s %-22s %-16s %-10s %-9s %-10s %8s %7s %7s".formatted(cells);
   }
 
   @Command(name = "drain", description = "Move all replicas off nodes, which remain members.")

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  * One node's view of the cluster, for operators.
  *
  * @param controller null if the controller has no reachable leader
- * @param settled whether every change planned so far is complete. The planner may add more
+ * @param settled whether every change planned so far is complete, and no group is under-replicated.
+ *     The planner may add more changes
  * @param repairSuspended whether the {@link MassOutage} is engaged
  * @param pendingShardCount groups whose range, voters or preferred leader differ from their plan
- * @param underReplicatedShardCount groups with a voter that is down
- * @param unavailableShardCount groups without a majority of voters that are up
+ * @param underReplicatedShardCount groups with a voter on a node that is down or recovering
+ * @param unavailableShardCount groups without a majority of voters on other nodes. Both counts are
+ *     upper bounds, because some replicas of a recovering node may have finished
  */
 public record ClusterStatus(
     String clusterId,
@@ -46,6 +48,7 @@ public record ClusterStatus(
       String zone,
       NodeRecord.State state,
       boolean down,
+      boolean recovering,
       int replicaCount,
       int plannedReplicaCount,
       int leaderCount) {}
@@ -68,10 +71,13 @@ public record ClusterStatus(
     int unavailableCount = 0;
     for (ShardDescriptor shard : map.getShards()) {
       List<Integer> voters = shard.membership().voters();
-      long downCount =
-          voters.stream().map(map::findNode).filter(node -> node != null && node.down()).count();
-      underReplicatedCount += downCount > 0 ? 1 : 0;
-      unavailableCount += 2 * downCount >= voters.size() ? 1 : 0;
+      long missingCount =
+          voters.stream()
+              .map(map::findNode)
+              .filter(node -> node != null && (node.down() || node.recovering()))
+              .count();
+      underReplicatedCount += missingCount > 0 ? 1 : 0;
+      unavailableCount += 2 * missingCount >= voters.size() ? 1 : 0;
     }
     int pendingCount =
         (int)
@@ -130,6 +136,7 @@ public record ClusterStatus(
                     node.info().zone(),
                     node.state(),
                     node.down(),
+                    node.recovering(),
                     replicas.count(node.id()),
                     plannedReplicas.count(node.id()),
                     leaders.count(node.id())))

@@ -3,6 +3,7 @@ package io.epochstream.controller;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
 import java.util.function.Consumer;
@@ -19,5 +20,15 @@ public record ControlContext(
   public void sendToController(
       ControlMessage.ControllerRequest request, Consumer<ControlMessage> callback) {
     client.sendToLeader(map, ClusterMap.CONTROLLER_GROUP_ID, request, callback);
+  }
+
+  /**
+   * Returns whether a local replica that the map lists as a voter does not count in quorums yet.
+   */
+  public boolean hasRecoveringVoter() {
+    return replication.getGroupStatuses().stream()
+        .filter(status -> status.role() == GroupStatus.Role.RECOVERING)
+        .map(status -> map.findShard(status.shardId()))
+        .anyMatch(shard -> shard != null && shard.membership().voters().contains(nodeId));
   }
 }

@@ -13,6 +13,7 @@ import io.epochstream.controller.network.ControlMessage.CheckNode;
 import io.epochstream.controller.network.ControlMessage.ControllerRequest;
 import io.epochstream.controller.network.ControlMessage.GetStatistics;
 import io.epochstream.controller.network.ControlMessage.Ping;
+import io.epochstream.controller.network.ControlMessage.Pong;
 import io.epochstream.controller.network.ControlMessage.Refused;
 import io.epochstream.controller.network.ControlMessage.RequestSplit;
 import io.epochstream.controller.network.ControlMessage.SetNodeState;
@@ -144,7 +145,8 @@ final class ControllerLeader {
               new Ping(nodeId),
               reply -> {
                 pingedNodeIds.remove(nodeId);
-                requireNonNull(planner).setNodeDown(nodeId, !(reply instanceof Accepted));
+                requireNonNull(planner).setNodeDown(nodeId, !(reply instanceof Pong));
+                planner.setNodeRecovering(nodeId, reply instanceof Pong pong && pong.recovering());
               });
     }
   }

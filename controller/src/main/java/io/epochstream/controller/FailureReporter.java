@@ -53,6 +53,8 @@ public final class FailureReporter {
     if (starting) {
       // A peer that has never answered may be starting too.
       suspectIds.removeIf(nodeId -> !contactedNodeIds.get(nodeId));
+    } else if (isRecoveryMisrecorded()) {
+      suspectIds.add(context.nodeId());
     }
     reportTicks.keySet().retainAll(suspectIds);
     for (int nodeId : suspectIds) {
@@ -74,6 +76,13 @@ public final class FailureReporter {
     }
   }
 
+  private boolean isRecoveryMisrecorded() {
+    NodeRecord own = context.map().findNode(context.nodeId());
+    return own != null
+        && own.state() != NodeRecord.State.REMOVED
+        && own.recovering() != context.hasRecoveringVoter();
+  }
+
   private boolean reportsPromptly(int nodeId) {
     return nodeId == context.nodeId()
         || context.replication().getGroupStatuses().stream()
@@ -91,7 +100,7 @@ public final class FailureReporter {
               successor.info().address(),
               new ControlMessage.Ping(successor.id()),
               reply -> {
-                if (!(reply instanceof ControlMessage.Accepted)) {
+                if (!(reply instanceof ControlMessage.Pong)) {
                   reportNode(successor.id());
                 }
               });

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,11 @@ final class Recovery {
   private long elapsedNanos;
   private long roundStartNanos;
 
+  // For the log line at the end.
+  private final long startNanos;
+  private long snapshotBytes;
+  private long snapshotEndNanos;
+
   /**
    * Prepares a recovery that runs {@code callback} once the replica may join its group.
    *
@@ -87,6 +93,8 @@ final class Recovery {
     this.seedNodeIds = seedNodeIds;
     this.mayHaveForgotten = mayHaveForgotten;
     this.callback = callback;
+    startNanos = node.loop().nanoTime();
+    snapshotEndNanos = startNanos;
     discardReplies();
   }
 
@@ -130,6 +138,10 @@ final class Recovery {
 
   void handleReply(int peerId, TransferReply reply) {
     if (transfer != null) {
+      if (reply instanceof PeerMessage.SnapshotPage page) {
+        snapshotBytes += page.page().length;
+        snapshotEndNanos = node.loop().nanoTime();
+      }
       transfer.handleReply(reply);
     } else if (reply instanceof ProbeReply probeReply && reply.nonce() == nonce) {
       replies.put(peerId, probeReply);
@@ -295,6 +307,13 @@ final class Recovery {
 
   private void finishTransfer(StateTransfer.Outcome outcome) {
     if (outcome == StateTransfer.Outcome.COMPLETED) {
+      logger.info(
+          "Shard {} has recovered to index {} in {} ms; {} bytes of snapshot took {} ms",
+          log.getGroupId(),
+          log.getLastIndex(),
+          TimeUnit.NANOSECONDS.toMillis(node.loop().nanoTime() - startNanos),
+          snapshotBytes,
+          TimeUnit.NANOSECONDS.toMillis(snapshotEndNanos - startNanos));
       callback.run();
       return;
     }

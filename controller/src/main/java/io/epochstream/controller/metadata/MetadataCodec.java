@@ -23,7 +23,7 @@ import java.util.List;
  * components are part of the format.
  */
 public final class MetadataCodec {
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   /** The types that a map holds thousands of. They are written as arrays, without names. */

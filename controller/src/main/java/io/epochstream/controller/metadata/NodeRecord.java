@@ -7,8 +7,10 @@ import io.epochstream.protocol.NodeInfo;
  *
  * @param ringSlot numbers the node's machine within its zone, which fixes its placement neighbors
  * @param down whether the controller has found the node unreachable
+ * @param recovering whether the node is up, but one of its voting replicas is still recovering
  */
-public record NodeRecord(Version version, NodeInfo info, int ringSlot, State state, boolean down)
+public record NodeRecord(
+    Version version, NodeInfo info, int ringSlot, State state, boolean down, boolean recovering)
     implements MetadataRecord {
   /** What the operator has requested for a node. */
   public enum State {

@@ -34,6 +34,7 @@ import java.util.List;
   @JsonSubTypes.Type(ControlMessage.RequestSplit.class),
   @JsonSubTypes.Type(ControlMessage.GetStatistics.class),
   @JsonSubTypes.Type(ControlMessage.Accepted.class),
+  @JsonSubTypes.Type(ControlMessage.Pong.class),
   @JsonSubTypes.Type(ControlMessage.Unavailable.class),
   @JsonSubTypes.Type(ControlMessage.Refused.class),
   @JsonSubTypes.Type(ControlMessage.Joined.class),
@@ -60,7 +61,7 @@ public sealed interface ControlMessage {
    */
   record Join(NodeInfo node) implements ControlMessage {}
 
-  /** Accepted only by the node {@code nodeId}. */
+  /** Only the node {@code nodeId} answers with {@link Pong}. */
   record Ping(int nodeId) implements ControlMessage {}
 
   /** Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member. */
@@ -86,6 +87,9 @@ public sealed interface ControlMessage {
 
   /** The request succeeded. */
   record Accepted() implements ControlMessage {}
+
+  /** The answer to {@link Ping}, with {@code recovering} as in the node's record. */
+  record Pong(boolean recovering) implements ControlMessage {}
 
   /** The request may succeed later or on another node. Also stands for a missing reply. */
   record Unavailable(String reason) implements ControlMessage {}

@@ -14,6 +14,7 @@ final class PlacedNode {
   Version version;
   NodeRecord.State state;
   boolean down;
+  boolean recovering;
 
   /** Whether the node has been down for longer than the repair delay. */
   boolean expired;
@@ -27,6 +28,7 @@ final class PlacedNode {
     version = record.version();
     state = record.state();
     down = record.down();
+    recovering = record.recovering();
   }
 
   int getId() {
@@ -47,6 +49,6 @@ final class PlacedNode {
   }
 
   NodeRecord toRecord() {
-    return new NodeRecord(version, info, machine.ringSlot, state, down);
+    return new NodeRecord(version, info, machine.ringSlot, state, down, recovering);
   }
 }

@@ -60,7 +60,12 @@ final class Placement {
   PlacedNode addNewNode(NodeInfo info) {
     return addNode(
         new NodeRecord(
-            Version.INITIAL, info, ring.selectSlot(info), NodeRecord.State.ACTIVE, false));
+            Version.INITIAL,
+            info,
+            ring.selectSlot(info),
+            NodeRecord.State.ACTIVE,
+            /* down= */ false,
+            /* recovering= */ false));
   }
 
   PlacedNode addNode(NodeRecord record) {

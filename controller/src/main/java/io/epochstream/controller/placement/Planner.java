@@ -140,6 +140,15 @@ public final class Planner {
     }
   }
 
+  /** Records the condition for operators. It changes no plan. */
+  public void setNodeRecovering(int nodeId, boolean recovering) {
+    PlacedNode node = placement.nodes.get(nodeId);
+    if (node != null && node.recovering != recovering) {
+      node.recovering = recovering;
+      unissuedNodes.add(node);
+    }
+  }
+
   public void requestSplit(int shardId, long endHash, SplitCause cause) {
     if (!brakeEngaged) {
       splitter.requestSplit(shardId, endHash, cause);

@@ -140,7 +140,7 @@ public final class ControlPlane {
     if (request instanceof ControlMessage.Join join) {
       callback.accept(answerJoin(join.node()));
     } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
-      callback.accept(new Accepted());
+      callback.accept(new ControlMessage.Pong(context.hasRecoveringVoter()));
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
     } else if (request instanceof ControlMessage.ControllerRequest controllerRequest

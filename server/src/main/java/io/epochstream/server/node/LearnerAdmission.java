@@ -37,7 +37,7 @@ final class LearnerAdmission {
               requireNonNull(context.map().findAddress(nodeId)),
               new ControlMessage.Ping(nodeId),
               reply -> {
-                if (reply instanceof ControlMessage.Accepted) {
+                if (reply instanceof ControlMessage.Pong) {
                   mapFile.saveNewNodes(() -> admittedNodeIds.set(nodeId));
                 } else {
                   pendingNodeIds.clear(nodeId);

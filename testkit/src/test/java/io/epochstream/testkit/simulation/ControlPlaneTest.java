@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
@@ -11,6 +12,7 @@ import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.node.NodeIdentity;
@@ -175,7 +177,8 @@ final class ControlPlaneTest {
             previous.info(),
             previous.ringSlot(),
             NodeRecord.State.REMOVED,
-            false);
+            /* down= */ false,
+            /* recovering= */ false);
     cluster.nodes.forEach(
         node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(removal)));
     cluster.runFor(Duration.ofSeconds(2));
@@ -202,6 +205,32 @@ final class ControlPlaneTest {
     removed.start();
     cluster.runFor(Duration.ofSeconds(5));
     assertThat(getNodeState(cluster, removed.getId())).isEqualTo(NodeRecord.State.REMOVED);
+  }
+
+  @Test
+  void statusCountsNoVoterOfARecoveringNode() {
+    SimulatedCluster cluster = startCluster(3);
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedNode emptied = cluster.getNode(3);
+    emptied.replaceStorage(NodeStorage.createEmpty());
+    emptied.start();
+    cluster.awaitCondition("the rebuild", () -> emptied.hasRole(GroupStatus.Role.RECOVERING));
+    emptied.getProcess().setDiskStalled(true);
+    cluster.runFor(Duration.ofSeconds(4));
+
+    ClusterStatus status = cluster.fetchStatus();
+    assertThat(emptied.isReady()).isFalse();
+    assertThat(status.settled()).isFalse();
+    assertThat(status.underReplicatedShardCount()).isEqualTo(7);
+    assertThat(status.nodes()).noneMatch(ClusterStatus.NodeStatus::down);
+    assertThat(status.nodes())
+        .map(ClusterStatus.NodeStatus::recovering)
+        .containsExactly(false, false, true);
+
+    emptied.getProcess().setDiskStalled(false);
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(emptied.isReady()).isTrue();
+    assertThat(cluster.fetchStatus().settled()).isTrue();
   }
 
   private static void requestRemoval(SimulatedCluster cluster, SimulatedNode gateway, int nodeId) {
