@@ -17,6 +17,7 @@
 
   <modules>
     <module>runtime</module>
+    <module>test-support</module>
     <module>protocol</module>
     <module>core</module>
     <module>storage</module>
@@ -64,6 +65,11 @@
       <dependency>
         <groupId>io.epochstream</groupId>
         <artifactId>epochstream-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-test-support</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

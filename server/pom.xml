@@ -47,5 +47,10 @@
       <groupId>com.fasterxml.jackson.datatype</groupId>
       <artifactId>jackson-datatype-guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,13 +3,9 @@ package io.epochstream.server.flush;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
-import io.epochstream.runtime.Cancellable;
-import io.epochstream.runtime.EventLoop;
-import java.util.ArrayDeque;
+import io.epochstream.testsupport.ManualLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +20,7 @@ class FlushSchedulerTest {
     List<Target> backlog = queueTargets(2000, FlushPriority.ACKNOWLEDGEMENT);
     Target commit = new Target();
     loop.schedule(5_000_000, () -> scheduler.scheduleFlush(commit, FlushPriority.URGENT));
-    loop.runTasks();
+    loop.runAllTimers();
 
     assertThat(commit.flushNanos).singleElement(LONG).isBetween(5_000_000L, 6_000_000L);
     assertThat(backlog).allMatch(target -> target.flushNanos.size() == 1);
@@ -34,7 +30,7 @@ class FlushSchedulerTest {
   void urgentWritesDoNotStarveTheOthers() {
     List<Target> urgent = queueTargets(2000, FlushPriority.URGENT);
     Target bulk = queueTargets(1, FlushPriority.BULK).get(0);
-    loop.runTasks();
+    loop.runAllTimers();
 
     assertThat(bulk.flushNanos.get(0)).isLessThan(urgent.get(500).flushNanos.get(0));
   }
@@ -45,7 +41,7 @@ class FlushSchedulerTest {
     scheduler.scheduleFlushAt(target, FlushPriority.PROVISIONAL, 20_000_000);
     scheduler.scheduleFlush(target, FlushPriority.BULK);
     scheduler.scheduleFlush(target, FlushPriority.URGENT);
-    loop.runTasks();
+    loop.runAllTimers();
 
     assertThat(target.flushNanos).containsExactly(0L);
   }
@@ -56,7 +52,7 @@ class FlushSchedulerTest {
     for (long deadlineNanos : List.of(20_000_000L, 10_000_000L, 30_000_000L)) {
       scheduler.scheduleFlushAt(target, FlushPriority.PROVISIONAL, deadlineNanos);
     }
-    loop.runTasks();
+    loop.runAllTimers();
 
     assertThat(target.flushNanos).containsExactly(10_000_000L);
   }
@@ -72,56 +68,8 @@ class FlushSchedulerTest {
 
     @Override
     protected void flushOutput(long nowNanos) {
-      flushNanos.add(loop.nowNanos);
-      loop.nowNanos += WRITE_NANOS;
-    }
-  }
-
-  /**
-   * Runs timers, which stand for input, only when no task is queued. Its clock advances during a
-   * write.
-   */
-  private static final class ManualLoop implements EventLoop {
-    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
-    long nowNanos;
-
-    void runTasks() {
-      while (!tasks.isEmpty() || !timers.isEmpty()) {
-        if (tasks.isEmpty()) {
-          nowNanos = Math.max(nowNanos, timers.firstKey());
-          tasks.addAll(timers.pollFirstEntry().getValue());
-        }
-        tasks.remove().run();
-      }
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      tasks.add(task);
-    }
-
-    @Override
-    public Cancellable schedule(long delayNanos, Runnable task) {
-      timers.computeIfAbsent(nowNanos + delayNanos, unused -> new ArrayList<>()).add(task);
-      return () -> {
-        throw new UnsupportedOperationException();
-      };
-    }
-
-    @Override
-    public long nanoTime() {
-      return nowNanos;
-    }
-
-    @Override
-    public long currentTimeMillis() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      throw new UnsupportedOperationException();
+      flushNanos.add(loop.nanoTime());
+      loop.advanceClocks(WRITE_NANOS);
     }
   }
 }

@@ -389,14 +389,14 @@ class HttpConnectionTest {
     }
     cluster.subscribers.forEach(
         feed -> feed.onChange(new StreamChange.Snapshot(STREAM, List.of())));
-    cluster.runTasks();
+    cluster.runUntilIdle();
     writtenStreams.clear();
 
     cluster.subscribers.forEach(
         feed ->
             feed.onChange(
                 new StreamChange.Committed("workflow", EPOCH, 0, 1, RecordBatch.ofStrings("1"))));
-    cluster.runTasks();
+    cluster.runUntilIdle();
 
     assertThat(writtenStreams).hasSize(201);
     assertThat(writtenStreams.subList(0, 20)).contains("ordinary");
@@ -453,7 +453,7 @@ class HttpConnectionTest {
   }
 
   private String readText() {
-    cluster.runTasks();
+    cluster.runUntilIdle();
     StringBuilder text = new StringBuilder();
     for (ByteBuf bytes = socket.readOutbound(); bytes != null; bytes = socket.readOutbound()) {
       text.append(bytes.toString(UTF_8));

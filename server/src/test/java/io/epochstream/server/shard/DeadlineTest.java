@@ -60,7 +60,7 @@ class DeadlineTest {
   @Test
   void wallClockStepExpiresNothingEvenAcrossAnElection() {
     createStreamWithTtl(DAY_MS);
-    shard.nodes.forEach(node -> node.loop.wallClockMs += 10 * DAY_MS);
+    shard.nodes.forEach(node -> node.loop.stepWallClock(10 * DAY_MS));
     shard.runFor(1_000);
     shard.electLeader(1);
     shard.execute(attempt.open(shard.nowMs, 0));
@@ -79,7 +79,7 @@ class DeadlineTest {
 
   @Test
   void shardTimeFollowsAStepThatTheEngineConfirms() {
-    shard.getLeader().loop.wallClockMs += 10 * DAY_MS;
+    shard.getLeader().loop.stepWallClock(10 * DAY_MS);
     shard.execute(attempt.open(shard.nowMs + 10 * DAY_MS, 0));
   }
 

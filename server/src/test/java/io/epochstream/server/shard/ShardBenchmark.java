@@ -62,7 +62,7 @@ public final class ShardBenchmark {
       int sequence = commandCount++ - 1;
       if (sequence < 0) {
         String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
-        return new Command.Open(id, leader.currentTimeMillis(), List.of(), 0, contentType, "");
+        return new Command.Open(id, leader.loop.currentTimeMillis(), List.of(), 0, contentType, "");
       }
       if (sequence < recordsPerAttempt) {
         return new Command.Append(id, sequence, records);

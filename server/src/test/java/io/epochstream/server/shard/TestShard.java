@@ -19,6 +19,7 @@ import io.epochstream.storage.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -70,9 +71,7 @@ final class TestShard {
     getLeader().confirmations.clear();
     leaderIndex = index;
     log.add(new byte[0]);
-    while (getLeader().replica.getAppliedIndex() < log.size()) {
-      deliverEntry(getLeader());
-    }
+    deliverEntries(getLeader());
     getLeader().replica.onLeadershipGained();
   }
 
@@ -116,9 +115,13 @@ final class TestShard {
     }
   }
 
+  /** Moves the clocks in one step, so a periodic timer fires only once. */
   void advanceClocks(long millis) {
     nowMs += millis;
-    nodes.forEach(node -> node.loop.advanceTime(millis));
+    for (TestReplica node : nodes) {
+      node.loop.advanceClocks(TimeUnit.MILLISECONDS.toNanos(millis));
+      node.loop.queueDueTimers();
+    }
   }
 
   /** Advances the clocks by {@code millis}, the last 15 s of it tick by tick. */
@@ -263,6 +266,13 @@ final class TestShard {
       return true;
     }
     return node.loop.runStep();
+  }
+
+  /** Passes all committed entries to {@code node}, without running its loop. */
+  void deliverEntries(TestReplica node) {
+    while (node.replica.getAppliedIndex() < log.size()) {
+      deliverEntry(node);
+    }
   }
 
   private void deliverEntry(TestReplica node) {

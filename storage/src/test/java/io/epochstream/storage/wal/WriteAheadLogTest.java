@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.MemoryDisk;
+import io.epochstream.testsupport.ManualLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -28,11 +31,13 @@ class WriteAheadLogTest {
 
   private MemoryDisk disk = new MemoryDisk();
   private ManualLoop loop;
+  private BlockingExecutor executor;
   private WriteAheadLog log;
 
   private void openLog(Disk logDisk) {
     loop = new ManualLoop();
-    log = WriteAheadLog.open(logDisk, loop, loop, loop, SEGMENT_BYTES);
+    executor = loop.createExecutor(loop);
+    log = WriteAheadLog.open(logDisk, loop, executor, executor, SEGMENT_BYTES);
   }
 
   private static byte[] createPayload(int groupId, long index, long term) {
@@ -164,7 +169,7 @@ class WriteAheadLogTest {
       loop.runUntilIdle();
       String expected = describeLog();
       WriteAheadLog runningLog = log;
-      log = WriteAheadLog.open(disk.copy(), loop, loop, loop, SEGMENT_BYTES);
+      log = WriteAheadLog.open(disk.copy(), loop, executor, executor, SEGMENT_BYTES);
       assertThat(describeLog()).isEqualTo(expected);
       log = runningLog;
     }
@@ -177,7 +182,7 @@ class WriteAheadLogTest {
     for (int i = 1; i <= 40; i++) {
       log.appendEntry(1, new LogEntry(i, 1, (byte) 0, new byte[100_000]));
       loop.runUntilIdle();
-      loop.advanceTime(CommitPacer.MAX_INTERVAL_NANOS);
+      loop.advanceTime(Duration.ofNanos(CommitPacer.MAX_INTERVAL_NANOS));
     }
     appendDurably(2, 1);
     assertThat(log.getPendingBytes()).isZero();
@@ -187,11 +192,11 @@ class WriteAheadLogTest {
     loop.runUntilIdle();
     assertThat(log.getPendingBytes()).isPositive();
     assertThat(log.getLastIndex(3)).isZero();
-    loop.advanceTime(CommitPacer.MAX_INTERVAL_NANOS);
+    loop.advanceTime(Duration.ofNanos(CommitPacer.MAX_INTERVAL_NANOS));
     assertThat(log.getLastIndex(3)).isOne();
     assertThat(log.getPendingBytes()).isZero();
 
-    loop.advanceTime(10_000_000_000L);
+    loop.advanceTime(Duration.ofSeconds(10));
     appendDurably(2, 3);
     assertThat(log.getPendingBytes()).isZero();
   }
