@@ -203,11 +203,8 @@ final class Applier {
       return applyAttemptOperation(attemptOperation);
     }
     StreamOperation streamOperation = (StreamOperation) operation;
-    if (!requireRows(streamOperation)) {
-      return false;
-    }
-    CachedStream stream = requireNonNull(streamOperation.stream);
-    // A capture can evict the idle producer that the command needs.
+    CachedStream stream = pinStream(streamOperation);
+    // First, because a capture evicts idle producers.
     writer.captureStream(stream);
     if (!requireRows(streamOperation)) {
       return false;
@@ -262,13 +259,18 @@ final class Applier {
     return search;
   }
 
-  private boolean requireRows(StreamOperation operation) {
+  private CachedStream pinStream(StreamOperation operation) {
     CachedStream stream = operation.stream;
     if (stream == null) {
       stream = cache.getStream(operation.streamName, operation.streamHash, operation.command);
       stream.applierPinCount++;
       operation.stream = stream;
     }
+    return stream;
+  }
+
+  private boolean requireRows(StreamOperation operation) {
+    CachedStream stream = pinStream(operation);
     return stream.state != null && cache.requireProducer(stream, stream.state, operation.command);
   }
 

@@ -56,6 +56,7 @@ final class ChangeRecorder implements StreamEffects {
     if (operation.isAppend()) {
       applyAppend(operation, active);
     } else {
+      writer.captureStream(active.stream);
       applyCommand(
           operation,
           active.stream,
@@ -99,10 +100,12 @@ final class ChangeRecorder implements StreamEffects {
     markProducerChanged(active.stream, active.streamState.getProducer(active.getAttempt()));
   }
 
-  /** Runs {@code command}, or maintenance if that is null. Its rows must be loaded. */
+  /**
+   * Runs {@code command}, or maintenance if that is null. The stream must be captured, and its rows
+   * loaded.
+   */
   void applyCommand(Operation operation, CachedStream stream, @Nullable Command command) {
     currentStream = stream;
-    writer.captureStream(stream);
     StreamState state = stream.getState();
     long changeCount = state.getChangeCount();
     if (command != null) {

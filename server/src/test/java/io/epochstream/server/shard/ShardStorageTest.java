@@ -161,6 +161,27 @@ class ShardStorageTest {
   }
 
   @Test
+  void followerAppliesACommandWhoseProducerTheCaptureEvicts() {
+    List<Command> commands = new ArrayList<>();
+    for (int stream = 0; stream < 100; stream++) {
+      for (int child = 0; child < 10; child++) {
+        shard.execute(new TestAttempt("s" + stream, "child" + child, 1, 1).writeAll("a"));
+      }
+      commands.addAll(new TestAttempt("s" + stream, "child0", 2, 1).writeAll("b"));
+    }
+    TestReplica follower = shard.nodes.get(1);
+    follower.receivesEntries = false;
+    shard.execute(commands);
+
+    // Seals the batch. Most of its streams are not yet captured when the commands are applied.
+    follower.replica.writeCheckpoint(index -> {});
+    shard.deliverEntries(follower);
+    shard.writeCheckpoints();
+
+    assertThat(follower.dumpRows(Table.STATE)).isEqualTo(shard.getLeader().dumpRows(Table.STATE));
+  }
+
+  @Test
   void cacheStaysWithinItsBudgetAndIdleSubscribedStreamsLeaveIt() {
     RecordingSubscriber subscriber = new RecordingSubscriber(shard, "s0", false);
     for (int i = 0; i < 20_000; i++) {
