@@ -6,6 +6,8 @@ import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,6 +33,7 @@ public final class ClusterMap {
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();
   private final RecordTable<ShardPlan> plans = new RecordTable<>();
+  private final LongSet establishedStartHashes = new LongOpenHashSet();
   private final long[] digest = new long[DIGEST_BUCKET_COUNT];
   private final Set<Consumer<MetadataRecord>> listeners = new LinkedHashSet<>();
   private byte @Nullable [] encodedRecords;
@@ -57,6 +60,9 @@ public final class ClusterMap {
       addToDigest(previous, -1);
     }
     records.putRecord(record);
+    if (record instanceof ShardDescriptor shard && !shard.hasProvisionalVersion()) {
+      establishedStartHashes.add(shard.startHash());
+    }
     encodedRecords = null;
     addToDigest(record, 1);
     listeners.forEach(listener -> listener.accept(record));
@@ -122,6 +128,11 @@ public final class ClusterMap {
 
   public @Nullable ShardDescriptor findShard(int shardId) {
     return shards.findRecord(shardId);
+  }
+
+  /** Returns whether a shard whose descriptor is not provisional starts at {@code startHash}. */
+  public boolean hasEstablishedShardAt(long startHash) {
+    return establishedStartHashes.contains(startHash);
   }
 
   public @Nullable ShardPlan findPlan(int shardId) {

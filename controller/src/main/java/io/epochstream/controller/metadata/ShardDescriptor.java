@@ -12,6 +12,11 @@ import io.epochstream.replication.Membership;
 public record ShardDescriptor(
     Version version, int id, long startHash, long endHash, long rangeIndex, Membership membership)
     implements MetadataRecord {
+  /** Returns whether this describes a split's child that has not had a leader yet. */
+  public boolean hasProvisionalVersion() {
+    return version.equals(Version.INITIAL) && rangeIndex > 0;
+  }
+
   public ShardRoute toRoute() {
     return new ShardRoute(id, startHash, endHash, membership.voters());
   }

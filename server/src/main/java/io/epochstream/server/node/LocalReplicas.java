@@ -170,11 +170,7 @@ final class LocalReplicas {
   boolean hasEstablishedChild(ShardDescriptor parent) {
     return parent.rangeIndex() == 0
         || parent.endHash() == StreamHash.END
-        || context.map().getShards().stream()
-            .anyMatch(
-                shard ->
-                    shard.startHash() == parent.endHash()
-                        && (shard.rangeIndex() == 0 || !shard.version().equals(Version.INITIAL)));
+        || context.map().hasEstablishedShardAt(parent.endHash());
   }
 
   /** True if an identity file from the founding was restored beside a later store. */

@@ -105,11 +105,10 @@ final class PlanExecutor {
     ShardDescriptor known = context.map().findShard(status.shardId());
     Version version = known == null ? Version.INITIAL : known.version();
     ShardDescriptor actual = createDescriptor(version, status, shard);
-    boolean provisional = version.equals(Version.INITIAL) && actual.rangeIndex() > 0;
     boolean superseded =
         known != null
             && (version.term() > status.term() || known.rangeIndex() > actual.rangeIndex());
-    if (!superseded && (provisional || !actual.equals(known))) {
+    if (!superseded && (actual.hasProvisionalVersion() || !actual.equals(known))) {
       context
           .map()
           .mergeRecord(createDescriptor(version.createSuccessor(status.term()), status, shard));
