@@ -34,10 +34,6 @@ final class FlushTimer {
     frameIntervalNanos = TimeUnit.MILLISECONDS.toNanos(advice.frameIntervalMs());
   }
 
-  long getLingerNanos() {
-    return lingerNanos;
-  }
-
   boolean isIdle(long nowNanos) {
     return nowNanos - lastFlushNanos >= IDLE_NANOS;
   }

@@ -114,10 +114,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return silentTicks * RoutingChannel.TICK_NANOS;
   }
 
-  long getLingerNanos() {
-    return flushTimer.getLingerNanos();
-  }
-
   /** Holds or enqueues an append that was just issued. */
   void addAppend(PendingRequest append) {
     if (!append.isSmallAppend()

@@ -20,25 +20,17 @@ final class RelaySelector {
 
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * With less linger, the nodes have few active clients. This also keeps a relay from using a
-   * relay.
-   */
-  private static final long MIN_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
   /** Choosing again spreads the workers over nodes that have joined or restarted. */
   private static final int MEAN_WINDOWS_PER_RELAY = 30;
 
   private final EventLoop loop;
-  private final Topology topology;
   private @Nullable NodeConnection relay;
   private long windowStartNanos;
   private int appendCount;
   private boolean suspended = true;
   private boolean replacementDue;
 
-  RelaySelector(EventLoop loop, Topology topology) {
-    this.topology = topology;
+  RelaySelector(EventLoop loop) {
     this.loop = loop;
     this.windowStartNanos = loop.nanoTime();
   }
@@ -46,9 +38,7 @@ final class RelaySelector {
   void countAppend(long nowNanos) {
     appendCount++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      // Any node's linger counts, because a node without linger is the best relay of all.
-      suspended =
-          appendCount > MAX_APPENDS_PER_WINDOW || topology.getMaxLingerNanos() < MIN_LINGER_NANOS;
+      suspended = appendCount > MAX_APPENDS_PER_WINDOW;
       replacementDue |= loop.getRandom().nextInt(MEAN_WINDOWS_PER_RELAY) == 0;
       if (suspended) {
         relay = null;

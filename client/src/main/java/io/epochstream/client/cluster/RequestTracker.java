@@ -51,7 +51,7 @@ final class RequestTracker {
     this.loop = loop;
     this.topology = topology;
     this.options = options;
-    this.relays = new RelaySelector(loop, topology);
+    this.relays = new RelaySelector(loop);
   }
 
   boolean isEmpty() {

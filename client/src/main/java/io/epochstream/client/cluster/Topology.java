@@ -269,10 +269,6 @@ final class Topology {
     return shard == null || shard.leader == null || shard.leader.getConnection() == null;
   }
 
-  long getMaxLingerNanos() {
-    return connections.stream().mapToLong(NodeConnection::getLingerNanos).max().orElse(0);
-  }
-
   void flushRequests() {
     connections.forEach(NodeConnection::flushRequests);
   }

@@ -34,6 +34,8 @@ final class IoWorker implements AutoCloseable {
   private static final ChannelOptions GATEWAY_OPTIONS =
       ChannelOptions.DEFAULT
           .withLinger(Duration.ZERO)
+          // A gateway is already its clients' relay.
+          .withSoftConnectionLimit(Integer.MAX_VALUE)
           .withRequestTimeout(Duration.ofSeconds(5))
           .withOverloadTimeout(Duration.ofMillis(200))
           .withSubscriptionTimeout(Duration.ofSeconds(5));

@@ -44,7 +44,9 @@ public final class SessionGroup {
       ChannelOptions.DEFAULT
           .withLinger(Duration.ofMillis(3))
           .withRequestTimeout(Duration.ofMillis(500))
-          .withOverloadTimeout(Duration.ZERO);
+          .withOverloadTimeout(Duration.ZERO)
+          // A relay never uses another relay.
+          .withSoftConnectionLimit(Integer.MAX_VALUE);
 
   /** 0.5 ms at the longest linger. See journal/node-threads.md. */
   private static final long POLL_NANOS_PER_LINGER_MS = 20_000;

@@ -21,6 +21,7 @@ class ChannelRelayTest extends ChannelFixture {
   }
 
   private int sequence;
+  private int targetFrameRate;
 
   @BeforeEach
   void chooseRelay() {
@@ -30,7 +31,7 @@ class ChannelRelayTest extends ChannelFixture {
   private void startClient(ChannelOptions options) {
     client.close();
     client = cluster.createClient(options);
-    cluster.nodes.forEach(node -> node.sessions.setTargetFrameRate(0));
+    cluster.nodes.forEach(node -> node.sessions.setTargetFrameRate(targetFrameRate));
     openAttempt();
     appendRecords(30);
     // Node 2 or 3 may have been the seed.
@@ -55,6 +56,19 @@ class ChannelRelayTest extends ChannelFixture {
             OPENED,
             new Response.Done(),
             new Response.Committed(0, 0));
+  }
+
+  @Test
+  void connectionLimitAlsoHoldsOnLightlyLoadedNodes() {
+    targetFrameRate = Integer.MAX_VALUE;
+    cluster.electLeader(0, 0, 1, 2);
+    chooseRelay();
+    appendRecords(50);
+    responses.clear();
+
+    cluster.network.getLink("client", "node2").setConditions(1, 0);
+    appendRecords(1);
+    assertThat(responses).containsExactly(new Response.Appended(sequence));
   }
 
   @Test
