@@ -36,21 +36,25 @@ final class SimulateScaleCommand implements Runnable {
         "PLANNING_STEPS",
         "LOG_ENTRIES",
         "RECORDS");
-    ScaleSimulation.runPhases(
-        seed,
-        machineCount,
-        nodesPerMachine,
-        phase ->
-            System.out.printf(
-                ROW_FORMAT,
-                phase.name(),
-                "%.1f".formatted(phase.virtualSeconds()),
-                phase.shardCount(),
-                phase.unavailableShardCount(),
-                phase.requestCount(),
-                phase.planningStepCount(),
-                phase.logEntryCount(),
-                phase.recordCount()));
+    ScaleSimulation.IdleTraffic traffic =
+        ScaleSimulation.runPhases(
+            seed,
+            machineCount,
+            nodesPerMachine,
+            phase ->
+                System.out.printf(
+                    ROW_FORMAT,
+                    phase.name(),
+                    "%.1f".formatted(phase.virtualSeconds()),
+                    phase.shardCount(),
+                    phase.unavailableShardCount(),
+                    phase.requestCount(),
+                    phase.planningStepCount(),
+                    phase.logEntryCount(),
+                    phase.recordCount()));
+    System.out.printf(
+        "An idle node has at most %d connections, and sends at most %d frames/s and %d B/s.%n",
+        traffic.connectionCount(), traffic.framesPerSecond(), traffic.bytesPerSecond());
     System.out.println("Every promise held.");
   }
 }

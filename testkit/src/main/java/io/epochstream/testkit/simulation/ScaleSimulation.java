@@ -14,6 +14,7 @@ import io.epochstream.server.shard.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testkit.simulation.runtime.SimulatedNetwork.Traffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,9 @@ public final class ScaleSimulation {
   private static final int AGENT_COUNT = 20;
   private static final Duration IDLE_TIME = Duration.ofSeconds(10);
   private static final Duration REPAIR_DELAY = Duration.ofSeconds(5);
+
+  /** Nodes close the connections that the load and the moves needed within this time. */
+  private static final Duration UNUSED_CONNECTION_LIFETIME = Duration.ofSeconds(70);
 
   private final SimulatedCluster cluster;
   private final int machineCount;
@@ -51,6 +55,9 @@ public final class ScaleSimulation {
       long logEntryCount,
       long recordCount) {}
 
+  /** The most that any node of a cluster without clients keeps open and sends. */
+  public record IdleTraffic(long connectionCount, long framesPerSecond, long bytesPerSecond) {}
+
   private ScaleSimulation(SimulatedCluster cluster, int machineCount, Consumer<Phase> listener) {
     this.cluster = cluster;
     this.machineCount = machineCount;
@@ -58,16 +65,33 @@ public final class ScaleSimulation {
   }
 
   /**
-   * Passes each finished phase to {@code listener}. Throws on a violation, or if a phase does not
-   * finish.
+   * Passes each finished phase to {@code listener}, and returns the traffic after the load has
+   * ended. Throws on a violation, or if a phase does not finish.
    */
-  public static void runPhases(
+  public static IdleTraffic runPhases(
       long seed, int machineCount, int nodesPerMachine, Consumer<Phase> listener) {
     checkArgument(
         machineCount >= 3 && nodesPerMachine >= 1,
         "%s machines with %s nodes each are too few; the minimum is 3 with 1",
         machineCount,
         nodesPerMachine);
+    int nodeCount = machineCount * nodesPerMachine;
+    SimulationSettings settings =
+        createSettings(
+            nodeCount,
+            nodesPerMachine,
+            ControllerSettings.DEFAULTS.planner().shardsPerNode() * nodeCount);
+    Scheduler scheduler = new Scheduler(seed);
+    try (Trace trace = new Trace(scheduler, null)) {
+      SimulatedCluster cluster = new SimulatedCluster(scheduler, trace, settings);
+      new ScaleSimulation(cluster, machineCount, listener).runUnderLoad(seed);
+      cluster.runFor(UNUSED_CONNECTION_LIFETIME);
+      return measureIdleTraffic(cluster);
+    }
+  }
+
+  /** Returns the default settings of a server, with a shorter repair delay. */
+  static SimulationSettings createSettings(int nodeCount, int nodesPerMachine, int shardCount) {
     ControllerSettings defaults = ControllerSettings.DEFAULTS;
     PlannerSettings planner =
         new PlannerSettings(
@@ -83,21 +107,20 @@ public final class ScaleSimulation {
                 defaults.splitBytes(),
                 List.of()),
             64 << 10);
-    int nodeCount = machineCount * nodesPerMachine;
-    Scheduler scheduler = new Scheduler(seed);
-    try (Trace trace = new Trace(scheduler, null)) {
-      SimulationSettings settings =
-          new SimulationSettings(
-              nodeCount,
-              nodesPerMachine,
-              3,
-              planner.shardsPerNode() * nodeCount,
-              250_000,
-              2_000_000,
-              node);
-      new ScaleSimulation(new SimulatedCluster(scheduler, trace, settings), machineCount, listener)
-          .runUnderLoad(seed);
-    }
+    return new SimulationSettings(
+        nodeCount, nodesPerMachine, 3, shardCount, 250_000, 2_000_000, node);
+  }
+
+  /** Runs {@code cluster}, which has no client, for {@link #IDLE_TIME}. */
+  static IdleTraffic measureIdleTraffic(SimulatedCluster cluster) {
+    cluster.network.resetTraffic();
+    cluster.runFor(IDLE_TIME);
+    List<Traffic> traffic =
+        cluster.nodes.stream().map(node -> cluster.network.getTraffic(node.getHost())).toList();
+    return new IdleTraffic(
+        traffic.stream().mapToLong(Traffic::connectionCount).max().orElseThrow(),
+        traffic.stream().mapToLong(Traffic::frameCount).max().orElseThrow() / IDLE_TIME.toSeconds(),
+        traffic.stream().mapToLong(Traffic::byteCount).max().orElseThrow() / IDLE_TIME.toSeconds());
   }
 
   private void runUnderLoad(long seed) {
@@ -157,6 +180,7 @@ public final class ScaleSimulation {
             workers.loop,
             callback -> scenario.stop(SimulatedCluster.PROGRESS_TIMEOUT.toNanos() / 4, callback));
     checkState(result.isPassed(), "the workflows did not finish:\n%s", result);
+    workers.kill();
   }
 
   private void awaitPhase(String name, BooleanSupplier condition) {

@@ -1,6 +1,5 @@
 package io.epochstream.testkit.simulation;
 
-import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
@@ -8,19 +7,27 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
-import java.util.List;
 
 /** A client machine with one event loop. Its monotonic clock is the scheduler's. */
 final class SimulatedClient {
   final EventLoop loop;
   final Network network;
-  private final List<HostAndPort> seedAddresses;
+  private final SimulatedCluster cluster;
+  private final String host;
+  private final SimulatedProcess process;
 
   SimulatedClient(SimulatedCluster cluster, String host) {
-    SimulatedProcess process = new SimulatedProcess(cluster.scheduler, host, 0);
+    this.cluster = cluster;
+    this.host = host;
+    process = new SimulatedProcess(cluster.scheduler, host, 0);
     loop = process.createLoop();
     network = cluster.network.createEndpoint(process, loop);
-    seedAddresses = cluster.seeds;
+  }
+
+  /** Ends the process, which closes its connections. */
+  void kill() {
+    process.kill();
+    cluster.network.resetConnections(host, 1);
   }
 
   /** Opens a production channel. Some get timeouts that are shorter than a fault. */
@@ -40,6 +47,6 @@ final class SimulatedClient {
   }
 
   ClusterChannel openChannel(ChannelOptions options) {
-    return new RoutingChannel(loop, network, seedAddresses, options);
+    return new RoutingChannel(loop, network, cluster.seeds, options);
   }
 }

@@ -7,6 +7,7 @@ import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,13 @@ public final class SimulatedNetwork {
   public static final class Link {
     private double lossProbability;
     private long extraDelayNanos;
+    private long frameCount;
+    private long byteCount;
+
+    void countFrame(int sizeBytes) {
+      frameCount++;
+      byteCount += sizeBytes;
+    }
 
     /** A {@code lossProbability} of 1 is a one-way partition. */
     public void setConditions(double lossProbability, long extraDelayNanos) {
@@ -40,6 +48,9 @@ public final class SimulatedNetwork {
       this.extraDelayNanos = extraDelayNanos;
     }
   }
+
+  /** A host's open connections, and what it has sent since {@link #resetTraffic}. */
+  public record Traffic(long connectionCount, long frameCount, long byteCount) {}
 
   record Listener(
       SimulatedProcess process, EventLoop loop, Function<Connection, ConnectionHandler> acceptor) {}
@@ -73,6 +84,21 @@ public final class SimulatedNetwork {
 
   public Link getLink(String sourceHost, String targetHost) {
     return links.row(sourceHost).computeIfAbsent(targetHost, unused -> new Link());
+  }
+
+  public Traffic getTraffic(String host) {
+    Collection<Link> outbound = links.row(host).values();
+    return new Traffic(
+        openSockets.stream().filter(socket -> socket.getLocalHost().equals(host)).count(),
+        outbound.stream().mapToLong(link -> link.frameCount).sum(),
+        outbound.stream().mapToLong(link -> link.byteCount).sum());
+  }
+
+  public void resetTraffic() {
+    for (Link link : links.values()) {
+      link.frameCount = 0;
+      link.byteCount = 0;
+    }
   }
 
   /** A host without power drops all packets. Otherwise it resets those for a dead process. */

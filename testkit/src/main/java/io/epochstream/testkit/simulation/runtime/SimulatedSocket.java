@@ -91,6 +91,7 @@ final class SimulatedSocket implements Connection {
     byte[] bytes = ByteBufUtil.getBytes(frame);
     frame.release();
     if (!closed) {
+      link.countFrame(bytes.length);
       scheduler.addToTraceHash(Arrays.hashCode(bytes));
       sendPacket(
           bytes.length,
