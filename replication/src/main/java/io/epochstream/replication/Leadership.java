@@ -23,9 +23,6 @@ import java.util.function.ToLongFunction;
  * any majority, which need not include the leader, so one slow disk delays nothing.
  */
 final class Leadership {
-  /** How long the preferred leader must stay caught up before leadership returns to it. */
-  private static final long PREFERRED_LEADER_DELAY_NANOS = 2_000_000_000L;
-
   private static final long TRANSFER_TIMEOUT_NANOS = 250_000_000;
 
   /** Receives the events of a leadership. Either call may end it. */
@@ -117,6 +114,12 @@ final class Leadership {
     return getFollower(peerId).getMatchIndex();
   }
 
+  /** Returns for how long {@code peerId} has been able to lead, or 0 if it is no follower. */
+  long getCaughtUpNanos(int peerId) {
+    FollowerProgress follower = followers.get(peerId);
+    return follower == null ? 0 : follower.getCaughtUpNanos();
+  }
+
   long getEvictableIndex() {
     long index = Long.MAX_VALUE;
     for (FollowerProgress follower : followers.values()) {
@@ -159,7 +162,6 @@ final class Leadership {
     dropRemovedFollowers();
     noQuorumNanos =
         hasResponsiveQuorum(log.getMembership()) ? 0 : noQuorumNanos + FailureDetector.TICK_NANOS;
-    int preferredId = log.getMembership().voters().get(0);
     if (noQuorumNanos > node.settings().failureTimeout().toNanos()) {
       listener.onResignation(0);
     } else if (transferTargetId != 0) {
@@ -168,9 +170,6 @@ final class Leadership {
       }
     } else if (!eligible) {
       transferToAny(log.getMembership());
-    } else if (preferredId != node.nodeId()
-        && getFollower(preferredId).getCaughtUpNanos() > PREFERRED_LEADER_DELAY_NANOS) {
-      transferTo(preferredId);
     }
   }
 

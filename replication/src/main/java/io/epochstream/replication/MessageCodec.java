@@ -15,6 +15,8 @@ import io.epochstream.replication.PeerMessage.AppendRejection;
 import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
+import io.epochstream.replication.PeerMessage.LeadershipOffer;
+import io.epochstream.replication.PeerMessage.LeadershipRequest;
 import io.epochstream.replication.PeerMessage.LogBatch;
 import io.epochstream.replication.PeerMessage.LogMismatch;
 import io.epochstream.replication.PeerMessage.OpenSnapshot;
@@ -38,7 +40,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 7;
+  static final int WIRE_VERSION = 8;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -59,6 +61,8 @@ final class MessageCodec {
   private static final int RESIGNATION = 17;
   private static final int TRANSFER_REQUIRED = 18;
   private static final int PRESSURE_REPORT = 30;
+  private static final int LEADERSHIP_OFFER = 31;
+  private static final int LEADERSHIP_REQUEST = 32;
 
   /** Indexed by wire code. */
   private static final List<Pressure> PRESSURES =
@@ -91,6 +95,10 @@ final class MessageCodec {
       output.writeBoolean(reply.hasState()).writeBoolean(reply.leading());
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
+    } else if (message instanceof LeadershipOffer) {
+      writeNumbers(output, LEADERSHIP_OFFER);
+    } else if (message instanceof LeadershipRequest request) {
+      writeNumbers(output, LEADERSHIP_REQUEST, request.utilizationPercent());
     } else if (message instanceof FetchLog fetch) {
       writeNumbers(
           output, FETCH_LOG, fetch.nonce(), fetch.previous().term(), fetch.previous().index());
@@ -160,6 +168,8 @@ final class MessageCodec {
               readBoolean(input),
               readBoolean(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
+      case LEADERSHIP_OFFER -> new LeadershipOffer();
+      case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));
       case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input));
       case LOG_BATCH -> new LogBatch(readVarLong(input), readVarLong(input), readEntries(input));
       case LOG_MISMATCH -> new LogMismatch(readVarLong(input), readPosition(input));

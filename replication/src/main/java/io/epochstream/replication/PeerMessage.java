@@ -38,6 +38,15 @@ sealed interface PeerMessage {
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 
+  /** A message of the {@link LeadershipBalancer}. It is only a hint, so it has no term. */
+  sealed interface BalanceMessage extends PeerMessage {}
+
+  /** The leader is saturated, and would hand the group over. */
+  record LeadershipOffer() implements BalanceMessage {}
+
+  /** A follower with this {@link LoopUtilization} asks to lead the group. */
+  record LeadershipRequest(int utilizationPercent) implements BalanceMessage {}
+
   /** A request that any replica answers, outside Raft. */
   sealed interface TransferRequest extends PeerMessage {
     long nonce();

@@ -33,6 +33,8 @@ public final class ReplicationService {
   private final Consumer<ShardLeader> leaderListener;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
+  private final LoopUtilization utilization = new LoopUtilization();
+  private final LeadershipBalancer balancer;
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
   private Cancellable tickTimer;
@@ -80,6 +82,8 @@ public final class ReplicationService {
             new PressureExchange(loop, transport),
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
+    utilization.addLoop(loop);
+    balancer = new LeadershipBalancer(node, replicas, utilization);
     tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::tick);
   }
 
@@ -96,6 +100,18 @@ public final class ReplicationService {
   /** Sets the source of the pressure that this node reports to its leaders. */
   public void setPressureSource(Supplier<Pressure> source) {
     pressureSource = source;
+  }
+
+  /**
+   * Adds a loop that serves clients. The node sheds leadership if it or the shard loop saturates.
+   */
+  public void monitorLoop(EventLoop loop) {
+    utilization.addLoop(loop);
+  }
+
+  /** Returns the share of the last 3 s for which the busiest monitored loop had work. */
+  public int getUtilizationPercent() {
+    return utilization.getPercent();
   }
 
   /** Takes over an inbound peer connection. A node of another cluster is refused. */
@@ -304,6 +320,7 @@ public final class ReplicationService {
     long intervalNanos = node.transport().tick();
     tickTimer = node.loop().schedule(intervalNanos, this::tick);
     forEachReplica(Replica::tick);
+    balancer.tick();
     updateIsolation();
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       forEachReplica(Replica::maintainPeers);
@@ -330,6 +347,8 @@ public final class ReplicationService {
       Replica replica = replicas.get(groupId);
       if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
+      } else if (replica != null && message instanceof PeerMessage.BalanceMessage hint) {
+        balancer.handleMessage(peerId, replica, hint);
       } else if (replica != null) {
         replica.handleMessage(peerId, message);
       } else if (message instanceof PeerMessage.TransferRequest request) {

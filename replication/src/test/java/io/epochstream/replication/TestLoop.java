@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 /** The event loop of one boot of a simulated node. It can be paused and terminated. */
 final class TestLoop implements EventLoop {
   long wallClockOffsetMs;
+  long busyNanos;
   private final Scheduler scheduler;
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private long resumeNanos;
@@ -48,6 +49,11 @@ final class TestLoop implements EventLoop {
           }
         });
     return () -> cancelled[0] = true;
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
   }
 
   @Override

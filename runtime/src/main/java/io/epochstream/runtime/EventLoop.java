@@ -40,6 +40,14 @@ public interface EventLoop extends Executor {
    */
   default void setMinPollInterval(long nanos) {}
 
+  /**
+   * Returns the total time for which the loop has run work or waited for a CPU to run it, or 0 if
+   * it does not measure that. May be called from any thread.
+   */
+  default long getBusyNanos() {
+    return 0;
+  }
+
   /** Returns the monotonic clock. */
   long nanoTime();
 

@@ -111,6 +111,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long getBusyNanos() {
+    return delegate.getBusyNanos();
+  }
+
+  @Override
   public long nanoTime() {
     return System.nanoTime();
   }

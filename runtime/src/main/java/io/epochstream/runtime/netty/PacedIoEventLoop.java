@@ -1,8 +1,10 @@
 package io.epochstream.runtime.netty;
 
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -17,13 +19,20 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** A shorter wait costs more than the wake-ups that it saves. */
   private static final long MIN_WAIT_NANOS = 100_000;
 
+  /** A poll that returns more than this after its deadline has waited for a CPU. */
+  private static final long WAKE_UP_ALLOWANCE_NANOS = 1_000_000;
+
   private static final long NO_DEADLINE = -1;
+
+  private final PollContext pollContext = new PollContext();
+  private final AtomicLong busyNanos = new AtomicLong();
 
   /** The deadline of the first timer before the latest poll, on Netty's clock. */
   private volatile long pollDeadlineNanos = NO_DEADLINE;
 
   private long minPollIntervalNanos;
   private long lastPollNanos = System.nanoTime();
+  private long pollEndNanos = lastPollNanos;
 
   PacedIoEventLoop(String threadName) {
     super(
@@ -57,16 +66,68 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     minPollIntervalNanos = nanos;
   }
 
+  /** Returns the busy time up to the end of the latest poll. */
+  long getBusyNanos() {
+    return busyNanos.get();
+  }
+
   @Override
   protected int runIo() {
-    if (minPollIntervalNanos > 0 && !hasTasks() && !hasScheduledTasks()) {
+    long startNanos = System.nanoTime();
+    long maxIdleNanos =
+        minPollIntervalNanos + delayNanos(ticker().nanoTime()) + WAKE_UP_ALLOWANCE_NANOS;
+    awaitPollInterval();
+    pollDeadlineNanos = nextScheduledTaskDeadlineNanos();
+    pollContext.inputNanos = 0;
+    int eventCount = ioHandler().run(pollContext);
+
+    long endNanos = System.nanoTime();
+    long idleNanos = endNanos - startNanos - pollContext.inputNanos;
+    if (pollDeadlineNanos != NO_DEADLINE) {
+      idleNanos = Math.min(idleNanos, maxIdleNanos);
+    }
+    busyNanos.lazySet(busyNanos.get() + endNanos - pollEndNanos - idleNanos);
+    pollEndNanos = endNanos;
+    return eventCount;
+  }
+
+  private void awaitPollInterval() {
+    if (minPollIntervalNanos > 0 && pollContext.canBlock()) {
       long waitNanos = lastPollNanos + minPollIntervalNanos - System.nanoTime();
       if (waitNanos >= MIN_WAIT_NANOS) {
         LockSupport.parkNanos(waitNanos);
       }
       lastPollNanos = System.nanoTime();
     }
-    pollDeadlineNanos = nextScheduledTaskDeadlineNanos();
-    return super.runIo();
+  }
+
+  /** Answers like Netty's own context, which is private and does not expose the input's time. */
+  private final class PollContext implements IoHandlerContext {
+    long inputNanos;
+
+    @Override
+    public boolean canBlock() {
+      return !hasTasks() && !hasScheduledTasks();
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return PacedIoEventLoop.this.delayNanos(currentTimeNanos);
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return PacedIoEventLoop.this.deadlineNanos();
+    }
+
+    @Override
+    public boolean shouldReportActiveIoTime() {
+      return true;
+    }
+
+    @Override
+    public void reportActiveIoTime(long activeNanos) {
+      inputNanos += activeNanos;
+    }
   }
 }

@@ -2,12 +2,32 @@ package io.epochstream.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.runtime.Cancellable;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class NettyEventLoopTest {
+  @Test
+  void busyTimeCountsTasksButNotWaitingForThem() {
+    Duration step = Duration.ofMillis(200);
+    long startNanos = System.nanoTime();
+    try (NettyEventLoop loop = new NettyEventLoop("test")) {
+      CompletableFuture<Long> busyNanos = new CompletableFuture<>();
+      loop.execute(
+          () -> {
+            Uninterruptibles.sleepUninterruptibly(step);
+            loop.schedule(3 * step.toNanos(), () -> busyNanos.complete(loop.getBusyNanos()));
+          });
+
+      assertThat(busyNanos.join())
+          .isBetween(step.toNanos(), System.nanoTime() - startNanos - step.toNanos());
+    }
+  }
+
   @Test
   void executeWithinLosesNoWakeUpWhileTimersExpireAndAreCancelled() throws InterruptedException {
     Semaphore completions = new Semaphore(0);

@@ -155,15 +155,10 @@ public final class NodeServer implements AutoCloseable {
                 Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
 
     for (int i = 0; i < options.ioThreadCount; i++) {
+      NettyEventLoop ioLoop = new NettyEventLoop("io", failureHandler);
+      shardLoop.execute(() -> startedNode.getReplication().monitorLoop(ioLoop));
       IoWorker worker =
-          new IoWorker(
-              new NettyEventLoop("io", failureHandler),
-              startedNode,
-              shardLoop,
-              options,
-              security,
-              payloadBudget,
-              decorator);
+          new IoWorker(ioLoop, startedNode, shardLoop, options, security, payloadBudget, decorator);
       resources.register(worker::close);
       workers.add(worker);
     }

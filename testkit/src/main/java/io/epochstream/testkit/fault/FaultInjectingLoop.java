@@ -33,6 +33,11 @@ record FaultInjectingLoop(EventLoop delegate, Supplier<NodeFaults> faults) imple
   }
 
   @Override
+  public long getBusyNanos() {
+    return delegate.getBusyNanos();
+  }
+
+  @Override
   public long nanoTime() {
     return delegate.nanoTime();
   }

@@ -206,6 +206,7 @@ final class SimulatedNode {
         identity -> {
           Node started = new Node(environment, cluster.settings.node(), identity);
           node = started;
+          started.getReplication().monitorLoop(ioLoop);
           EventLoop watchdogLoop = process.createIdleLoop();
           started
               .getReplication()

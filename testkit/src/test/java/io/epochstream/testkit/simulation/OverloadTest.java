@@ -74,6 +74,8 @@ class OverloadTest {
   }
 
   private static long countElectionsUnderStarvation(SimulatedCluster cluster) {
+    // Only failure detection may cause an election here. SlowNodeTest covers the planned handover.
+    cluster.nodes.forEach(node -> node.getProcess().hideBusyTime());
     ScriptedClient client = new ScriptedClient(cluster);
     cluster.runFor(Duration.ofSeconds(3));
     long initialTerms = sumTerms(cluster);

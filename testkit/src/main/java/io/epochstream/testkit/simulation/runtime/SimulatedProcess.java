@@ -27,6 +27,7 @@ public final class SimulatedProcess {
   private boolean diskStalled;
   private long clockOffsetMillis;
   private long cpuDelayNanos;
+  private boolean busyTimeHidden;
 
   /** Starts a process whose monotonic clock is {@code nanoTimeOrigin} ahead of the scheduler's. */
   public SimulatedProcess(Scheduler scheduler, String host, long nanoTimeOrigin) {
@@ -98,6 +99,11 @@ public final class SimulatedProcess {
     this.cpuDelayNanos = cpuDelayNanos;
   }
 
+  /** Makes the loops report no busy time, so that a starved node does not shed leadership. */
+  public void hideBusyTime() {
+    busyTimeHidden = true;
+  }
+
   /** Sets the error of the wall clock. */
   public void setClockOffsetMillis(long clockOffsetMillis) {
     this.clockOffsetMillis = clockOffsetMillis;
@@ -149,6 +155,11 @@ public final class SimulatedProcess {
             }
           });
       return timer;
+    }
+
+    @Override
+    public long getBusyNanos() {
+      return busyTimeHidden ? 0 : thread.getBusyNanos();
     }
 
     @Override

@@ -14,6 +14,8 @@ final class SimulatedThread implements Executor {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Runnable taskRunner = this::runTasks;
   private boolean scheduled;
+  private long wakeUpNanos;
+  private long busyNanos;
 
   /**
    * Creates an idle thread.
@@ -37,11 +39,18 @@ final class SimulatedThread implements Executor {
   void wakeUp() {
     if (!scheduled && !tasks.isEmpty() && process.canRun(blocking)) {
       scheduled = true;
+      wakeUpNanos = process.getScheduler().getNowNanos();
       process.getScheduler().schedule(delayNanos.getAsLong(), taskRunner);
     }
   }
 
+  /** Returns the sum of the scheduling delays, which stand for the time that tasks take. */
+  long getBusyNanos() {
+    return busyNanos;
+  }
+
   private void runTasks() {
+    busyNanos += process.getScheduler().getNowNanos() - wakeUpNanos;
     process.getScheduler().setRunningHost(process.getHost());
     try {
       for (int count = blocking ? 1 : tasks.size();

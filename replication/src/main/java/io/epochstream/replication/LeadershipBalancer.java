@@ -1,0 +1,204 @@
+package io.epochstream.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.epochstream.replication.PeerMessage.BalanceMessage;
+import io.epochstream.replication.PeerMessage.LeadershipOffer;
+import io.epochstream.replication.PeerMessage.LeadershipRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves leadership among the voters of a node's groups, by their {@link LoopUtilization}. It needs
+ * no controller, and sends nothing while each group has an unsaturated preferred leader.
+ *
+ * <p>The receiver requests each move, because only it knows what other leaders have just handed to
+ * it. It requests the groups that prefer it, and those that a saturated leader offers. Under load,
+ * both nodes move one group and then measure for a whole window before the next.
+ *
+ * <p>Two rules prevent oscillation: a saturated node requests nothing, and a node that has shed a
+ * group backs off exponentially. See journal/leadership-balance.md. Owned by the shard loop.
+ */
+final class LeadershipBalancer {
+  private static final Logger logger = LoggerFactory.getLogger(LeadershipBalancer.class);
+
+  private static final int SATURATED_PERCENT = 85;
+
+  /** Below this utilization, a node has headroom for another group. */
+  private static final int HEADROOM_PERCENT = 70;
+
+  /** Below this utilization, a node requests all groups that prefer it at once. */
+  private static final int IDLE_PERCENT = 15;
+
+  /** How long the preferred leader must stay caught up before leadership returns to it. */
+  private static final long CAUGHT_UP_NANOS = SECONDS.toNanos(2);
+
+  /** A node that starts under load compiles the follower's code before it runs the leader's. */
+  private static final long WARM_UP_NANOS = SECONDS.toNanos(10);
+
+  private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(60);
+  private static final long MAX_BACKOFF_NANOS = 16 * MIN_BACKOFF_NANOS;
+
+  /** The backoff is this many times shorter if the load has ended, or a peer is saturated. */
+  private static final int BACKOFF_DIVISOR = 6;
+
+  private final NodeContext node;
+  private final Map<Integer, Replica> replicas;
+  private final LoopUtilization utilization;
+  private final long startNanos;
+
+  /** The groups that were offered since the previous sample. */
+  private final Set<Integer> offeredGroupIds = new HashSet<>();
+
+  /** The last log index of each group that this node led at the previous sample. */
+  private Map<Integer, Long> ledLastIndexes = Map.of();
+
+  private long lastSampleNanos;
+  private long lastMoveNanos;
+  private long lastShedNanos;
+  private long backoffNanos;
+  private boolean requestedSinceShed = true;
+
+  LeadershipBalancer(
+      NodeContext node, Map<Integer, Replica> replicas, LoopUtilization utilization) {
+    this.node = node;
+    this.replicas = replicas;
+    this.utilization = utilization;
+    startNanos = node.loop().nanoTime();
+    lastSampleNanos = startNanos;
+    lastMoveNanos = startNanos;
+    lastShedNanos = startNanos;
+  }
+
+  void tick() {
+    long nowNanos = node.loop().nanoTime();
+    if (nowNanos - lastSampleNanos < LoopUtilization.SAMPLE_INTERVAL_NANOS) {
+      return;
+    }
+    lastSampleNanos = nowNanos;
+    utilization.sampleLoops(nowNanos);
+    List<GroupStatus> groups = replicas.values().stream().map(Replica::getStatus).toList();
+    offerActiveGroups(groups);
+    for (GroupStatus group : selectGroupsToRequest(groups)) {
+      requestedSinceShed = true;
+      node.transport()
+          .send(group.leaderId(), group.shardId(), new LeadershipRequest(utilization.getPercent()));
+    }
+    offeredGroupIds.clear();
+  }
+
+  void handleMessage(int peerId, Replica replica, BalanceMessage message) {
+    if (message instanceof LeadershipRequest request) {
+      handleRequest(peerId, replica, request.utilizationPercent());
+    } else {
+      offeredGroupIds.add(replica.getLog().getGroupId());
+    }
+  }
+
+  /** Moving a group without writes would hardly relieve this node. */
+  private void offerActiveGroups(List<GroupStatus> groups) {
+    Map<Integer, Long> previousIndexes = ledLastIndexes;
+    ledLastIndexes = new HashMap<>();
+    for (GroupStatus group : groups) {
+      if (group.role() != GroupStatus.Role.LEADER) {
+        continue;
+      }
+      ledLastIndexes.put(group.shardId(), group.lastIndex());
+      Long previousIndex = previousIndexes.get(group.shardId());
+      if (previousIndex == null) {
+        lastMoveNanos = lastSampleNanos;
+      } else if (isShedding() && group.lastIndex() > previousIndex) {
+        for (int peerId : group.membership().without(node.nodeId()).voters()) {
+          node.transport().send(peerId, group.shardId(), new LeadershipOffer());
+        }
+      }
+    }
+  }
+
+  private List<GroupStatus> selectGroupsToRequest(List<GroupStatus> groups) {
+    long uptimeNanos = lastSampleNanos - startNanos;
+    long sinceShedNanos = lastSampleNanos - lastShedNanos;
+    int percent = utilization.getPercent();
+    if (percent >= SATURATED_PERCENT
+        || uptimeNanos < CAUGHT_UP_NANOS
+        || sinceShedNanos < backoffNanos / BACKOFF_DIVISOR) {
+      return List.of();
+    }
+    List<GroupStatus> followed =
+        groups.stream()
+            .filter(group -> group.role() == GroupStatus.Role.FOLLOWER && group.leaderId() != 0)
+            .toList();
+    List<GroupStatus> preferred = followed.stream().filter(this::prefersThisNode).toList();
+    if (percent < IDLE_PERCENT && !preferred.isEmpty()) {
+      return preferred;
+    } else if (!isWindowComplete()) {
+      return List.of();
+    }
+    boolean returnDue = sinceShedNanos >= backoffNanos && uptimeNanos >= WARM_UP_NANOS;
+    List<GroupStatus> candidates =
+        preferred.stream().filter(group -> returnDue || isOffered(group)).toList();
+    if (candidates.isEmpty() && percent < HEADROOM_PERCENT) {
+      candidates = followed.stream().filter(this::isOffered).toList();
+    }
+    // The choice is random, so that a leader which keeps refusing blocks no other group.
+    return candidates.isEmpty()
+        ? candidates
+        : List.of(candidates.get(node.loop().getRandom().nextInt(candidates.size())));
+  }
+
+  private void handleRequest(int peerId, Replica replica, int peerPercent) {
+    Leadership leadership = replica.getLeadership();
+    if (leadership == null) {
+      return;
+    }
+    boolean preferred = replica.getLog().getMembership().voters().get(0) == peerId;
+    boolean returnDue =
+        preferred
+            && leadership.getCaughtUpNanos(peerId) > CAUGHT_UP_NANOS
+            && peerPercent < Math.max(HEADROOM_PERCENT, utilization.getPercent());
+    // A saturated leader reads replies late, so no follower seems to stay caught up for long.
+    if (!(returnDue || isShedding()) || leadership.transferTo(peerId) != ChangeResult.ACCEPTED) {
+      return;
+    }
+    lastMoveNanos = node.loop().nanoTime();
+    if (!preferred) {
+      logger.warn(
+          "Handing shard {} to node {}: its busiest loop is {}% utilized, and this node's {}%",
+          replica.getLog().getGroupId(), peerId, peerPercent, utilization.getPercent());
+      startBackoff();
+    }
+  }
+
+  /** Shedding several groups in a row counts as one failure. */
+  private void startBackoff() {
+    if (lastMoveNanos - lastShedNanos > 2 * backoffNanos) {
+      backoffNanos = MIN_BACKOFF_NANOS;
+    } else if (requestedSinceShed) {
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    }
+    lastShedNanos = lastMoveNanos;
+    requestedSinceShed = false;
+  }
+
+  private boolean isShedding() {
+    return utilization.getPercent() >= SATURATED_PERCENT && isWindowComplete();
+  }
+
+  /** Returns whether the utilization was measured entirely after the latest move. */
+  private boolean isWindowComplete() {
+    return lastSampleNanos - lastMoveNanos >= LoopUtilization.WINDOW_NANOS;
+  }
+
+  private boolean isOffered(GroupStatus group) {
+    return offeredGroupIds.contains(group.shardId());
+  }
+
+  private boolean prefersThisNode(GroupStatus group) {
+    return group.membership().voters().indexOf(node.nodeId()) == 0;
+  }
+}

@@ -1,0 +1,48 @@
+package io.epochstream.replication;
+
+import com.google.common.collect.EvictingQueue;
+import io.epochstream.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The share of a sliding window for which the busiest event loop of a node had work. It rises with
+ * load, with code that is not compiled yet, and with waiting for a CPU. Owned by the shard loop.
+ */
+final class LoopUtilization {
+  static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
+
+  /** Longer than a collector cycle or a burst. */
+  static final long WINDOW_NANOS = 3_000_000_000L;
+
+  private record Sample(long timeNanos, long busyNanos) {}
+
+  private record LoopSamples(EventLoop loop, Queue<Sample> samples) {}
+
+  private final List<LoopSamples> loops = new ArrayList<>();
+  private int percent;
+
+  void addLoop(EventLoop loop) {
+    loops.add(
+        new LoopSamples(loop, EvictingQueue.create((int) (WINDOW_NANOS / SAMPLE_INTERVAL_NANOS))));
+  }
+
+  /** Must be called at intervals of at least {@link #SAMPLE_INTERVAL_NANOS}. */
+  void sampleLoops(long nowNanos) {
+    percent = 0;
+    for (LoopSamples entry : loops) {
+      long busyNanos = entry.loop().getBusyNanos();
+      Sample oldest = entry.samples().peek();
+      if (oldest != null) {
+        long loopPercent = 100 * (busyNanos - oldest.busyNanos()) / (nowNanos - oldest.timeNanos());
+        percent = Math.max(percent, (int) Math.min(100, loopPercent));
+      }
+      entry.samples().add(new Sample(nowNanos, busyNanos));
+    }
+  }
+
+  int getPercent() {
+    return percent;
+  }
+}
