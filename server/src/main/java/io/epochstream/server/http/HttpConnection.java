@@ -2,17 +2,12 @@ package io.epochstream.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
-import io.epochstream.runtime.netty.ReceiveBudget;
 import io.epochstream.runtime.netty.ReceiveReservation;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -22,42 +17,37 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Receives the requests of one connection within the size and time limits, and runs them one at a
- * time, so that pipelined requests take effect and are answered in order.
- *
- * <p>Netty's aggregator is not used, because it writes its refusals ahead of earlier responses and
- * has no bound across connections.
+ * Runs the requests of one connection one at a time, so that pipelined requests take effect and are
+ * answered in order. It reads from the socket only while the next request can be held.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
 
   private final HttpGateway gateway;
+  private final RequestAssembler assembler;
 
   /** Holds at most the requests of one socket read, since reading stops while it is not empty. */
   private final ArrayDeque<IncomingRequest> queuedRequests = new ArrayDeque<>(1);
 
   private @Nullable ChannelHandlerContext context;
-  private @Nullable IncomingRequest partialRequest;
   private @Nullable HttpExchange exchange;
 
   /** Covers the oldest unanswered request, if it is large. Later requests wait unread. */
   private @Nullable ReceiveReservation reservation;
 
-  private int partialLineBytes;
   private Cancellable timeoutTimer = () -> {};
   private long idleSinceNanos;
-  private boolean continueExpected;
   private boolean dispatching;
   private boolean closing;
 
   HttpConnection(HttpGateway gateway) {
     this.gateway = gateway;
+    assembler = new RequestAssembler(gateway, this::enqueueRequest);
   }
 
   ChannelHandlerContext getContext() {
@@ -88,51 +78,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (closing) {
       return;
     }
-    if (message instanceof HttpRequest head) {
-      partialRequest = new IncomingRequest(head);
-      partialLineBytes = 0;
-      if (!hasUnansweredRequest()) {
-        releaseReservation(); // It covered the request line.
-      }
+    if (message instanceof HttpRequest && !hasUnansweredRequest()) {
+      releaseReservation(); // It covered the request line.
     }
-    IncomingRequest request = partialRequest;
-    if (request == null) {
-      return; // The remaining body of a refused request.
-    }
-    Throwable failure = message.decoderResult().cause();
-    if (failure != null) {
-      HttpUtil.setKeepAlive(request.getHead(), false);
-      refuseRequest(
-          request,
-          failure instanceof TooLongFrameException
-              ? ErrorCode.LIMIT_EXCEEDED
-              : ErrorCode.INVALID_REQUEST,
-          "the HTTP request cannot be decoded: " + failure.getMessage());
-    } else if (message instanceof HttpContent content) {
-      receiveContent(request, content);
-    } else {
-      continueExpected = HttpUtil.is100ContinueExpected(request.getHead());
-      checkBodySize(request, HttpUtil.getContentLength(request.getHead(), 0L));
-    }
+    assembler.addMessage(message);
     dispatchRequests();
-  }
-
-  private void receiveContent(IncomingRequest request, HttpContent content) {
-    continueExpected = false;
-    int size = content.content().readableBytes();
-    if (size > 0
-        && request.getBodySize() == 0
-        && !(checkAuthentication(request) && checkEncoding(request))) {
-      return;
-    }
-    if (!checkBodySize(request, (long) request.getBodySize() + size)) {
-      return;
-    }
-
-    request.appendBody(content.content());
-    if (content instanceof LastHttpContent) {
-      enqueueRequest(request);
-    }
   }
 
   private void enqueueRequest(IncomingRequest request) {
@@ -141,63 +91,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       releaseReservation();
     }
-    partialRequest = null;
     queuedRequests.add(request);
-  }
-
-  /** Keeps requests without a valid token from using the body budget that all writers share. */
-  private boolean checkAuthentication(IncomingRequest request) {
-    Response.Refused failure;
-    try {
-      failure =
-          gateway
-              .getAccessPolicy()
-              .findAuthenticationFailure(request, gateway.getLoop().currentTimeMillis());
-    } catch (RefusalException e) {
-      failure = e.getRefusal();
-    }
-    if (failure != null) {
-      refuseRequest(request, failure.code(), failure.detail());
-    }
-    return failure == null;
-  }
-
-  /** Netty removes only the chunking, so any other coding would end up in the records. */
-  private boolean checkEncoding(IncomingRequest request) {
-    for (String name : List.of("Content-Encoding", "Transfer-Encoding")) {
-      for (String coding : request.getHead().headers().getAll(name)) {
-        if (!coding.equalsIgnoreCase("identity") && !coding.equalsIgnoreCase("chunked")) {
-          refuseRequest(
-              request,
-              ErrorCode.INVALID_REQUEST,
-              "%s is \"%s\", expected an uncompressed body".formatted(name, coding));
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  private boolean checkBodySize(IncomingRequest request, long size) {
-    int limit = gateway.getSettings().limits().maxRequestBytes();
-    if (size > limit) {
-      refuseRequest(
-          request,
-          ErrorCode.LIMIT_EXCEEDED,
-          "the request body has at least %d bytes, the limit is %d".formatted(size, limit));
-    }
-    return size <= limit;
-  }
-
-  private void refuseRequest(IncomingRequest request, ErrorCode code, String detail) {
-    if (continueExpected) {
-      // The client may or may not send the body, so the next request's start is unknown.
-      HttpUtil.setKeepAlive(request.getHead(), false);
-      continueExpected = false;
-    }
-    request.discardBody();
-    request.setRefusal(new Response.Refused(code, detail));
-    enqueueRequest(request);
   }
 
   private void dispatchRequests() {
@@ -217,8 +111,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       exchange.start();
     }
     dispatching = false;
-    if (continueExpected && !hasUnansweredRequest()) {
-      continueExpected = false;
+    if (!hasUnansweredRequest() && assembler.pollContinueExpected()) {
       getContext()
           .writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -227,7 +120,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Follows each socket read of {@code byteCount} bytes, once its messages have been handled. */
   void onBytesDecoded(int byteCount, int undecodedBytes) {
-    partialLineBytes = undecodedBytes;
+    assembler.setPartialLineBytes(undecodedBytes);
     if (reservation != null) {
       reservation.recordProgress(byteCount);
     }
@@ -236,7 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Pauses reads behind a queued request, and while a large one lacks a reservation. */
   private void updateReading() {
-    int requiredBytes = getRequiredReservationBytes();
+    int requiredBytes = assembler.getRequiredReservationBytes();
     boolean mayRead =
         queuedRequests.isEmpty() && (requiredBytes == 0 || (exchange == null && !closing));
     if (mayRead && requiredBytes > 0) {
@@ -251,18 +144,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       mayRead = reservation.isGranted();
     }
     getContext().channel().config().setAutoRead(mayRead);
-  }
-
-  /** Returns the size that the incomplete line or body can reach, or 0 while it is small. */
-  private int getRequiredReservationBytes() {
-    HttpSettings settings = gateway.getSettings();
-    int bodyBytes = partialRequest == null ? 0 : partialRequest.getBodySize();
-    if (partialLineBytes + bodyBytes <= ReceiveBudget.UNRESERVED_BYTES) {
-      return 0;
-    }
-    return partialRequest == null
-        ? settings.getMaxRequestLineBytes()
-        : HttpUtil.getContentLength(partialRequest.getHead(), settings.limits().maxRequestBytes());
   }
 
   private boolean hasUnansweredRequest() {
