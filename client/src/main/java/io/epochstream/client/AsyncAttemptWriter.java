@@ -9,7 +9,6 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,11 +39,7 @@ public final class AsyncAttemptWriter {
   /** One callback for all appends, which lets the channel merge them. */
   private final Consumer<Response> appendCallback = this::onAppendResponse;
 
-  /** The end sequence, then the buffer cost, of each unacknowledged append. */
-  private final LongArrayList pendingAppends = new LongArrayList();
-
-  /** The number of leading elements of {@link #pendingAppends} that are acknowledged. */
-  private int releasedCount;
+  private final UnacknowledgedAppends unacknowledgedAppends = new UnacknowledgedAppends();
 
   private long nextSequence;
   private int inDoubtRetryCount;
@@ -110,8 +105,7 @@ public final class AsyncAttemptWriter {
     }
     client.send(new Command.Append(id, nextSequence, records), appendCallback);
     nextSequence += records.getRecordCount();
-    pendingAppends.add(nextSequence);
-    pendingAppends.add(costBytes);
+    unacknowledgedAppends.addAppend(nextSequence, costBytes);
     return true;
   }
 
@@ -228,17 +222,7 @@ public final class AsyncAttemptWriter {
   }
 
   private void releaseBuffer(long endSequence) {
-    long releasedBytes = 0;
-    while (releasedCount < pendingAppends.size()
-        && pendingAppends.getLong(releasedCount) <= endSequence) {
-      releasedBytes += pendingAppends.getLong(releasedCount + 1);
-      releasedCount += 2;
-    }
-    if (2 * releasedCount >= pendingAppends.size()) {
-      pendingAppends.removeElements(0, releasedCount);
-      releasedCount = 0;
-    }
-    client.getBudget().releaseBytes(releasedBytes);
+    client.getBudget().releaseBytes(unacknowledgedAppends.removeThrough(endSequence));
   }
 
   private void onBufferAvailable() {
