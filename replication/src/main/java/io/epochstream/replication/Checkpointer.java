@@ -1,5 +1,7 @@
 package io.epochstream.replication;
 
+import com.google.common.math.LongMath;
+
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -22,6 +24,9 @@ final class Checkpointer {
    * the next therefore waits for {@code retainedLogBytes} instead of {@code checkpointBytes}.
    */
   private static final long PREFERRED_INTERVAL_NANOS = 5_000_000_000L;
+
+  /** A marker from a reused write starts up to a batch behind, so it gets this much more log. */
+  private static final int REUSED_WRITE_LIMIT_FACTOR = 3;
 
   private final EventLoop loop;
   private final WriteAheadLog wal;
@@ -46,18 +51,35 @@ final class Checkpointer {
         loop.nanoTime() - lastStartNanos < PREFERRED_INTERVAL_NANOS
             ? settings.retainedLogBytes()
             : settings.checkpointBytes();
-    if (!running
-        && (wal.getPinningGroups(limitBytes).stream()
-                .anyMatch(groupId -> needsCheckpoint(groupId, limitBytes))
-            || replicas.values().stream().anyMatch(Checkpointer::hasNewMembership))) {
+    if (running) {
+      return;
+    }
+    boolean membershipChanged = replicas.values().stream().anyMatch(Checkpointer::hasNewMembership);
+    if (membershipChanged || wal.getPinningGroups(limitBytes).stream()
+                .anyMatch(groupId -> needsCheckpoint(groupId, limitBytes))) {
       running = true;
       lastStartNanos = loop.nanoTime();
-      writeCheckpoint(() -> running = false);
+      writeCheckpoint(/* reusesWrites= */ !membershipChanged, () -> running = false);
     }
   }
 
+  /** Moves each group's marker to its applied index. */
   void writeCheckpoint(Runnable callback) {
-    writeNextGroup(List.copyOf(replicas.keySet()).iterator(), new ArrayList<>(), callback);
+    writeCheckpoint(/* reusesWrites= */ false, callback);
+  }
+
+  private void writeCheckpoint(boolean reusesWrites, Runnable callback) {
+    List<Integer> groupIds = new ArrayList<>();
+    List<Runnable> markerUpdates = new ArrayList<>();
+    replicas.forEach((groupId, replica) -> {
+      StateMachineDriver driver = replica.getDriver();
+      if (reusesWrites && driver.hasState() && driver.hasRecentWrite()) {
+        markerUpdates.add(driver.reuseRecentWrite());
+      } else {
+        groupIds.add(groupId);
+      }
+    });
+    writeNextGroup(groupIds.iterator(), markerUpdates, callback);
   }
 
   /**
@@ -98,10 +120,12 @@ final class Checkpointer {
 
   private boolean needsCheckpoint(int groupId, long limitBytes) {
     Replica replica = replicas.get(groupId);
-    return replica != null
-        && Math.min(
-                replica.getDriver().getCheckpointableIndex(),
-                wal.getLastPinningIndex(groupId, limitBytes))
+    if (replica == null) {
+      return false;
+    }
+    StateMachineDriver driver = replica.getDriver();
+    long groupLimitBytes = driver.hasRecentWrite() ? LongMath.saturatedMultiply(REUSED_WRITE_LIMIT_FACTOR, limitBytes) : limitBytes;
+    return Math.min(driver.getCheckpointableIndex(), wal.getLastPinningIndex(groupId, groupLimitBytes))
             > replica.getLog().getMarkerIndex();
   }
 

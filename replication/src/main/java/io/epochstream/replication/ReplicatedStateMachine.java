@@ -53,6 +53,15 @@ public interface ReplicatedStateMachine {
   void writeCheckpoint(LongConsumer callback);
 
   /**
+   * Returns the applied index that the key-value store has, if the load is so high that the state
+   * machine will write again within seconds by itself. Otherwise returns 0. A checkpoint may use
+   * this index, because {@link #writeCheckpoint} would only make the writes smaller.
+   */
+  default long getRecentlyWrittenIndex() {
+    return 0;
+  }
+
+  /**
    * Pins the state, at the current applied index or a later one, for transfer to another replica.
    */
   void openSnapshot(Consumer<SnapshotReader> callback);

@@ -120,14 +120,26 @@ final class StateMachineDriver {
   void writeCheckpoint(Consumer<Runnable> callback) {
     long startGeneration = generation;
     stateMachine.writeCheckpoint(
-        writtenIndex ->
-            callback.accept(
-                () -> {
-                  long index = Math.min(writtenIndex, log.getCommitIndex());
-                  if (generation == startGeneration && index > log.getMarkerIndex()) {
-                    log.saveMarker(index, State.COMPLETE);
-                  }
-                }));
+        writtenIndex -> callback.accept(createMarkerUpdate(writtenIndex, startGeneration)));
+  }
+
+  /** See {@link ReplicatedStateMachine#getRecentlyWrittenIndex}. */
+  boolean hasRecentWrite() {
+    return stateMachine.getRecentlyWrittenIndex() > 0;
+  }
+
+  /** Returns the action that {@link #writeCheckpoint} would have passed for the recent write. */
+  Runnable reuseRecentWrite() {
+    return createMarkerUpdate(stateMachine.getRecentlyWrittenIndex(), generation);
+  }
+
+  private Runnable createMarkerUpdate(long writtenIndex, long startGeneration) {
+    return () -> {
+      long index = Math.min(writtenIndex, log.getCommitIndex());
+      if (generation == startGeneration && index > log.getMarkerIndex()) {
+        log.saveMarker(index, State.COMPLETE);
+      }
+    };
   }
 
   /** Pins the state. The callback is dropped if the state is discarded first. */

@@ -21,7 +21,7 @@ public record ReplicaSettings(
     long writeIntervalMs,
     long minFreeDiskBytes) {
   public static final ReplicaSettings DEFAULT =
-      new ReplicaSettings(ShardSettings.DEFAULT, 256L << 20, 64L << 20, 5_000, 1L << 30);
+      new ReplicaSettings(ShardSettings.DEFAULT, 256L << 20, 128L << 20, 5_000, 1L << 30);
 
   public ReplicaSettings {
     checkArgument(memoryBudgetBytes > 0, "memoryBudgetBytes %s is not positive", memoryBudgetBytes);

@@ -130,12 +130,23 @@ public final class ShardContext {
     return cacheMemory.getBytes() > settings.memoryBudgetBytes() / 2;
   }
 
-  /** Under memory pressure only the shards above the average write, which keeps chunks large. */
+  /**
+   * A batch costs about the same for each of its streams, however much they changed, so batches
+   * should be large. Shards that fill at equal rates and write in turn reach twice the average size.
+   * Under memory pressure the largest shards write first, and then all those above the average.
+   */
   boolean isWriteDue(long unwrittenBytes) {
     long nodeBytes = unwrittenMemory.getBytes();
+    long scaledBytes = unwrittenBytes * replicas.size();
     return unwrittenBytes >= settings.writeBatchBytes()
-        || (nodeBytes > settings.memoryBudgetBytes() / 4
-            && unwrittenBytes * replicas.size() >= nodeBytes);
+        || (nodeBytes > settings.memoryBudgetBytes() / 4 && scaledBytes >= 2 * nodeBytes)
+        || (nodeBytes > settings.memoryBudgetBytes() / 3 && scaledBytes >= nodeBytes);
+  }
+
+  /** Returns whether a batch took at least one shard's share of the memory for unwritten changes. */
+  boolean isLargeBatch(long batchBytes) {
+    return batchBytes >= settings.writeBatchBytes()
+        || batchBytes * replicas.size() >= settings.memoryBudgetBytes() / 4;
   }
 
   private void runTick() {

@@ -264,7 +264,11 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   @Override
-  public void openSnapshot(Consumer<SnapshotReader> callback) {
+  public long getRecentlyWrittenIndex() {
+    return state.writer.getFilledBatchIndex();
+  }
+
+  @Override public void openSnapshot(Consumer<SnapshotReader> callback) {
     ShardRoute route = getRoute();
     writeCheckpoint(
         index ->

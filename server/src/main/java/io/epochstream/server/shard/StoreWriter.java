@@ -48,6 +48,9 @@ final class StoreWriter {
   private long sealedIndex;
   private boolean insideEntry;
 
+  /** The applied index of the latest written batch if that batch had filled up, and otherwise 0. */
+  private long filledBatchIndex;
+
   /** The earliest deadline of the streams written since {@link #pollEarliestWrittenDeadlineMs}. */
   private long earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
 
@@ -65,6 +68,9 @@ final class StoreWriter {
     long earliestDeadlineMs = StreamState.NO_DEADLINE;
     boolean hasGarbage;
     boolean writeRequested;
+
+    /** See {@link ShardContext#isLargeBatch}. */
+    boolean filled;
 
     Batch(ShardRoute route, FragmentTable fragments) {
       this.fragments = fragments;
@@ -110,6 +116,11 @@ final class StoreWriter {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns the stored index while batches fill up and another write will follow, and otherwise 0. */
+  long getFilledBatchIndex() {
+    return openBatch.streams.isEmpty() ? 0 : filledBatchIndex;
   }
 
   void beginEntry() {
@@ -238,8 +249,8 @@ final class StoreWriter {
         || !(batch.writeRequested || context.isWriteDue(openMemory.getBytes()))) {
       return;
     }
-    openBatch = createBatch();
-    sealedBatch = batch;
+    batch.filled = context.isLargeBatch(openMemory.getBytes());
+openBatch = createBatch(); sealedBatch = batch;
     sealedMemory.addBytes(openMemory.getBytes());
     openMemory.releaseAll();
     if (appliedIndex > sealedIndex) {
@@ -281,7 +292,8 @@ final class StoreWriter {
 
   private void finishBatch(Batch batch) {
     sealedBatch = null;
-    batch.fragments.removePin();
+filledBatchIndex = batch.filled ? sealedIndex : 0;
+batch.fragments.removePin();
     sealedMemory.releaseAll();
     earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);
     if (batch.hasGarbage) {
