@@ -172,25 +172,28 @@ final class AttemptWrites {
       return refusePrepared(id, attempt);
     }
     RecordBatch records = command.records().slice((int) storedCount, batchCount);
-    return tryStageRecords(stream, attempt, nextSequence, records)
-        ? new Response.Appended(attempt.recordCount)
-        : Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
+    if (!tryStageRecords(
+        stream, attempt, nextSequence, records.getRecordCount(), records.getSizeBytes())) {
+      return Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
+    }
+    effects.onRecordsStaged(stream, attempt, nextSequence, records);
+    return new Response.Appended(attempt.recordCount);
   }
 
   /** The only rule that accepts records. {@link #executeAppend} explains why it does not apply. */
-  boolean tryStageRecords(StreamState stream, Attempt attempt, long sequence, RecordBatch records) {
+  boolean tryStageRecords(
+      StreamState stream, Attempt attempt, long sequence, int recordCount, int sizeBytes) {
     if (attempt.isDecided
         || attempt.isPrepared()
         || sequence != attempt.recordCount
-        || records.getRecordCount() == 0
-        || attempt.stagedBytes + records.getSizeBytes() > getMaxStagedBytes()) {
+        || recordCount == 0
+        || attempt.stagedBytes + sizeBytes > getMaxStagedBytes()) {
       return false;
     }
-    attempt.recordCount += records.getRecordCount();
-    attempt.stagedBytes += records.getSizeBytes();
+    attempt.recordCount += recordCount;
+    attempt.stagedBytes += sizeBytes;
     attempt.lastWriteMs = shard.getTimeMs();
     transitions.recordWrite(stream);
-    effects.onRecordsStaged(stream, attempt, sequence, records);
     return true;
   }
 

@@ -3,7 +3,6 @@ package io.epochstream.core;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 
 /**
@@ -75,13 +74,20 @@ public final class StreamStateMachine {
   }
 
   /**
-   * Stages {@code records} in an attempt that {@code stream} returned earlier, without a lookup by
-   * name. Returns false, and changes no stream, unless {@link #execute} would stage all of them.
+   * Stages {@code recordCount} records of {@code sizeBytes} in an attempt that {@code stream}
+   * returned earlier, without a lookup by name. Returns false, and changes no stream, unless {@link
+   * #execute} would stage all of them. The caller has the records, so {@link
+   * StreamEffects#onRecordsStaged} is not called.
    */
   public boolean tryAppend(
-      StreamState stream, Attempt attempt, long sequence, RecordBatch records, long nowMs) {
+      StreamState stream,
+      Attempt attempt,
+      long sequence,
+      int recordCount,
+      int sizeBytes,
+      long nowMs) {
     shard.advanceTime(nowMs);
-    return attemptWrites.tryStageRecords(stream, attempt, sequence, records);
+    return attemptWrites.tryStageRecords(stream, attempt, sequence, recordCount, sizeBytes);
   }
 
   /**

@@ -13,9 +13,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable sequence of records, packed into a range of one array with a varint length before
- * each. The same bytes travel through the wire, the log and the chunks without an object per
- * record.
+ * An immutable sequence of records, packed into a range of one array with a minimal varint length
+ * before each. The bytes travel through the wire and the server without an object per record.
  */
 public final class RecordBatch {
   public static final RecordBatch EMPTY = new RecordBatch(new byte[0], 0);
@@ -194,6 +193,7 @@ public final class RecordBatch {
 
     /** Returns the length of the skipped record. */
     int skipRecord() {
+      int start = position;
       long length = 0;
       byte next = -1;
       for (int shift = 0; next < 0 && shift < Integer.SIZE && position < end; shift += 7) {
@@ -202,6 +202,10 @@ public final class RecordBatch {
       }
       if (next < 0 || length > end - position) {
         throw new MalformedDataException("a record overruns its batch, which ends at byte " + end);
+      }
+      if (next == 0 && position - start > 1) {
+        throw new MalformedDataException(
+            "the record length at byte " + start + " is an overlong varint");
       }
       position += (int) length;
       return (int) length;

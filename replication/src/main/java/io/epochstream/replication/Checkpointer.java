@@ -1,7 +1,6 @@
 package io.epochstream.replication;
 
 import com.google.common.math.LongMath;
-
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -55,8 +54,9 @@ final class Checkpointer {
       return;
     }
     boolean membershipChanged = replicas.values().stream().anyMatch(Checkpointer::hasNewMembership);
-    if (membershipChanged || wal.getPinningGroups(limitBytes).stream()
-                .anyMatch(groupId -> needsCheckpoint(groupId, limitBytes))) {
+    if (membershipChanged
+        || wal.getPinningGroups(limitBytes).stream()
+            .anyMatch(groupId -> needsCheckpoint(groupId, limitBytes))) {
       running = true;
       lastStartNanos = loop.nanoTime();
       writeCheckpoint(/* reusesWrites= */ !membershipChanged, () -> running = false);
@@ -71,14 +71,15 @@ final class Checkpointer {
   private void writeCheckpoint(boolean reusesWrites, Runnable callback) {
     List<Integer> groupIds = new ArrayList<>();
     List<Runnable> markerUpdates = new ArrayList<>();
-    replicas.forEach((groupId, replica) -> {
-      StateMachineDriver driver = replica.getDriver();
-      if (reusesWrites && driver.hasState() && driver.hasRecentWrite()) {
-        markerUpdates.add(driver.reuseRecentWrite());
-      } else {
-        groupIds.add(groupId);
-      }
-    });
+    replicas.forEach(
+        (groupId, replica) -> {
+          StateMachineDriver driver = replica.getDriver();
+          if (reusesWrites && driver.hasState() && driver.hasRecentWrite()) {
+            markerUpdates.add(driver.reuseRecentWrite());
+          } else {
+            groupIds.add(groupId);
+          }
+        });
     writeNextGroup(groupIds.iterator(), markerUpdates, callback);
   }
 
@@ -124,9 +125,13 @@ final class Checkpointer {
       return false;
     }
     StateMachineDriver driver = replica.getDriver();
-    long groupLimitBytes = driver.hasRecentWrite() ? LongMath.saturatedMultiply(REUSED_WRITE_LIMIT_FACTOR, limitBytes) : limitBytes;
-    return Math.min(driver.getCheckpointableIndex(), wal.getLastPinningIndex(groupId, groupLimitBytes))
-            > replica.getLog().getMarkerIndex();
+    long groupLimitBytes =
+        driver.hasRecentWrite()
+            ? LongMath.saturatedMultiply(REUSED_WRITE_LIMIT_FACTOR, limitBytes)
+            : limitBytes;
+    return Math.min(
+            driver.getCheckpointableIndex(), wal.getLastPinningIndex(groupId, groupLimitBytes))
+        > replica.getLog().getMarkerIndex();
   }
 
   private void releaseEntries() {

@@ -105,6 +105,7 @@ public final class ServerOptions {
     return new NodeSettings(
         ReplicaSettings.DEFAULT
             .withMemoryBudgetBytes(streamMemoryBytes)
+            .withRecordPacking(compression)
             .withShardSettings(streams.createShardSettings()),
         defaults.withLogLimits(
             checkpointBytes,

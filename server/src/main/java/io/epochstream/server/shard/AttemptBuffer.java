@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.server.shard.store.BufferedRecords;
+import io.epochstream.server.shard.store.PackedRecords;
 import io.epochstream.server.shard.store.RecordRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits ActiveAttempt {
   /** A run ends at this size, so that a read of a large attempt gathers only what it needs. */
-  private static final int RUN_BYTES = 64 << 10;
+  static final int RUN_BYTES = 64 << 10;
 
   /** The table of the write batch that will capture this buffer, or null. */
   private @Nullable FragmentTable fragments;
@@ -31,6 +32,9 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   private long runBytes;
   private long firstSequence;
+
+  /** The size of all records that were ever added, as a reader gets them. */
+  private long unpackedBytes;
 
   /** The number of leading runs that a write batch has captured, and their end sequence. */
   private int capturedCount;
@@ -70,16 +74,17 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   /**
    * Records that fill most of a large log entry stay there, because a copy would delay the loop.
    */
-  void addRecords(RecordBatch records) {
-    if (records.getSizeBytes() >= Math.max(RUN_BYTES, records.getArray().length / 4 * 3)) {
+  void addRecords(PackedRecords records) {
+    unpackedBytes += records.unpackedBytes();
+    if (records.sizeBytes() >= Math.max(RUN_BYTES, records.array().length / 4 * 3)) {
       closeRun();
-      addRun(RecordRun.of(records));
-      requireNonNull(fragments).addExternalBytes(records.getArray().length);
+      addRun(RecordRun.of(records.unpack()));
+      requireNonNull(fragments).addExternalBytes(records.array().length);
       return;
     }
     lastFragment = requireNonNull(fragments).addFragment(records, lastFragment);
-    openRunBytes += records.getSizeBytes();
-    openRunRecordCount += records.getRecordCount();
+    openRunBytes += records.sizeBytes();
+    openRunRecordCount += records.recordCount();
     if (openRunBytes >= RUN_BYTES) {
       closeRun();
     }
@@ -114,7 +119,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   /** Returns whether the buffer holds the whole attempt, and is small enough for a notification. */
   boolean fitsNotification() {
-    return firstSequence == 0 && getSizeBytes() <= Subscriptions.MAX_NOTIFICATION_BYTES;
+    return firstSequence == 0 && unpackedBytes <= Subscriptions.MAX_NOTIFICATION_BYTES;
   }
 
   BufferedRecords copyRecords() {
@@ -141,9 +146,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   /** Drops the captured records, which must be readable from the store. */
   void releaseCapturedRecords() {
-    for (int i = 0; i < capturedCount; i++) {
-      runBytes -= runs.get(i).getSizeBytes();
-    }
+    runBytes -= sumCapturedBytes();
     runs = ImmutableList.copyOf(runs.subList(capturedCount, runs.size()));
     capturedCount = 0;
     firstSequence = capturedEndSequence;
@@ -152,6 +155,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   /** Copies the captured records out of their table, and returns their size. */
   long retainCapturedRecords() {
     RecordBatch captured = gatherRuns(runs.subList(0, capturedCount));
+    runBytes += captured.getSizeBytes() - sumCapturedBytes();
     runs =
         ImmutableList.<RecordRun>builder()
             .add(RecordRun.of(captured))
@@ -159,6 +163,14 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
             .build();
     capturedCount = 1;
     return captured.getSizeBytes();
+  }
+
+  private long sumCapturedBytes() {
+    long bytes = 0;
+    for (int i = 0; i < capturedCount; i++) {
+      bytes += runs.get(i).getSizeBytes();
+    }
+    return bytes;
   }
 
   private void closeRun() {

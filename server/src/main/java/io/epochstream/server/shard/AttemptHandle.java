@@ -59,7 +59,13 @@ public final class AttemptHandle {
   boolean tryAppend(StreamStateMachine machine, Command.Append append, long nowMs) {
     return nowMs < deadlineMs
         && (!requiresJson || RecordValidator.validateJson(append.records()) == null)
-        && machine.tryAppend(getView(), getAttempt(), append.sequence(), append.records(), nowMs);
+        && machine.tryAppend(
+            getView(),
+            getAttempt(),
+            append.sequence(),
+            append.records().getRecordCount(),
+            append.records().getSizeBytes(),
+            nowMs);
   }
 
   Attempt getAttempt() {

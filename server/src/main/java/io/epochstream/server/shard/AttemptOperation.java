@@ -1,15 +1,14 @@
 package io.epochstream.server.shard;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.epochstream.protocol.Fields.readLength;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.Fields;
-import io.epochstream.protocol.RecordBatch;
+import io.epochstream.server.shard.store.PackedRecords;
+import io.epochstream.server.shard.store.PrefixCodec;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +31,17 @@ final class AttemptOperation extends Operation {
   final long sequence;
 
   /** Empty except in an append. Once the entry is encoded, a view of the entry's array. */
-  RecordBatch records;
+  PackedRecords records;
 
-  /** The position of the records in the entry, on the leader that encoded it. */
+  // The range of the records in the entry, on the leader that encoded it.
   private int recordsOffset;
+  private int packedBytes;
 
   /** The applier's search for the attempt's stream, if the attempt was not in memory. */
   @Nullable StreamSearch search;
 
   private AttemptOperation(
-      int tag, int streamHash, long attemptNumber, long sequence, RecordBatch records) {
+      int tag, int streamHash, long attemptNumber, long sequence, PackedRecords records) {
     this.tag = tag;
     this.streamHash = streamHash;
     this.attemptNumber = attemptNumber;
@@ -58,11 +58,12 @@ final class AttemptOperation extends Operation {
   static @Nullable AttemptOperation of(
       Command command, long streamHash, long attemptNumber, long sequence) {
     int tag;
-    RecordBatch records = RecordBatch.EMPTY;
+    PackedRecords records = PackedRecords.EMPTY;
     if (command instanceof Command.Append append) {
       tag = APPEND_TAG;
       int storedCount = (int) (sequence - append.sequence());
-      records = append.records().slice(storedCount, append.records().getRecordCount());
+      records =
+          PackedRecords.of(append.records().slice(storedCount, append.records().getRecordCount()));
     } else if (command instanceof Command.Prepare prepare) {
       tag = prepare.close() ? PREPARE_AND_CLOSE_TAG : PREPARE_TAG;
     } else if (command instanceof Command.Commit) {
@@ -79,38 +80,70 @@ final class AttemptOperation extends Operation {
     int streamHash = input.readInt();
     long attemptNumber = readVarLong(input);
     long sequence = readVarLong(input);
-    RecordBatch records = RecordBatch.EMPTY;
+    PackedRecords records = PackedRecords.EMPTY;
     if (tag == APPEND_TAG) {
       int recordCount = readVarInt(input);
-      int sizeBytes = readLength(input);
-      records = RecordBatch.wrap(input.array(), input.readerIndex(), sizeBytes, recordCount);
+      int unpackedBytes = readVarInt(input);
+      int sizeBytes =
+          unpackedBytes - (isPackable(recordCount, unpackedBytes) ? input.readUnsignedShort() : 0);
+      records =
+          new PackedRecords(
+              input.array(), input.readerIndex(), sizeBytes, recordCount, unpackedBytes);
       input.skipBytes(sizeBytes);
     }
     return new AttemptOperation(tag, streamHash, attemptNumber, sequence, records);
   }
 
   @Override
-  void writeTo(ByteBuf output) {
+  void writeTo(ByteBuf output, boolean packsRecords) {
     output.writeByte(tag).writeInt(streamHash);
     writeVarLong(output, attemptNumber);
     writeVarLong(output, sequence);
     if (isAppend()) {
-      writeVarLong(output, records.getRecordCount());
-      int sizeBytes = records.getSizeBytes();
-      if (sizeBytes > Proposer.MAX_BUFFER_BYTES) {
-        // The exact size, so that the proposer can take the array as the entry.
-        output.capacity(output.writerIndex() + Fields.getVarLongSize(sizeBytes) + sizeBytes);
-      }
-      records.writeTo(output);
-      recordsOffset = output.writerIndex() - records.getSizeBytes();
+      writeRecords(output, packsRecords);
     }
+  }
+
+  /**
+   * Writes the count, the unpacked size, the bytes saved if the append is packable, and the
+   * records.
+   */
+  private void writeRecords(ByteBuf output, boolean packsRecords) {
+    int sizeBytes = records.unpackedBytes();
+    writeVarLong(output, records.recordCount());
+    writeVarLong(output, sizeBytes);
+    boolean packable = isPackable(records.recordCount(), sizeBytes);
+    if (packable) {
+      output.writeShort(0);
+    }
+    recordsOffset = output.writerIndex();
+    if (sizeBytes > Proposer.MAX_BUFFER_BYTES) {
+      // The exact size, so that the proposer can take the array as the entry.
+      output.capacity(recordsOffset + sizeBytes);
+    }
+    if (packable && packsRecords) {
+      packedBytes =
+          PrefixCodec.packRecords(
+              records.unpack(), output.ensureWritable(sizeBytes).array(), recordsOffset);
+      output.setShort(recordsOffset - Short.BYTES, sizeBytes - packedBytes);
+      output.writerIndex(recordsOffset + packedBytes);
+    } else {
+      packedBytes = sizeBytes;
+      output.writeBytes(records.array(), records.arrayOffset(), sizeBytes);
+    }
+  }
+
+  /** A larger append stays in its entry, where reads use it without a copy. */
+  private static boolean isPackable(int recordCount, int unpackedBytes) {
+    return recordCount > 1 && unpackedBytes < AttemptBuffer.RUN_BYTES;
   }
 
   /** Replaces the request's records with their copy in the entry that {@link #writeTo} wrote. */
   void moveRecordsTo(byte[] entry) {
     if (isAppend()) {
       records =
-          RecordBatch.wrap(entry, recordsOffset, records.getSizeBytes(), records.getRecordCount());
+          new PackedRecords(
+              entry, recordsOffset, packedBytes, records.recordCount(), records.unpackedBytes());
     }
   }
 
@@ -125,7 +158,7 @@ final class AttemptOperation extends Operation {
 
   Command toCommand(AttemptId id) {
     return switch (tag) {
-      case APPEND_TAG -> new Command.Append(id, sequence, records);
+      case APPEND_TAG -> new Command.Append(id, sequence, records.unpack());
       case COMMIT_TAG -> new Command.Commit(id);
       default -> new Command.Prepare(id, sequence, tag == PREPARE_AND_CLOSE_TAG);
     };

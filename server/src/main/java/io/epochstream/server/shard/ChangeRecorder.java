@@ -17,6 +17,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.server.shard.Subscriptions.Subscription;
 import io.epochstream.server.shard.store.CommitRow;
 import io.epochstream.server.shard.store.Garbage;
+import io.epochstream.server.shard.store.PackedRecords;
 import io.epochstream.server.shard.store.StreamId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,12 @@ final class ChangeRecorder implements StreamEffects {
     Attempt attempt = active.getAttempt();
     checkState(
         machine.tryAppend(
-            active.streamState, attempt, append.sequence, append.records, shard.getTimeMs()),
+            active.streamState,
+            attempt,
+            append.sequence,
+            append.records.recordCount(),
+            append.records.unpackedBytes(),
+            shard.getTimeMs()),
         "attempt %s differs from the leader's: it refused the logged sequence %s",
         append.attemptNumber,
         append.sequence);
@@ -87,7 +93,7 @@ final class ChangeRecorder implements StreamEffects {
               attempt.getProducer(),
               attempt.getEpoch(),
               append.sequence,
-              append.records.compact()));
+              append.records.unpack().compact()));
       subscriptions.deliverChanges();
     }
   }
@@ -173,7 +179,7 @@ final class ChangeRecorder implements StreamEffects {
       StreamState state, long attemptNumber, long offset, RecordBatch records) {
     AttemptBuffer buffer = new AttemptBuffer(attemptNumber, 0);
     buffer.attachTo(writer.getFragments());
-    buffer.addRecords(records);
+    buffer.addRecords(PackedRecords.of(records));
     recordCommit(
         new CommitRow(offset, records.getRecordCount(), attemptNumber, "", new Epoch(0, 0, 0)),
         buffer,

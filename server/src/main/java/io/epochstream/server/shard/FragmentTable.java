@@ -3,7 +3,7 @@ package io.epochstream.server.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstream.server.shard.SlabPool.SLAB_BYTES;
 
-import io.epochstream.protocol.RecordBatch;
+import io.epochstream.server.shard.store.PackedRecords;
 import io.epochstream.server.shard.store.ScatteredBytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -49,8 +49,8 @@ final class FragmentTable {
   }
 
   /** Returns the new fragment, which follows {@code previous} or {@link #NO_FRAGMENT}. */
-  int addFragment(RecordBatch records, int previous) {
-    return addBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes(), previous);
+  int addFragment(PackedRecords records, int previous) {
+    return addBytes(records.array(), records.arrayOffset(), records.sizeBytes(), previous);
   }
 
   /** Like {@link #addFragment}, for the bytes that {@code encoder} writes. */

@@ -18,7 +18,8 @@ abstract sealed class Operation permits StreamOperation, AttemptOperation {
   /** The command's result, once it is applied. */
   @Nullable Response response;
 
-  abstract void writeTo(ByteBuf output);
+  /** Appends the encoding to {@code output}, an unpooled heap buffer. */
+  abstract void writeTo(ByteBuf output, boolean packsRecords);
 
   /** Returns whether the operation stages records of an attempt. */
   boolean isAppend() {

@@ -85,7 +85,7 @@ final class Proposer {
       queueFlush();
     }
     openEntry.operations().add(operation);
-    operation.writeTo(openBuffer);
+    operation.writeTo(openBuffer, state.context.settings.packsRecords());
     if (openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
       sealOpenEntry();
     }

@@ -13,15 +13,17 @@ import io.epochstream.core.ShardSettings;
  * @param writeBatchBytes the unwritten size at which a shard writes to the store
  * @param writeIntervalMs the longest time that an applied change stays unwritten
  * @param minFreeDiskBytes the free disk space below which new records are refused
+ * @param packsRecords whether this node, as a leader, omits the prefixes that records share
  */
 public record ReplicaSettings(
     ShardSettings shardSettings,
     long memoryBudgetBytes,
     long writeBatchBytes,
     long writeIntervalMs,
-    long minFreeDiskBytes) {
+    long minFreeDiskBytes,
+    boolean packsRecords) {
   public static final ReplicaSettings DEFAULT =
-      new ReplicaSettings(ShardSettings.DEFAULT, 256L << 20, 128L << 20, 5_000, 1L << 30);
+      new ReplicaSettings(ShardSettings.DEFAULT, 256L << 20, 128L << 20, 5_000, 1L << 30, true);
 
   public ReplicaSettings {
     checkArgument(memoryBudgetBytes > 0, "memoryBudgetBytes %s is not positive", memoryBudgetBytes);
@@ -32,16 +34,31 @@ public record ReplicaSettings(
 
   public ReplicaSettings withShardSettings(ShardSettings settings) {
     return new ReplicaSettings(
-        settings, memoryBudgetBytes, writeBatchBytes, writeIntervalMs, minFreeDiskBytes);
+        settings,
+        memoryBudgetBytes,
+        writeBatchBytes,
+        writeIntervalMs,
+        minFreeDiskBytes,
+        packsRecords);
   }
 
   public ReplicaSettings withMemoryBudgetBytes(long bytes) {
     return new ReplicaSettings(
-        shardSettings, bytes, writeBatchBytes, writeIntervalMs, minFreeDiskBytes);
+        shardSettings, bytes, writeBatchBytes, writeIntervalMs, minFreeDiskBytes, packsRecords);
   }
 
   public ReplicaSettings withWriteThresholds(long batchBytes, long intervalMs) {
     return new ReplicaSettings(
-        shardSettings, memoryBudgetBytes, batchBytes, intervalMs, minFreeDiskBytes);
+        shardSettings, memoryBudgetBytes, batchBytes, intervalMs, minFreeDiskBytes, packsRecords);
+  }
+
+  public ReplicaSettings withRecordPacking(boolean enabled) {
+    return new ReplicaSettings(
+        shardSettings,
+        memoryBudgetBytes,
+        writeBatchBytes,
+        writeIntervalMs,
+        minFreeDiskBytes,
+        enabled);
   }
 }

@@ -132,8 +132,9 @@ public final class ShardContext {
 
   /**
    * A batch costs about the same for each of its streams, however much they changed, so batches
-   * should be large. Shards that fill at equal rates and write in turn reach twice the average size.
-   * Under memory pressure the largest shards write first, and then all those above the average.
+   * should be large. Shards that fill at equal rates and write in turn reach twice the average
+   * size. Under memory pressure the largest shards write first, and then all those above the
+   * average.
    */
   boolean isWriteDue(long unwrittenBytes) {
     long nodeBytes = unwrittenMemory.getBytes();
@@ -143,7 +144,9 @@ public final class ShardContext {
         || (nodeBytes > settings.memoryBudgetBytes() / 3 && scaledBytes >= nodeBytes);
   }
 
-  /** Returns whether a batch took at least one shard's share of the memory for unwritten changes. */
+  /**
+   * Returns whether a batch took at least one shard's share of the memory for unwritten changes.
+   */
   boolean isLargeBatch(long batchBytes) {
     return batchBytes >= settings.writeBatchBytes()
         || batchBytes * replicas.size() >= settings.memoryBudgetBytes() / 4;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the settings that take effect with this entry, or null if they are unchanged
  */
 record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation> operations) {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   void writeHeader(ByteBuf output) {
     output.writeByte(VERSION);

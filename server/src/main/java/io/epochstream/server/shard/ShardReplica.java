@@ -268,7 +268,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     return state.writer.getFilledBatchIndex();
   }
 
-  @Override public void openSnapshot(Consumer<SnapshotReader> callback) {
+  @Override
+  public void openSnapshot(Consumer<SnapshotReader> callback) {
     ShardRoute route = getRoute();
     writeCheckpoint(
         index ->

@@ -118,7 +118,9 @@ final class StoreWriter {
     return appliedIndex;
   }
 
-  /** Returns the stored index while batches fill up and another write will follow, and otherwise 0. */
+  /**
+   * Returns the stored index while batches fill up and another write will follow, and otherwise 0.
+   */
   long getFilledBatchIndex() {
     return openBatch.streams.isEmpty() ? 0 : filledBatchIndex;
   }
@@ -250,7 +252,8 @@ final class StoreWriter {
       return;
     }
     batch.filled = context.isLargeBatch(openMemory.getBytes());
-openBatch = createBatch(); sealedBatch = batch;
+    openBatch = createBatch();
+    sealedBatch = batch;
     sealedMemory.addBytes(openMemory.getBytes());
     openMemory.releaseAll();
     if (appliedIndex > sealedIndex) {
@@ -292,8 +295,8 @@ openBatch = createBatch(); sealedBatch = batch;
 
   private void finishBatch(Batch batch) {
     sealedBatch = null;
-filledBatchIndex = batch.filled ? sealedIndex : 0;
-batch.fragments.removePin();
+    filledBatchIndex = batch.filled ? sealedIndex : 0;
+    batch.fragments.removePin();
     sealedMemory.releaseAll();
     earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);
     if (batch.hasGarbage) {

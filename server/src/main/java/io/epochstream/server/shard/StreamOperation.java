@@ -38,7 +38,7 @@ final class StreamOperation extends Operation {
   }
 
   @Override
-  void writeTo(ByteBuf output) {
+  void writeTo(ByteBuf output, boolean packsRecords) {
     if (command != null) {
       RequestCodec.writeCommand(output.writeByte(COMMAND_TAG), command);
     } else {

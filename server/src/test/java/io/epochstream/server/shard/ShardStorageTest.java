@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardStorageTest {
   private static final int BUDGET_BYTES = 8 << 20;
@@ -46,6 +48,47 @@ class ShardStorageTest {
         .as("shard, stream and commit")
         .isEqualTo(3);
     assertThat(shard.readStream("chat", 100)).containsExactly(records);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sharedPrefixesReachNeitherLogNorStoreIfRecordsArePacked(boolean packsRecords) {
+    TestShard target = new TestShard(2, ReplicaSettings.DEFAULT.withRecordPacking(packsRecords), 1);
+    String[] records = new String[100];
+    Arrays.setAll(records, index -> "p".repeat(50) + (char) ('a' + index % 2) + "s".repeat(49));
+    target.execute(attempt.open(), attempt.append(0, Arrays.copyOf(records, 50)));
+    target.writeCheckpoints();
+    target.execute(attempt.append(50, Arrays.copyOfRange(records, 50, 100)));
+    target.execute(attempt.prepare(100), attempt.commit());
+    assertThat(target.readStream("chat", 700)).containsExactly(records);
+
+    target.writeCheckpoints();
+    target.electLeader(1);
+    assertThat(target.readStream("chat", 700)).containsExactly(records);
+    int minBytes = packsRecords ? 5_000 : 10_000;
+    assertThat(target.log.stream().mapToInt(entry -> entry.length).sum())
+        .isBetween(minBytes, minBytes + 700);
+    assertThat(getChunkBytes(target)).isBetween(minBytes, minBytes + 700);
+  }
+
+  @Test
+  void filledBatchServesAsCheckpointOnlyWhileAnotherWriteWillFollow() {
+    TestShard target =
+        new TestShard(1, ReplicaSettings.DEFAULT.withWriteThresholds(10_000, 5_000), 1);
+    TestReplica node = target.getLeader();
+    target.execute(attempt.open(), attempt.append(0, "x".repeat(10_000)));
+    target.runUntilIdle();
+    int filledIndex = target.log.size();
+    assertThat(node.replica.getRecentlyWrittenIndex()).as("without a later change").isZero();
+
+    target.execute(attempt.append(1, "small"));
+    assertThat(node.replica.getRecentlyWrittenIndex())
+        .isEqualTo(filledIndex)
+        .isEqualTo(ShardRow.recover(node.store, TestShard.FULL_ROUTE).appliedIndex());
+
+    target.runFor(6_000);
+    target.execute(attempt.append(2, "small"));
+    assertThat(node.replica.getRecentlyWrittenIndex()).as("after a small batch").isZero();
   }
 
   @Test
@@ -76,11 +119,11 @@ class ShardStorageTest {
           node.loop.writesStalled = true;
         });
     shard.runUntilIdle();
-    assertThat(getChunkBytes()).isGreaterThan(1_000_000);
+    assertThat(getChunkBytes(shard)).isGreaterThan(1_000_000);
 
     shard.crashNode(0);
     shard.runUntilIdle();
-    assertThat(getChunkBytes()).isZero();
+    assertThat(getChunkBytes(shard)).isZero();
   }
 
   @Test
@@ -93,7 +136,7 @@ class ShardStorageTest {
     shard.execute(new Command.Trim("chat", 0, 590));
     shard.writeCheckpoints();
 
-    assertThat(getChunkBytes()).isBetween(100_000, 180_000);
+    assertThat(getChunkBytes(shard)).isBetween(100_000, 180_000);
     assertThat(shard.getLeader().dumpRows(Table.STATE)).as("shard and stream").hasSize(2);
     assertThat(shard.readStream("chat", 25_000))
         .containsExactly(Arrays.copyOfRange(records, 90, 100));
@@ -154,7 +197,7 @@ class ShardStorageTest {
 
     shard.execute(new Command.Delete("chat", 0));
     shard.writeCheckpoints();
-    assertThat(getChunkBytes()).isZero();
+    assertThat(getChunkBytes(shard)).isZero();
     assertThat(shard.getLeader().dumpRows(Table.STATE))
         .as("shard, tombstone and deadline")
         .hasSize(3);
@@ -321,7 +364,7 @@ class ShardStorageTest {
     shard.crashNode(0);
     assertThat(ShardRow.recover(node.store, TestShard.FULL_ROUTE).appliedIndex())
         .isEqualTo(checkpointIndex);
-    assertThat(getChunkBytes()).isZero();
+    assertThat(getChunkBytes(shard)).isZero();
     assertThat(shard.call(attempts.get(999).readStaged(0)))
         .isEqualTo(new Response.StagedRecords(RecordBatch.ofStrings("a")));
   }
@@ -351,7 +394,7 @@ class ShardStorageTest {
     shard.execute(child.open(shard.nowMs, 0));
   }
 
-  private int getChunkBytes() {
+  private static int getChunkBytes(TestShard shard) {
     return shard.getLeader().dumpRows(Table.CHUNKS).stream().mapToInt(String::length).sum();
   }
 

@@ -71,6 +71,8 @@ record SimulationSettings(
     ReplicaSettings replica =
         ReplicaSettings.DEFAULT
             .withShardSettings(shard)
+            // Without packing, the search for fenced payloads sees every record of an append.
+            .withRecordPacking(checkpointBytes % 2 == 0)
             .withMemoryBudgetBytes(scheduler.drawLogUniform(4 << 10, 4 << 20))
             .withWriteThresholds(
                 scheduler.drawLogUniform(256, 256 << 10), scheduler.drawLogUniform(20, 5_000));

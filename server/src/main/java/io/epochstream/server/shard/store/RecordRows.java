@@ -18,9 +18,10 @@ import java.util.function.Consumer;
  * records:    recordCount sizeBytes bytes
  * </pre>
  *
- * <p>A commit row holds consecutive commits of one stream, each with the last records of its
- * attempt. Only the records before those are in chunks: the ones that an earlier batch stored, and
- * most of a large attempt. A short attempt therefore needs no row of its own.
+ * <p>The bytes are in the format of {@link PrefixCodec}. A commit row holds consecutive commits of
+ * one stream, each with the last records of its attempt. Only the records before those are in
+ * chunks: the ones that an earlier batch stored, and most of a large attempt. A short attempt
+ * therefore needs no row of its own.
  */
 public final class RecordRows {
   /** A row ends once it reaches this size. */
@@ -28,12 +29,13 @@ public final class RecordRows {
 
   private RecordRows() {}
 
-  /** Returns a view of the array that {@code input} wraps. */
+  /** The result may be a view of the array that {@code input} wraps. */
   static RecordBatch readRecords(ByteBuf input) {
     int recordCount = Fields.readVarInt(input);
     int sizeBytes = Fields.readLength(input);
     input.skipBytes(sizeBytes);
-    return RecordBatch.wrap(input.array(), input.readerIndex() - sizeBytes, sizeBytes, recordCount);
+    return PrefixCodec.unpackRecords(
+        input.array(), input.readerIndex() - sizeBytes, sizeBytes, recordCount);
   }
 
   /** Writes the part of a commit row that precedes the bytes of {@code commit}'s last records. */

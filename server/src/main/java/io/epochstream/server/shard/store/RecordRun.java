@@ -2,7 +2,7 @@ package io.epochstream.server.shard.store;
 
 import io.epochstream.protocol.RecordBatch;
 
-/** Consecutive records of one attempt, in the encoding of a {@link RecordBatch}. */
+/** Consecutive records of one attempt, in the format of {@link PrefixCodec}. */
 public record RecordRun(ScatteredBytes bytes, int recordCount) {
   private record ContiguousBytes(RecordBatch records) implements ScatteredBytes {
     @Override
@@ -27,7 +27,7 @@ public record RecordRun(ScatteredBytes bytes, int recordCount) {
     }
     byte[] array = new byte[getSizeBytes()];
     bytes.copyTo(array, 0);
-    return RecordBatch.wrap(array, 0, array.length, recordCount);
+    return PrefixCodec.unpackRecords(array, 0, array.length, recordCount);
   }
 
   public int getSizeBytes() {

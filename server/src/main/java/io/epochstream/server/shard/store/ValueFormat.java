@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** The version byte that starts each value and snapshot page that this package defines. */
 final class ValueFormat {
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
 
   private ValueFormat() {}
 
