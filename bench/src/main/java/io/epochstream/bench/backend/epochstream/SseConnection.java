@@ -7,6 +7,7 @@ import io.epochstream.bench.backend.DeliveryListener;
 import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.bench.backend.ReaderTransport.Subscription;
 import io.epochstream.bench.measure.Timeline;
+import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -30,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 /** One server-sent events response, with the timeouts that detect a silent server. */
 final class SseConnection extends ChannelInboundHandlerAdapter
     implements ReaderTransport.ReaderConnection, BodyLineDecoder.LineHandler {
+  /**
+   * Keeps thousands of timeouts out of the loop's timer heap, which every lingering append
+   * traverses.
+   */
+  static final long TIMER_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_TIMEOUT_DOUBLINGS = 3;
   private static final double SILENT_KEEP_ALIVE_INTERVALS = 1.4;
@@ -44,7 +51,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
 
   /** What the connections of one event loop share. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Shared(Bootstrap bootstrap, CoarseTimer timer, byte[] buffer, EventCache events) {}
+  record Shared(Bootstrap bootstrap, CoarseTimers timers, byte[] buffer, EventCache events) {}
 
   private final Shared shared;
   private final String stream;
@@ -85,7 +92,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
     }
     channel.pipeline().addLast(new HttpResponseDecoder(), this);
     lastReadNanos = System.nanoTime();
-    shared.timer().scheduleAt(lastReadNanos + RESPONSE_TIMEOUT_NANOS, this::checkSilence);
+    scheduleSilenceCheck(RESPONSE_TIMEOUT_NANOS);
   }
 
   void sendRequest(InetSocketAddress address, TransportSecurity security, HttpRequest request) {
@@ -143,10 +150,15 @@ final class SseConnection extends ChannelInboundHandlerAdapter
     }
     long timeoutNanos = bodyDecoder != null ? silenceTimeoutNanos : responseTimeoutNanos;
     if (System.nanoTime() - lastReadNanos < timeoutNanos) {
-      shared.timer().scheduleAt(lastReadNanos + timeoutNanos, this::checkSilence);
+      scheduleSilenceCheck(timeoutNanos);
     } else {
       reportDisconnect();
     }
+  }
+
+  private void scheduleSilenceCheck(long timeoutNanos) {
+    // A coarse timer runs up to one slot early.
+    shared.timers().scheduleAt(lastReadNanos + timeoutNanos + TIMER_SLOT_NANOS, this::checkSilence);
   }
 
   private void handleStatus(HttpResponse response) {

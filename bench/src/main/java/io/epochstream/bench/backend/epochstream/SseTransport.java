@@ -3,6 +3,7 @@ package io.epochstream.bench.backend.epochstream;
 import com.google.common.net.UrlEscapers;
 import io.epochstream.bench.backend.DeliveryListener;
 import io.epochstream.bench.backend.ReaderTransport;
+import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyTransport;
 import io.epochstream.runtime.netty.TransportSecurity;
@@ -44,7 +45,7 @@ final class SseTransport implements ReaderTransport {
             new Bootstrap()
                 .group(loop.getDelegate())
                 .channel(NettyTransport.getSocketChannelClass()),
-            new CoarseTimer(loop),
+            new CoarseTimers(loop, SseConnection.TIMER_SLOT_NANOS),
             new byte[BUFFER_BYTES],
             new EventCache());
   }
