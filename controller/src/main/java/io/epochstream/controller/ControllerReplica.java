@@ -133,32 +133,8 @@ public final class ControllerReplica implements ReplicatedStateMachine {
 
   @Override
   public void openSnapshot(Consumer<SnapshotReader> callback) {
-    long index = appliedIndex;
-    Iterator<List<MetadataRecord>> pages =
-        Iterables.partition(state.listRecords(), RECORDS_PER_PAGE).iterator();
-    context
-        .loop()
-        .execute(
-            () ->
-                callback.accept(
-                    new SnapshotReader() {
-                      @Override
-                      public long getIndex() {
-                        return index;
-                      }
-
-                      @Override
-                      public void readPage(Consumer<byte[]> pageCallback) {
-                        byte[] page =
-                            pages.hasNext()
-                                ? MetadataCodec.encodeRecords(pages.next())
-                                : new byte[0];
-                        context.loop().execute(() -> pageCallback.accept(page));
-                      }
-
-                      @Override
-                      public void close() {}
-                    }));
+    SnapshotReader reader = new RecordPages();
+    context.loop().execute(() -> callback.accept(reader));
   }
 
   @Override
@@ -209,5 +185,26 @@ public final class ControllerReplica implements ReplicatedStateMachine {
 
   private static Mutation toMutation(Row row) {
     return new Mutation.Put(Table.STATE, ROW_KEY, MetadataCodec.encodeValue(row));
+  }
+
+  /** A copy of the state at the time of its creation. */
+  private final class RecordPages implements SnapshotReader {
+    private final long index = appliedIndex;
+    private final Iterator<List<MetadataRecord>> pages =
+        Iterables.partition(state.listRecords(), RECORDS_PER_PAGE).iterator();
+
+    @Override
+    public long getIndex() {
+      return index;
+    }
+
+    @Override
+    public void readPage(Consumer<byte[]> callback) {
+      byte[] page = pages.hasNext() ? MetadataCodec.encodeRecords(pages.next()) : new byte[0];
+      context.loop().execute(() -> callback.accept(page));
+    }
+
+    @Override
+    public void close() {}
   }
 }

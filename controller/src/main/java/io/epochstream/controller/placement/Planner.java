@@ -53,7 +53,7 @@ public final class Planner {
   private boolean mapChanged = true;
   private boolean nodesChanged = true;
   private boolean mayHaveSplits;
-  private boolean brakeEngaged;
+  private boolean massOutage;
   private boolean converged;
 
   /** Takes over the placement of {@code loader}, which must have finished. */
@@ -150,7 +150,7 @@ public final class Planner {
   }
 
   public void requestSplit(int shardId, long endHash, SplitCause cause) {
-    if (!brakeEngaged) {
+    if (!massOutage) {
       splitter.requestSplit(shardId, endHash, cause);
     }
   }
@@ -166,7 +166,7 @@ public final class Planner {
     nowNanos = timeNanos;
     if (nodesChanged) {
       nodesChanged = false;
-      brakeEngaged = (brakeEngaged || !downSinceNanos.isEmpty()) && MassOutage.isInProgress(map);
+      massOutage = (massOutage || !downSinceNanos.isEmpty()) && MassOutage.isInProgress(map);
     }
     if (mapChanged) {
       mapChanged = false;
@@ -224,7 +224,7 @@ public final class Planner {
     if (repairer.runStep()) {
       return true;
     }
-    if (brakeEngaged) {
+    if (massOutage) {
       return false;
     }
     if (replicaBalancer.runStep() || leaderBalancer.runStep()) {
@@ -263,7 +263,7 @@ public final class Planner {
   }
 
   private void expireNodes() {
-    while (!brakeEngaged && !downSinceNanos.isEmpty()) {
+    while (!massOutage && !downSinceNanos.isEmpty()) {
       Map.Entry<PlacedNode, Long> oldest = downSinceNanos.entrySet().iterator().next();
       if (nowNanos - oldest.getValue() < settings.repairDelay().toNanos()) {
         return;

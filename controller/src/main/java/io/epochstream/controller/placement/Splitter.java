@@ -5,6 +5,7 @@ import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.StreamHash;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -67,7 +68,7 @@ final class Splitter {
         heaviest.stream()
             .filter(shard -> 3 * shard.weight > 2 * heaviest.get(0).weight && canSplit(shard))
             .toList();
-    due.forEach(shard -> splitShard(shard, Math.max(1, shard.weight / 2)));
+    due.forEach(this::halveShard);
     return !due.isEmpty();
   }
 
@@ -86,19 +87,11 @@ final class Splitter {
             // These splits are optional, so they do not compete with a move.
             .filter(node -> node.shards.stream().allMatch(this::hasFulfilledPlan))
             .flatMap(
-                node ->
-                    node.shards.stream()
-                        .filter(
-                            shard ->
-                                shard.voters.get(0).equals(node)
-                                    && (double) shard.weight
-                                        >= MIN_BALANCING_SPLIT_SHARE * meanLoad)
-                        .min(Comparator.comparingLong(shard -> shard.weight))
-                        .stream())
+                node -> findLightestLedShard(node, MIN_BALANCING_SPLIT_SHARE * meanLoad).stream())
             .filter(shard -> shard.isMovable() && canSplit(shard))
             .limit(Math.max(0, spareCount))
             .toList();
-    due.forEach(shard -> splitShard(shard, Math.max(1, shard.weight / 2)));
+    due.forEach(this::halveShard);
     return !due.isEmpty();
   }
 
@@ -119,7 +112,7 @@ final class Splitter {
     if (cause == SplitCause.STORED_BYTES) {
       long meanWidth = StreamHash.END / placement.shardsByDescendingWeight.size();
       if (MAX_NARROWING_FACTOR * (shard.endHash - shard.startHash) >= meanWidth) {
-        splitShard(shard, Math.max(1, shard.weight / 2));
+        halveShard(shard);
       }
     } else if (nodeCount > placement.replicationFactor
         && shard.weight < MAX_WEIGHT_FACTOR * (shard.endHash - shard.startHash)) {
@@ -128,12 +121,22 @@ final class Splitter {
     }
   }
 
+  private static Optional<PlacedShard> findLightestLedShard(PlacedNode node, double minWeight) {
+    return node.shards.stream()
+        .filter(shard -> shard.voters.get(0).equals(node) && (double) shard.weight >= minWeight)
+        .min(Comparator.comparingLong(shard -> shard.weight));
+  }
+
   private boolean canSplit(PlacedShard shard) {
     return shard.endHash - shard.startHash > 1 && hasFulfilledPlan(shard);
   }
 
   private boolean hasFulfilledPlan(PlacedShard shard) {
     return shard.toPlan(Version.INITIAL).isFulfilledBy(map.findShard(shard.id));
+  }
+
+  private void halveShard(PlacedShard shard) {
+    splitShard(shard, Math.max(1, shard.weight / 2));
   }
 
   private void splitShard(PlacedShard shard, long halfWeight) {

@@ -104,6 +104,11 @@ final class StreamReadEndpoint {
     boolean isLast() {
       return isUpToDate() && stream.hasEnded();
     }
+
+    String getEntityTag() {
+      String suffix = isLast() ? ":end" : isUpToDate() ? ":tail" : "";
+      return "\"%s:%s:%s%s\"".formatted(stream.incarnation(), offset, getNextOffset(), suffix);
+    }
   }
 
   private static void readPage(
@@ -167,16 +172,7 @@ final class StreamReadEndpoint {
     HttpHeaders headers =
         exchange.getResponseHeaders().set("Content-Security-Policy", "sandbox; default-src 'none'");
     if (cacheable) {
-      String state = page.isLast() ? ":end" : page.isUpToDate() ? ":tail" : "";
-      String entityTag =
-          "\""
-              + page.stream().incarnation()
-              + ":"
-              + page.offset()
-              + ":"
-              + page.getNextOffset()
-              + state
-              + "\"";
+      String entityTag = page.getEntityTag();
       headers.set("ETag", entityTag).set("Cache-Control", "private, no-cache");
       String knownTags = exchange.getRequest().getHeader("If-None-Match");
       if (knownTags != null && knownTags.contains(entityTag)) {
