@@ -119,15 +119,7 @@ final class ReaderSession implements DeliveryListener {
     }
     checkRecovery();
     if (latencies.hasExpectations()) {
-      readers.logMissingDeliveries(
-          "reader of %s (group %s, server %s, next offset %d, caught up: %b) did not get: %s"
-              .formatted(
-                  workflow.getStream(),
-                  group.name(),
-                  server,
-                  nextOffset,
-                  isCaughtUp(),
-                  String.join("; ", latencies.describeExpectations(context.loop().nanoTime()))));
+      readers.logMissingDeliveries(describeMissingDeliveries());
     }
     latencies.expireExpectations();
     finishCatchUp(NEVER);
@@ -140,6 +132,21 @@ final class ReaderSession implements DeliveryListener {
       }
       connection = null;
     }
+  }
+
+  /** The known tail and close tell a late resolver from a stalled reader. */
+  private String describeMissingDeliveries() {
+    String stream = workflow.getStream();
+    return "%s of %s (known tail %d, close acknowledged: %b) to a reader of group %s on %s (next offset %d, caught up: %b)"
+        .formatted(
+            latencies.describeExpectations(context.loop().nanoTime()),
+            stream,
+            context.history().getKnownTailOffset(stream),
+            context.history().isCloseAcknowledged(stream),
+            group.name(),
+            server,
+            nextOffset,
+            isCaughtUp());
   }
 
   void close() {
