@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Walks a paged listing again and again, and processes each page's items concurrently. It skips a
  * part of the hash space whose listing fails or is late, so that an unavailable shard does not
- * block the shards behind it. The next pass covers whatever was skipped.
+ * block the shards behind it. The next pass covers whatever was skipped. Nor does it wait for a
+ * late item, unless too many are running.
  *
  * <p>A page never spans two shards. A pass therefore divides the hash space into ranges, by the
  * number of shards and the response times in the previous pass, and walks them concurrently.
@@ -30,10 +31,12 @@ import org.slf4j.LoggerFactory;
 final class PeriodicScan<T> {
   private static final Logger logger = LoggerFactory.getLogger(PeriodicScan.class);
   private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ITEM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SKIPPED_HASHES = StreamHash.END / 16;
   private static final int SHARDS_PER_RANGE = 1024;
   private static final long LIST_NANOS_PER_RANGE = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_RANGE_COUNT = 64;
+  private static final int MAX_LATE_ITEMS = 1024;
   private static final int MAX_FAILED_ITEMS = 10_000;
 
   record Page<T>(List<T> items, @Nullable ScanCursor next) {
@@ -52,6 +55,7 @@ final class PeriodicScan<T> {
   private int shardCount;
   private int previousShardCount;
   private int runningRangeCount;
+  private int runningItemCount;
   private long listNanos;
 
   /**
@@ -116,10 +120,23 @@ final class PeriodicScan<T> {
             .thenCompose(
                 page -> {
                   timeout.cancel();
-                  return processItems(page.items()).thenRun(() -> finished.complete(page));
+                  return processPage(page, () -> finished.complete(page));
                 });
     var unusedContinuation =
         finished.thenAccept(page -> scheduleNextPage(page, endHash, startNanos));
+  }
+
+  /** Runs {@code continuation} when the items are late, and when they are processed. */
+  private CompletableFuture<Void> processPage(Page<T> page, Runnable continuation) {
+    Cancellable timeout =
+        loop.schedule(
+            ITEM_TIMEOUT_NANOS,
+            () -> {
+              if (runningItemCount <= MAX_LATE_ITEMS) {
+                continuation.run();
+              }
+            });
+    return processItems(page.items()).thenRun(timeout::cancel).thenRun(continuation);
   }
 
   private void retryFailedItems() {
@@ -151,17 +168,19 @@ final class PeriodicScan<T> {
 
   private CompletableFuture<Void> processItems(List<T> items) {
     return CompletableFuture.allOf(
-        items.stream()
-            .map(
-                item ->
-                    processor
-                        .apply(item)
-                        .exceptionally(
-                            error -> {
-                              handleItemFailure(item, error);
-                              return false;
-                            }))
-            .toArray(CompletableFuture<?>[]::new));
+        items.stream().map(this::processItem).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> processItem(T item) {
+    runningItemCount++;
+    return processor
+        .apply(item)
+        .exceptionally(
+            error -> {
+              handleItemFailure(item, error);
+              return false;
+            })
+        .thenRun(() -> runningItemCount--);
   }
 
   /** The distance is random, so that successive passes enter the next shard at different hashes. */

@@ -1,11 +1,14 @@
 package io.epochstream.client;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -30,6 +33,7 @@ public final class Resolver implements AutoCloseable {
   private final StreamAdmin admin;
   private final OutcomeDelivery delivery;
   private final ResolverOptions options;
+  private final Set<AttemptId> runningAttempts = new HashSet<>();
   private long nextAlertNanos;
   private volatile boolean closed;
 
@@ -69,7 +73,7 @@ public final class Resolver implements AutoCloseable {
                 admin
                     .listAttempts(options.idleThreshold(), cursor)
                     .thenApply(page -> new PeriodicScan.Page<>(page.attempts(), page.next())),
-            this::resolveAttempt,
+            this::resolveUnlessRunning,
             page -> Duration.ZERO,
             options.pollInterval(),
             this::isStopped)
@@ -97,6 +101,16 @@ public final class Resolver implements AutoCloseable {
             options.sweepIdleThreshold(),
             this::isStopped)
         .start();
+  }
+
+  /**
+   * A pass lists an attempt again while an earlier pass still waits for the engine or the store.
+   */
+  private CompletableFuture<Boolean> resolveUnlessRunning(AttemptInfo attempt) {
+    return runningAttempts.add(attempt.id())
+        ? resolveAttempt(attempt)
+            .whenComplete((result, error) -> runningAttempts.remove(attempt.id()))
+        : CompletableFuture.completedFuture(false);
   }
 
   private CompletableFuture<Boolean> resolveAttempt(AttemptInfo attempt) {

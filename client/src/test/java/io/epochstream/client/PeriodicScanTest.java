@@ -7,8 +7,11 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.testsupport.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +19,37 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeriodicScanTest {
+  @ParameterizedTest
+  @CsvSource({"1, 4", "1000, 2"})
+  void lateItemsBlockLaterShardsOnlyAboveTheirLimit(int itemsPerShard, int expectedShardCount) {
+    long shardWidth = StreamHash.END / 4;
+    ManualLoop loop = new ManualLoop();
+    Set<Long> visitedHashes = new HashSet<>();
+    new PeriodicScan<String>(
+            loop,
+            cursor -> {
+              visitedHashes.add(cursor.hash());
+              long nextHash = cursor.hash() + shardWidth;
+              return CompletableFuture.completedFuture(
+                  new PeriodicScan.Page<>(
+                      Collections.nCopies(itemsPerShard, "attempt"),
+                      nextHash == StreamHash.END ? null : new ScanCursor(nextHash, "")));
+            },
+            item -> new CompletableFuture<>(),
+            page -> Duration.ZERO,
+            Duration.ofSeconds(1),
+            () -> visitedHashes.size() == 4)
+        .start();
+
+    loop.runAllTimers();
+
+    assertThat(visitedHashes).hasSize(expectedShardCount);
+  }
+
   @Test
   void secondPassWalksManyShardsInConcurrentRanges() throws Exception {
     int shardCount = 4096;
