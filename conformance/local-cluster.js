@@ -43,7 +43,11 @@ export async function startLocalCluster({ nodeCount = 3, serverOptions = [] } = 
     }
     await setTimeout(100);
   }
-  const { nodes } = JSON.parse(await readFile(clusterFile, "utf8"));
+  const { formatVersion, nodes } = JSON.parse(await readFile(clusterFile, "utf8"));
+  if (formatVersion !== 1) {
+    await stop();
+    throw new Error(`${clusterFile} has format version ${formatVersion}, expected 1`);
+  }
   const restartNode = (node) => {
     const child = startProcess(node.command[0], node.command.slice(1), "ignore");
     processes.push(child);

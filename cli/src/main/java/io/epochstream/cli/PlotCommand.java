@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.bench.measure.Json;
 import io.epochstream.bench.plot.ReportPlots;
+import io.epochstream.bench.report.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -37,7 +38,14 @@ final class PlotCommand implements Callable<Integer> {
     List<JsonNode> reports = new ArrayList<>();
     for (Path file : files) {
       JsonNode content = Json.MAPPER.readTree(file.toFile());
-      (content.isArray() ? content : List.of(content)).forEach(reports::add);
+      for (JsonNode report : content.isArray() ? content : List.of(content)) {
+        checkArgument(
+            report.path("formatVersion").asInt() == Report.FORMAT_VERSION,
+            "%s is not a report of format version %s",
+            file,
+            Report.FORMAT_VERSION);
+        reports.add(report);
+      }
     }
     checkArgument(
         !drawsTimeline || reports.size() == 1,

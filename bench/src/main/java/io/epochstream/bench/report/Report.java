@@ -38,6 +38,7 @@ public record Report(
     Map<String, Long> totalCounts,
     List<RunSamples.EventRecord> events,
     List<Window> windows) {
+  public static final int FORMAT_VERSION = 1;
 
   /**
    * One limit of the workload. It holds if nothing that it applies to happened, and {@code value}

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReportBuilder {
   static final double MAX_GENERATOR_LAG_P99_MS = 5;
 
-  private static final int FORMAT_VERSION = 1;
-
   private final RunSamples run;
   private final Workload workload;
   private final Measurements measurements;
@@ -140,7 +138,7 @@ public final class ReportBuilder {
             && checks.stream().allMatch(LimitCheck::held);
     boolean valid = lagMs == null || lagMs <= MAX_GENERATOR_LAG_P99_MS;
     return new Report(
-        FORMAT_VERSION,
+        Report.FORMAT_VERSION,
         workload.name(),
         workload.scale(),
         seconds,

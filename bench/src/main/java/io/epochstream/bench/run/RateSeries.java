@@ -48,7 +48,9 @@ public final class RateSeries {
     public ObjectNode toJson() {
       ObjectNode json =
           report == null ? Json.MAPPER.createObjectNode() : Json.MAPPER.valueToTree(report);
-      return json.put("target", target).putPOJO("trials", trials);
+      return json.put("formatVersion", Report.FORMAT_VERSION)
+          .put("target", target)
+          .putPOJO("trials", trials);
     }
   }
 

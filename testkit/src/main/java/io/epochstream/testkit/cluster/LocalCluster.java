@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * directory, never restarts a node by itself, and stops its nodes when this JVM exits.
  */
 public final class LocalCluster implements AutoCloseable {
+  private static final int DESCRIPTION_VERSION = 1;
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final int PROBE_TIMEOUT_MS = 2000;
 
@@ -128,7 +129,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void writeDescription() throws IOException {
-    ObjectNode description = JsonNodeFactory.instance.objectNode();
+    ObjectNode description =
+        JsonNodeFactory.instance.objectNode().put("formatVersion", DESCRIPTION_VERSION);
     ArrayNode entries = description.putArray("nodes");
     for (NodeProcess node : nodes) {
       ObjectNode entry =
