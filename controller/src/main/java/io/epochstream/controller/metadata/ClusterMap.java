@@ -188,6 +188,11 @@ public final class ClusterMap {
     return digest.clone();
   }
 
+  /** Returns a hash of all keys and versions. */
+  public long computeChecksum() {
+    return Arrays.stream(digest).sum();
+  }
+
   /** Returns the records of the buckets in which {@code otherDigest} differs. */
   public List<MetadataRecord> listDifferences(long[] otherDigest) {
     if (Arrays.equals(digest, otherDigest)) {

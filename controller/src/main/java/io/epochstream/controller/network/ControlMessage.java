@@ -24,6 +24,8 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 @JsonSubTypes({
   @JsonSubTypes.Type(ControlMessage.Synchronize.class),
+  @JsonSubTypes.Type(ControlMessage.GetDigest.class),
+  @JsonSubTypes.Type(ControlMessage.Digest.class),
   @JsonSubTypes.Type(ControlMessage.Delta.class),
   @JsonSubTypes.Type(ControlMessage.Join.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
@@ -42,9 +44,17 @@ import java.util.List;
   @JsonSubTypes.Type(ControlMessage.Statistics.class)
 })
 public sealed interface ControlMessage {
-  /** Opens a relay link, in each direction, with the sender's {@link ClusterMap#getDigest}. */
-  record Synchronize(long[] digest) implements ControlMessage {
-    public Synchronize {
+  /**
+   * Opens a relay link, in each direction, with the sender's {@link ClusterMap#computeChecksum}.
+   */
+  record Synchronize(long checksum) implements ControlMessage {}
+
+  /** Sent on a relay link whose checksums differ. Answered by {@link Digest}. */
+  record GetDigest() implements ControlMessage {}
+
+  /** The sender's {@link ClusterMap#getDigest}. */
+  record Digest(long[] digest) implements ControlMessage {
+    public Digest {
       checkArgument(
           digest.length == ClusterMap.DIGEST_BUCKET_COUNT,
           "the digest has %s buckets, expected %s",
@@ -53,7 +63,7 @@ public sealed interface ControlMessage {
     }
   }
 
-  /** Records that the other end of a relay link may lack. An empty delta is a heartbeat. */
+  /** Records that the other end of a relay link may lack. */
   record Delta(List<MetadataRecord> records) implements ControlMessage {}
 
   /**

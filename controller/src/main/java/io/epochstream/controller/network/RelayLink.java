@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One edge of the relay tree. Both ends first send the buckets in which their maps differ, and then
- * every change.
+ * every change. Equal maps cost one checksum, which matters because the root keeps reconnecting.
  */
 final class RelayLink implements ConnectionHandler {
   private static final int MAX_SILENT_TICKS = 4;
@@ -35,7 +35,7 @@ final class RelayLink implements ConnectionHandler {
 
   void start(Connection newConnection) {
     connection = newConnection;
-    sendMessage(new ControlMessage.Synchronize(relay.map.getDigest()));
+    sendMessage(new ControlMessage.Synchronize(relay.map.computeChecksum()));
   }
 
   void enqueueRecord(MetadataRecord record) {
@@ -57,14 +57,16 @@ final class RelayLink implements ConnectionHandler {
     if (++silentTicks > (established ? MAX_SILENT_TICKS : MAX_HANDSHAKE_TICKS)) {
       onClose();
     } else if (established && !sentSinceTick) {
-      sendMessage(new ControlMessage.Delta(List.of()));
+      sendKeepalive();
     }
     sentSinceTick = false;
   }
 
   @Override
   public void onFrame(ByteBuf frame) {
-    if (connection != null) {
+    if (established && !frame.isReadable()) {
+      silentTicks = 0;
+    } else if (connection != null) {
       handleMessage(Envelope.decodeFrame(frame).message());
     }
   }
@@ -73,8 +75,14 @@ final class RelayLink implements ConnectionHandler {
     silentTicks = 0;
     if (!established && message instanceof ControlMessage.Synchronize synchronize) {
       established = true;
-      outbox.addAll(relay.map.listDifferences(synchronize.digest()));
       relay.onEstablished(this);
+      if (synchronize.checksum() != relay.map.computeChecksum()) {
+        sendMessage(new ControlMessage.GetDigest());
+      }
+    } else if (established && message instanceof ControlMessage.GetDigest) {
+      sendMessage(new ControlMessage.Digest(relay.map.getDigest()));
+    } else if (established && message instanceof ControlMessage.Digest digest) {
+      outbox.addAll(relay.map.listDifferences(digest.digest()));
       flushRecords();
     } else if (established && message instanceof ControlMessage.Delta delta) {
       relay.mergeDelta(this, delta.records());
@@ -89,6 +97,13 @@ final class RelayLink implements ConnectionHandler {
       connection.close();
       connection = null;
       relay.onClosed(this);
+    }
+  }
+
+  /** An empty frame keeps the codec, and its compilation, out of an idle node's CPU time. */
+  private void sendKeepalive() {
+    if (connection != null && connection.getPendingBytes() <= MAX_PENDING_BYTES) {
+      connection.send(connection.allocateFrame());
     }
   }
 

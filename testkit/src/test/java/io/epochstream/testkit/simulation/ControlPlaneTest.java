@@ -118,7 +118,7 @@ final class ControlPlaneTest {
 
     assertThat(sender.apply(new ControlMessage.SetNodeState(4, NodeRecord.State.REMOVING)))
         .isEqualTo(new ControlMessage.Unavailable("the node belongs to another cluster"));
-    assertThat(sender.apply(new ControlMessage.Synchronize(new ClusterMap().getDigest())))
+    assertThat(sender.apply(new ControlMessage.Synchronize(new ClusterMap().computeChecksum())))
         .isInstanceOf(ControlMessage.Unavailable.class);
     assertThat(
             sender.apply(
