@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.epochstream.replication.PeerMessage.BalanceMessage;
 import io.epochstream.replication.PeerMessage.LeadershipOffer;
 import io.epochstream.replication.PeerMessage.LeadershipRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +57,7 @@ final class LeadershipBalancer {
   private final Set<Integer> offeredGroupIds = new HashSet<>();
 
   /** The last log index of each group that this node led at the previous sample. */
-  private Map<Integer, Long> ledLastIndexes = Map.of();
+  private final Map<Integer, Long> ledLastIndexes = new HashMap<>();
 
   private long lastSampleNanos;
   private long lastMoveNanos;
@@ -82,14 +83,29 @@ final class LeadershipBalancer {
     }
     lastSampleNanos = nowNanos;
     utilization.sampleLoops(nowNanos);
-    List<GroupStatus> groups = replicas.values().stream().map(Replica::getStatus).toList();
-    offerActiveGroups(groups);
-    for (GroupStatus group : selectGroupsToRequest(groups)) {
-      requestedSinceShed = true;
-      node.transport()
-          .send(group.leaderId(), group.shardId(), new LeadershipRequest(utilization.getPercent()));
+    ledLastIndexes.keySet().retainAll(replicas.keySet());
+    List<GroupStatus> requestable = new ArrayList<>();
+    for (Replica replica : replicas.values()) {
+      ReplicaLog log = replica.getLog();
+      if (replica.getLeadership() != null) {
+        offerGroupIfActive(log);
+        continue;
+      }
+      ledLastIndexes.remove(log.getGroupId());
+      if (prefersThisNode(log.getMembership()) || offeredGroupIds.contains(log.getGroupId())) {
+        requestable.add(replica.getStatus());
+      }
+    }
+    if (!requestable.isEmpty()) {
+      selectGroupsToRequest(requestable).forEach(this::requestGroup);
     }
     offeredGroupIds.clear();
+  }
+
+  private void requestGroup(GroupStatus group) {
+    requestedSinceShed = true;
+    node.transport()
+        .send(group.leaderId(), group.shardId(), new LeadershipRequest(utilization.getPercent()));
   }
 
   void handleMessage(int peerId, Replica replica, BalanceMessage message) {
@@ -101,21 +117,13 @@ final class LeadershipBalancer {
   }
 
   /** Moving a group without writes would hardly relieve this node. */
-  private void offerActiveGroups(List<GroupStatus> groups) {
-    Map<Integer, Long> previousIndexes = ledLastIndexes;
-    ledLastIndexes = new HashMap<>();
-    for (GroupStatus group : groups) {
-      if (group.role() != GroupStatus.Role.LEADER) {
-        continue;
-      }
-      ledLastIndexes.put(group.shardId(), group.lastIndex());
-      Long previousIndex = previousIndexes.get(group.shardId());
-      if (previousIndex == null) {
-        lastMoveNanos = lastSampleNanos;
-      } else if (isShedding() && group.lastIndex() > previousIndex) {
-        for (int peerId : group.membership().without(node.nodeId()).voters()) {
-          node.transport().send(peerId, group.shardId(), new LeadershipOffer());
-        }
+  private void offerGroupIfActive(ReplicaLog log) {
+    Long previousIndex = ledLastIndexes.put(log.getGroupId(), log.getLastIndex());
+    if (previousIndex == null) {
+      lastMoveNanos = lastSampleNanos;
+    } else if (isShedding() && log.getLastIndex() > previousIndex) {
+      for (int peerId : log.getMembership().without(node.nodeId()).voters()) {
+        node.transport().send(peerId, log.getGroupId(), new LeadershipOffer());
       }
     }
   }
@@ -133,7 +141,8 @@ final class LeadershipBalancer {
         groups.stream()
             .filter(group -> group.role() == GroupStatus.Role.FOLLOWER && group.leaderId() != 0)
             .toList();
-    List<GroupStatus> preferred = followed.stream().filter(this::prefersThisNode).toList();
+    List<GroupStatus> preferred =
+        followed.stream().filter(group -> prefersThisNode(group.membership())).toList();
     if (percent < IDLE_PERCENT && !preferred.isEmpty()) {
       return preferred;
     } else if (!isWindowComplete()) {
@@ -198,7 +207,7 @@ final class LeadershipBalancer {
     return offeredGroupIds.contains(group.shardId());
   }
 
-  private boolean prefersThisNode(GroupStatus group) {
-    return group.membership().voters().indexOf(node.nodeId()) == 0;
+  private boolean prefersThisNode(Membership membership) {
+    return membership.voters().indexOf(node.nodeId()) == 0;
   }
 }

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicationService {
   private static final int TICKS_PER_MAINTENANCE = 10;
+
+  /** On an idle node, groups only send keepalives. An overdue heartbeat ends the idle period. */
+  private static final int IDLE_TICKS_PER_GROUP_TICK = 5;
+
   private static final long HANDOVER_TIMEOUT_NANOS = 2_000_000_000L;
 
   private final NodeContext node;
@@ -319,9 +323,11 @@ public final class ReplicationService {
   private void tick() {
     long intervalNanos = node.transport().tick();
     tickTimer = node.loop().schedule(intervalNanos, this::tick);
-    forEachReplica(Replica::tick);
-    balancer.tick();
-    updateIsolation();
+    if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
+      forEachReplica(Replica::tick);
+      balancer.tick();
+      updateIsolation();
+    }
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       forEachReplica(Replica::maintainPeers);
       checkpointer.maintainLog();
