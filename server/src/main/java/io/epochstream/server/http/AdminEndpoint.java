@@ -14,13 +14,20 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the listings, and the stream operations that the Durable Streams protocol lacks. */
 final class AdminEndpoint {
   private static final int DEFAULT_PAGE_SIZE = 1000;
-  private static final int MAX_QUERIES_PER_PAGE = 256;
+
+  /**
+   * A page starts no query after this long. Its duration would otherwise grow with the number of
+   * shards, until it exceeded the client's timeout on every try.
+   */
+  private static final long PAGE_TIME_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final BaseEncoding CURSOR_ENCODING = BaseEncoding.base64Url().omitPadding();
 
   private AdminEndpoint() {}
@@ -103,7 +110,7 @@ final class AdminEndpoint {
     private final ObjectNode reply = JsonReplies.createObject();
     private final ArrayNode items;
     private final int limit;
-    private int queryCount;
+    private final long startNanos;
 
     Listing(
         HttpExchange exchange,
@@ -111,6 +118,7 @@ final class AdminEndpoint {
         BiFunction<ScanCursor, Integer, Query> queryFactory) {
       this.exchange = exchange;
       this.queryFactory = queryFactory;
+      this.startNanos = exchange.getLoop().nanoTime();
       this.items = reply.putArray(fieldName);
       this.limit =
           (int)
@@ -121,16 +129,21 @@ final class AdminEndpoint {
 
     void start() {
       String cursor = exchange.getRequest().getParameter("cursor");
-      continueFrom(cursor == null ? ScanCursor.START : parseCursor(cursor));
+      sendQuery(cursor == null ? ScanCursor.START : parseCursor(cursor));
     }
 
     private void continueFrom(@Nullable ScanCursor cursor) {
-      if (cursor == null || items.size() >= limit || queryCount == MAX_QUERIES_PER_PAGE) {
+      if (cursor == null
+          || items.size() >= limit
+          || exchange.getLoop().nanoTime() - startNanos > PAGE_TIME_LIMIT_NANOS) {
         exchange.sendJson(
             200, reply.put("nextCursor", cursor == null ? null : formatCursor(cursor)));
-        return;
+      } else {
+        sendQuery(cursor);
       }
-      queryCount++;
+    }
+
+    private void sendQuery(ScanCursor cursor) {
       exchange.forwardRequest(queryFactory.apply(cursor, limit - items.size()), this::addPage);
     }
 

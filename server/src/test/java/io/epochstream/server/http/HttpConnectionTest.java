@@ -11,6 +11,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ReceiveBudget;
@@ -90,6 +91,19 @@ class HttpConnectionTest {
     assertThat(sendText(requestLine + " HTTP/1.1\r\n\r\n"))
         .startsWith("HTTP/1.1 " + expectedStatus)
         .contains("INVALID_REQUEST");
+    assertThat(cluster.callbacks).isEmpty();
+  }
+
+  @Test
+  void slowListingEndsItsPageBeforeTheLastShard() {
+    sendText("GET /v1/attempts HTTP/1.1\r\n\r\n");
+    for (long nextHash = 1; nextHash <= 3; nextHash++) {
+      assertThat(readText()).isEmpty();
+      cluster.advanceTime(Duration.ofMillis(100));
+      cluster.sendResponse(new Response.AttemptPage(List.of(), new ScanCursor(nextHash, "")));
+    }
+
+    assertThat(readText()).startsWith("HTTP/1.1 200").contains("\"nextCursor\":\"3.\"");
     assertThat(cluster.callbacks).isEmpty();
   }
 
