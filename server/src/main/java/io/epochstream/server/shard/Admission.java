@@ -24,6 +24,12 @@ public final class Admission {
    */
   private static final long LEADER_BUDGET_BYTES = 48L << 20;
 
+  /**
+   * The requests of one leader that the node's budget does not limit. Without it, a small or nearly
+   * used budget would leave a few requests per commit round, whose duration does not shrink.
+   */
+  private static final long MIN_WINDOW_BYTES = 32 << 10;
+
   private static final int OPEN_LIMIT_PERCENT = 60;
   private static final int RECORD_LIMIT_PERCENT = 80;
   private static final int OTHER_LIMIT_PERCENT = 150;
@@ -53,7 +59,7 @@ public final class Admission {
       return Pressure.DISK_FULL;
     }
     return context.loopDelayProbe.isCongested(context.loop.nanoTime())
-            || checkNodeMemory(context, OPEN_LIMIT_PERCENT) != null
+            || checkNodeMemory(context, /* exemptBytes= */ 0, OPEN_LIMIT_PERCENT) != null
         ? Pressure.BUSY
         : Pressure.NONE;
   }
@@ -118,11 +124,15 @@ public final class Admission {
     }
     int percent = startsWork ? OPEN_LIMIT_PERCENT : RECORD_LIMIT_PERCENT;
     Response.Refused refusal = checkLimit(leaderBytes, LEADER_BUDGET_BYTES, percent);
-    return refusal != null ? refusal : checkNodeMemory(context, percent);
+    return refusal != null
+        ? refusal
+        : checkNodeMemory(context, Math.min(leaderBytes, MIN_WINDOW_BYTES), percent);
   }
 
-  private static Response.@Nullable Refused checkNodeMemory(ShardContext context, int percent) {
-    return checkLimit(context.getPendingBytes(), context.settings.memoryBudgetBytes(), percent);
+  private static Response.@Nullable Refused checkNodeMemory(
+      ShardContext context, long exemptBytes, int percent) {
+    return checkLimit(
+        context.getPendingBytes() - exemptBytes, context.settings.memoryBudgetBytes(), percent);
   }
 
   private static Response.@Nullable Refused checkLimit(long bytes, long budgetBytes, int percent) {

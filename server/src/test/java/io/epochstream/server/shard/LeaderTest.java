@@ -16,6 +16,8 @@ import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaderTest {
   private final TestShard shard =
@@ -154,6 +156,19 @@ class LeaderTest {
   }
 
   @Test
+  void tinyBudgetAdmitsABoundedWindowOfRequests() {
+    TestShard small = new TestShard(2, ReplicaSettings.DEFAULT.withMemoryBudgetBytes(4 << 10), 1);
+    small.execute(first.open());
+    small.commitsStalled = true;
+    int sequence = 0;
+    while (small.submit(first.append(sequence, "x".repeat(300))).isEmpty() && sequence < 100) {
+      sequence++;
+    }
+
+    assertThat(sequence).as("admitted requests of about 1 KiB").isBetween(32, 40);
+  }
+
+  @Test
   void nearlyFullDiskRefusesRecordsButTakesOutcomesAndDeletes() {
     shard.execute(first.open(), first.append(0, "a"));
     shard.getLeader().freeDiskBytes = 1_000;
@@ -243,6 +258,25 @@ class LeaderTest {
 
     assertThat(answeredLiveFlags).hasSize(51);
     assertThat(answeredLiveFlags.indexOf(true)).isBetween(0, 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, STREAM_NOT_FOUND", "true, STREAM_REPLACED"})
+  void readOvertakenByADeleteAndACreateIsReplacedOnlyIfItNamesAnIncarnation(
+      boolean namesIncarnation, ErrorCode expected) {
+    shard.execute(first.writeAll("a"));
+    shard.writeCheckpoints();
+    long incarnation = namesIncarnation ? shard.describeStream("chat").incarnation() : 0;
+    shard.getLeader().loop.readsStalled = true;
+    List<Response> response = shard.submit(new Query.Read("chat", incarnation, 0, 1_000));
+    shard.runUntilIdle();
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(10_000);
+    shard.execute(new TestAttempt("chat", 2, 1).open(shard.nowMs, 0));
+    shard.getLeader().loop.readsStalled = false;
+    shard.runUntilIdle();
+
+    assertThat(((Response.Refused) response.get(0)).code()).isEqualTo(expected);
   }
 
   @Test

@@ -152,10 +152,6 @@ public final class AgentScenario {
     return scenario;
   }
 
-  public int getAgentCount() {
-    return agents.size();
-  }
-
   public EngineCounters getCounters() {
     return engine.getCounters();
   }

@@ -32,13 +32,8 @@ public final class Simulation {
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
-  /** A smaller budget admits too few requests per round trip for {@link #BUSY_AGENT_COUNT}. */
-  private static final long MIN_BUSY_BUDGET_BYTES = 24 << 10;
-
   /** The scenario waits three times, and reports a timeout in more detail than the cluster does. */
   private static final Duration DRAIN_TIMEOUT = SimulatedCluster.PROGRESS_TIMEOUT.dividedBy(4);
-
-  private static final int MIN_BACKLOG_ATTEMPTS_PER_SECOND = 10;
 
   private Simulation() {}
 
@@ -118,7 +113,11 @@ public final class Simulation {
     injector.healCluster();
 
     plainStreams.requestStop();
-    ScenarioResult result = stopAgents(cluster, workers, scenario);
+    ScenarioResult result =
+        cluster.awaitResult(
+            "the workflows",
+            workers.loop,
+            callback -> scenario.stop(DRAIN_TIMEOUT.toNanos(), callback));
     checkState(result.isPassed(), "the workflows did not finish:\n%s", result);
     cluster.awaitCondition("the plain stream's writer", plainStreams::isStopped);
     for (EngineCounter counter :
@@ -148,33 +147,5 @@ public final class Simulation {
     }
     return AgentScenario.start(
         workers.loop, workers::openChannel, cluster.history, seed, agentCount, maxRecordBytes);
-  }
-
-  /**
-   * Waits for the workflows. A cluster with less capacity than its load may exceed {@link
-   * #DRAIN_TIMEOUT}, but only while it works off its backlog at a minimum rate.
-   */
-  private static ScenarioResult stopAgents(
-      SimulatedCluster cluster, SimulatedClient workers, AgentScenario scenario) {
-    boolean overloaded =
-        scenario.getAgentCount() == BUSY_AGENT_COUNT
-            && cluster.settings.node().replica().memoryBudgetBytes() < MIN_BUSY_BUDGET_BYTES;
-    Duration timeout = overloaded ? SimulatedCluster.PROGRESS_TIMEOUT : DRAIN_TIMEOUT;
-    CompletableFuture<ScenarioResult> result = new CompletableFuture<>();
-    workers.loop.execute(() -> scenario.stop(timeout.toNanos(), result::complete));
-    while (overloaded && !result.isDone()) {
-      long startCount = scenario.getCounters().get(EngineCounter.ATTEMPTS_COMPLETED);
-      cluster.runUntil(result::isDone, DRAIN_TIMEOUT);
-      long completedCount =
-          scenario.getCounters().get(EngineCounter.ATTEMPTS_COMPLETED) - startCount;
-      checkState(
-          result.isDone()
-              || completedCount >= MIN_BACKLOG_ATTEMPTS_PER_SECOND * DRAIN_TIMEOUT.toSeconds(),
-          "no progress: only %s attempts of the backlog completed in %s",
-          completedCount,
-          DRAIN_TIMEOUT);
-    }
-    cluster.awaitCondition("the workflows", result::isDone);
-    return result.join();
   }
 }
