@@ -10,9 +10,7 @@ import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,17 +23,12 @@ final class DataDirectory implements AutoCloseable {
 
   private final Path path;
   private final Disk disk;
-  private final FileChannel lockFile;
+  private final DirectoryLock lock;
 
   DataDirectory(Path path) throws IOException {
     this.path = path;
     disk = new FileDisk(path);
-    lockFile =
-        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lockFile.tryLock() == null) {
-      lockFile.close();
-      throw new IOException("the data directory " + path + " is in use by another process");
-    }
+    lock = DirectoryLock.acquire(path);
   }
 
   Disk getDisk() {
@@ -67,6 +60,6 @@ final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lockFile.close();
+    lock.close();
   }
 }
