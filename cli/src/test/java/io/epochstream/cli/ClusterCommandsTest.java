@@ -82,7 +82,14 @@ final class ClusterCommandsTest {
   @Timeout(120)
   void shardsWithoutTheFounderAreCreated(@TempDir Path directory) {
     runCommand(0, "init", "--data-dir=" + directory.resolve("0"), "--nodes=4");
-    IntStream.range(0, 4).forEach(index -> startNode(directory, index));
+    startNode(directory, 0);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(runCommand(1, "status", getUrlOption()))
+                    .contains("the new cluster has 1 of 4 nodes"));
+    IntStream.range(1, 4).forEach(index -> startNode(directory, index));
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> servers.values().stream().allMatch(server -> server.join().isReady()));

@@ -67,10 +67,20 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
     int index = addCandidate(node);
     replyCallback.accept(
         new ControlMessage.Enlisted(
-            "the new cluster has %d of %d nodes, on %d of at least %d machines"
-                .formatted(
-                    nodes.size(), nodeCount, nodesByMachine.keySet().size(), replicationFactor),
-            nodes.get((index - 1) / FAN_OUT).address()));
+            describeProgress(), nodes.get((index - 1) / FAN_OUT).address()));
+  }
+
+  public String describeProgress() {
+    int machineCount = nodesByMachine.keySet().size();
+    return "the new cluster has %d of %d nodes, on %d of at least %d machines%s"
+        .formatted(
+            nodes.size(),
+            nodeCount,
+            machineCount,
+            replicationFactor,
+            machineCount < Math.min(nodes.size(), replicationFactor)
+                ? "; nodes with one advertised host share a machine unless --machine differs"
+                : "");
   }
 
   /** Adds {@code candidate} or replaces the node at its address, and returns its index. */

@@ -87,14 +87,18 @@ public final class JoinClient {
         selectAddress(),
         new ControlMessage.Join(node),
         reply -> {
+          String reason;
           if (reply instanceof ControlMessage.Enlisted enlisted) {
             source = enlisted.source();
-          } else if (!(reply instanceof ControlMessage.Unavailable)) {
+            reason = enlisted.progress();
+          } else if (reply instanceof ControlMessage.Unavailable unavailable) {
+            reason = unavailable.reason();
+          } else {
             callback.accept(new Result(reply, source != null));
             return;
           }
           if (attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
-            LOG.info("Still waiting to join: {}", reply);
+            LOG.info("Still waiting to join: {}", reason);
           }
           int addressCount = source == null ? seeds.size() : 1;
           long delayNanos =

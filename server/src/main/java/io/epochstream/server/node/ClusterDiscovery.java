@@ -101,12 +101,23 @@ final class ClusterDiscovery {
           Endpoint.ofFramed(
               loop, connection -> new ControlSession(loop, connection, "", founder, null));
       Endpoint refusing = new Endpoint(loop, socket -> socket.close());
+      Endpoint http =
+          new Endpoint(
+              loop,
+              socket ->
+                  PortListener.refuseHttpConnection(
+                      socket, "503 Service Unavailable", founder.describeProgress()));
       PortListener listener =
           PortListener.bind(
               loop,
               HostAndPort.fromParts(options.host, options.port),
               security,
-              service -> service == Service.CONTROL ? control : refusing);
+              service -> {
+                if (service == null) {
+                  return http;
+                }
+                return service == Service.CONTROL ? control : refusing;
+              });
       try {
         return nodes.join();
       } finally {
