@@ -11,7 +11,9 @@ specification, and each mismatch was reproduced in a test before it was fixed.
 | RocksDB | Tag v11.8.1: `db_impl_compaction_flush.cc`, `db_impl_write.cc`, `db_impl.cc`, `db.h`, `ReadOptions.java` |
 | Temporal SDK | 1.42.0: `WorkflowWorker`, `ReplayWorkflowTaskHandler`, `WorkflowExecutorCache`, `WorkflowStateMachines`, `WorkflowThreadContext`, `DeterministicRunnerImpl` |
 | Temporal server | Commit 3d5633b0: `workflow_handler.go`, `respondactivitytaskcompleted`, `consistency_checker.go`. Tag v1.31.0: `retry.go` |
-| Netty | 4.2.21: `AbstractChannel`, `Socket`, `netty_unix_socket.c`. The source jars of the epoll transport and `SslHandler` were not available |
+| Netty | 4.2.21: `AbstractChannel`, `Socket`, `netty_unix_socket.c`, `EpollIoHandler`, `AbstractEpollChannel`, `AbstractEpollStreamChannel`, `SingleThreadIoEventLoop`, `SslHandler` |
+| JDK | 25: `FileChannelImpl`, `UnixFileSystem`, `LinuxFileStore`, and a node's system calls under `strace` |
+| Linux | Commit 0588000e, an old one: `fs/ext4/fsync.c`. No other file system was read |
 | Nimbus JOSE, zstd-jni | 10.10: `DefaultJWTProcessor`, `DefaultJWTClaimsVerifier`. 1.5.7-17: the Java side of both contexts |
 | Server-sent events | The HTML Standard's parsing and dispatch steps, as several implementations quote them |
 
@@ -102,9 +104,39 @@ name; the test fails if an SDK upgrade changes it.
 | JOSE | Claims are checked only after a valid signature, every candidate key is tried, and a missing audience is refused | Source |
 | zstd | An error is an exception, never a size | Source |
 
-The file system calls were reviewed without opening kernel or JDK source, and no fault was found. Each file is synced
-before its rename, and its directory afterwards. Direct writes are aligned, and a file is not read through the page cache
-while it is written. Recovery syncs what a killed process left unsynced.
+## Files
+
+| Assumption | What happens | Fix |
+| --- | --- | --- |
+| `tryLock` returns null for a directory that is in use | For a second node in the same JVM it throws, which left a descriptor open. When the collector closed it, the process lost its POSIX lock: the entry vanished from `/proc/locks` | `DirectoryLock` refuses that node before it opens the file |
+
+| Assumption that held | Evidence |
+| --- | --- |
+| A file is synced before its rename, and its directory afterwards. `ATOMIC_MOVE` is one `rename` | Trace; source |
+| `force(false)` is `fdatasync`, which covers the size, and flushes the device's cache after a direct overwrite | Trace; ext4 |
+| Spare log files are filled by writes, so an overwrite converts no unwritten extent | `SpareFiles` never calls `fallocate` |
+| Direct writes are aligned to 4 KiB and never touch a durable block. Short transfers and `EINTR` are continued | Trace; source |
+| A failed write or sync is never retried or acknowledged | With `EIO` injected into `fdatasync`, and `ENOSPC` into `pwrite64`, the append got no answer, the node exited with 70, and it restarted with all acknowledged records |
+| The lock survives a collection, although nothing refers to its `FileLock` | A second process was refused after `GC.run` |
+| No thread that holds a channel is interrupted, which would close it | The server interrupts no thread |
+
+Two gaps remain, and each can at worst leave one replica with an old, empty or corrupt disk, which the
+[recovery rule](recovery-rule.md) covers. Without direct I/O, a failed sync can leave a readable block that no later sync writes.
+And the data directory's own entry is synced only if the node creates it.
+
+## Sockets
+
+No mismatch was found.
+
+| Assumption that held | Reason |
+| --- | --- |
+| A direct read may leave input behind | Channels are level-triggered. Only the wake-up and timer descriptors use `EPOLLET` |
+| A direct read or send may consume a socket's error | The channel's own call then gets the end of the input or `EPIPE`, and closes. Any event other than plain `EPOLLIN` goes to the channel |
+| A wrapped handle behaves like the channel's | Only two package-private counters test its class. Shutdown closes it through the interface |
+| A reused descriptor never gets an old event's reader | Events are looked up by descriptor after each close, which cancels the registration at once on the loop |
+| Pausing stops reads | It clears `EPOLLIN` at once. Two exceptions are bounded, and both decoders accept input while paused: `EPOLLRDHUP` drains the socket's buffer, and `SslHandler` reads until it has one record |
+| A TLS channel always closes | The handshake times out after 10 s, and an unsent `close_notify` after 3 s |
+| `close_notify` needs no handler | It does not close the channel. Our clients close the socket too, and an HTTP connection ends through its timeout or a failed keep-alive |
 
 ## Input files
 

@@ -1,5 +1,5 @@
 # The build context is the unpacked server archive.
-FROM eclipse-temurin:21-jre
+FROM eclipse-temurin:25-jre
 RUN useradd --uid 10001 epochstream && install -d -o epochstream /var/lib/epochstream
 COPY bin /opt/epochstream/bin
 COPY lib /opt/epochstream/lib
