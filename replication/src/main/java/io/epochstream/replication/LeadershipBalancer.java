@@ -40,10 +40,10 @@ final class LeadershipBalancer {
   private static final long CAUGHT_UP_NANOS = SECONDS.toNanos(2);
 
   /** A node that starts under load compiles the follower's code before it runs the leader's. */
-  private static final long WARM_UP_NANOS = SECONDS.toNanos(10);
+  private static final int WARM_UP_WINDOWS = 3;
 
-  private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(60);
-  private static final long MAX_BACKOFF_NANOS = 16 * MIN_BACKOFF_NANOS;
+  private static final int MIN_BACKOFF_WINDOWS = 20;
+  private static final int MAX_BACKOFF_WINDOWS = 16 * MIN_BACKOFF_WINDOWS;
 
   /** The backoff is this many times shorter if the load has ended, or a peer is saturated. */
   private static final int BACKOFF_DIVISOR = 6;
@@ -51,6 +51,7 @@ final class LeadershipBalancer {
   private final NodeContext node;
   private final Map<Integer, Replica> replicas;
   private final LoopUtilization utilization;
+  private final long windowNanos;
   private final long startNanos;
 
   /** The groups that were offered since the previous sample. */
@@ -70,6 +71,7 @@ final class LeadershipBalancer {
     this.node = node;
     this.replicas = replicas;
     this.utilization = utilization;
+    windowNanos = node.settings().balanceWindow().toNanos();
     startNanos = node.loop().nanoTime();
     lastSampleNanos = startNanos;
     lastMoveNanos = startNanos;
@@ -78,7 +80,7 @@ final class LeadershipBalancer {
 
   void tick() {
     long nowNanos = node.loop().nanoTime();
-    if (nowNanos - lastSampleNanos < LoopUtilization.SAMPLE_INTERVAL_NANOS) {
+    if (nowNanos - lastSampleNanos < windowNanos / LoopUtilization.SAMPLES_PER_WINDOW) {
       return;
     }
     lastSampleNanos = nowNanos;
@@ -148,7 +150,8 @@ final class LeadershipBalancer {
     } else if (!isWindowComplete()) {
       return List.of();
     }
-    boolean returnDue = sinceShedNanos >= backoffNanos && uptimeNanos >= WARM_UP_NANOS;
+    boolean returnDue =
+        sinceShedNanos >= backoffNanos && uptimeNanos >= WARM_UP_WINDOWS * windowNanos;
     List<GroupStatus> candidates =
         preferred.stream().filter(group -> returnDue || isOffered(group)).toList();
     if (candidates.isEmpty() && percent < HEADROOM_PERCENT) {
@@ -186,9 +189,9 @@ final class LeadershipBalancer {
   /** Shedding several groups in a row counts as one failure. */
   private void startBackoff() {
     if (lastMoveNanos - lastShedNanos > 2 * backoffNanos) {
-      backoffNanos = MIN_BACKOFF_NANOS;
+      backoffNanos = MIN_BACKOFF_WINDOWS * windowNanos;
     } else if (requestedSinceShed) {
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_WINDOWS * windowNanos);
     }
     lastShedNanos = lastMoveNanos;
     requestedSinceShed = false;
@@ -200,7 +203,7 @@ final class LeadershipBalancer {
 
   /** Returns whether the utilization was measured entirely after the latest move. */
   private boolean isWindowComplete() {
-    return lastSampleNanos - lastMoveNanos >= LoopUtilization.WINDOW_NANOS;
+    return lastSampleNanos - lastMoveNanos >= windowNanos;
   }
 
   private boolean isOffered(GroupStatus group) {

@@ -11,10 +11,7 @@ import java.util.Queue;
  * load, with code that is not compiled yet, and with waiting for a CPU. Owned by the shard loop.
  */
 final class LoopUtilization {
-  static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
-
-  /** Longer than a collector cycle or a burst. */
-  static final long WINDOW_NANOS = 3_000_000_000L;
+  static final int SAMPLES_PER_WINDOW = 12;
 
   private record Sample(long timeNanos, long busyNanos) {}
 
@@ -24,11 +21,10 @@ final class LoopUtilization {
   private int percent;
 
   void addLoop(EventLoop loop) {
-    loops.add(
-        new LoopSamples(loop, EvictingQueue.create((int) (WINDOW_NANOS / SAMPLE_INTERVAL_NANOS))));
+    loops.add(new LoopSamples(loop, EvictingQueue.create(SAMPLES_PER_WINDOW)));
   }
 
-  /** Must be called at intervals of at least {@link #SAMPLE_INTERVAL_NANOS}. */
+  /** {@code nowNanos} must rise from call to call. */
   void sampleLoops(long nowNanos) {
     percent = 0;
     for (LoopSamples entry : loops) {

@@ -10,6 +10,8 @@ import java.time.Duration;
  * @param failureTimeout silence after which a peer counts as failed, before the allowances for
  *     round-trip time and scheduling delay
  * @param diskStallTimeout duration of one fsync after which a leader hands its groups over
+ * @param balanceWindow time over which loop utilization is averaged before leadership moves. It
+ *     should be longer than a collector cycle or a burst
  * @param checkpointBytes log growth that triggers a checkpoint, and so bounds the replay after a
  *     restart. A log that grows this much within seconds uses {@code retainedLogBytes} instead
  * @param retainedLogBytes log kept on disk so that a lagging replica needs no snapshot
@@ -20,6 +22,7 @@ import java.time.Duration;
 public record ReplicationSettings(
     Duration failureTimeout,
     Duration diskStallTimeout,
+    Duration balanceWindow,
     long checkpointBytes,
     long retainedLogBytes,
     long logCacheBytes,
@@ -28,6 +31,7 @@ public record ReplicationSettings(
       new ReplicationSettings(
           Duration.ofMillis(150),
           Duration.ofMillis(1000),
+          Duration.ofSeconds(3),
           128L << 20,
           512L << 20,
           32L << 20,
@@ -40,6 +44,7 @@ public record ReplicationSettings(
         failureTimeout);
     checkArgument(
         diskStallTimeout.toMillis() > 0, "diskStallTimeout %s is below 1 ms", diskStallTimeout);
+    checkArgument(balanceWindow.toMillis() > 0, "balanceWindow %s is below 1 ms", balanceWindow);
     checkArgument(checkpointBytes > 0, "checkpointBytes %s is not positive", checkpointBytes);
     checkArgument(
         retainedLogBytes >= checkpointBytes,
@@ -53,11 +58,23 @@ public record ReplicationSettings(
         catchUpBytesPerSecond);
   }
 
+  public ReplicationSettings withBalanceWindow(Duration balanceWindow) {
+    return new ReplicationSettings(
+        failureTimeout,
+        diskStallTimeout,
+        balanceWindow,
+        checkpointBytes,
+        retainedLogBytes,
+        logCacheBytes,
+        catchUpBytesPerSecond);
+  }
+
   public ReplicationSettings withLogLimits(
       long checkpointBytes, long retainedLogBytes, long logCacheBytes) {
     return new ReplicationSettings(
         failureTimeout,
         diskStallTimeout,
+        balanceWindow,
         checkpointBytes,
         retainedLogBytes,
         logCacheBytes,

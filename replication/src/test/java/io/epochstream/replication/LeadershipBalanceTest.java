@@ -84,7 +84,7 @@ class LeadershipBalanceTest {
   @Test
   void restartedNodeRegainsItsGroupsOneAtATimeAfterAWarmUp() {
     restartFirstNode();
-    assertThat(countElections(9)).isZero();
+    assertThat(countElections(8)).isZero();
     assertThat(countElections(3)).isEqualTo(1);
     assertThat(countElections(3)).isEqualTo(1);
     assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);

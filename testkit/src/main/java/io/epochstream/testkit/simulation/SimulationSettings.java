@@ -64,10 +64,13 @@ record SimulationSettings(
       ShardSettings shard) {
     long checkpointBytes = scheduler.drawLogUniform(1 << 10, 256 << 10);
     ReplicationSettings replication =
-        ReplicationSettings.DEFAULTS.withLogLimits(
-            checkpointBytes,
-            scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes),
-            scheduler.drawLogUniform(512, 64 << 10));
+        ReplicationSettings.DEFAULTS
+            .withLogLimits(
+                checkpointBytes,
+                scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes),
+                scheduler.drawLogUniform(512, 64 << 10))
+            // Short enough for a starved leader to shed its groups within one fault.
+            .withBalanceWindow(Duration.ofMillis(300));
     ReplicaSettings replica =
         ReplicaSettings.DEFAULT
             .withShardSettings(shard)
