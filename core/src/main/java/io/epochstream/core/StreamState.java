@@ -30,7 +30,7 @@ public final class StreamState {
   long ttlRenewedAtMs;
 
   private long changeCount;
-  private @Nullable StreamState speculative;
+  @Nullable StreamState speculative;
 
   /** Creates the state of a name that has no row. */
   public StreamState(String name) {

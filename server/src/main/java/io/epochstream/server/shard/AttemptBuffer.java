@@ -95,6 +95,13 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     runBytes += run.getSizeBytes();
   }
 
+  /** For a {@link CachePrefetcher}: reads the part of the table that a commit copies. */
+  int readLastFragment() {
+    return fragments == null || lastFragment == FragmentTable.NO_FRAGMENT
+        ? 0
+        : fragments.getLength(lastFragment);
+  }
+
   boolean hasClosedRuns() {
     return runBytes > 0;
   }

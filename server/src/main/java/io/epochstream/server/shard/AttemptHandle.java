@@ -27,7 +27,7 @@ public final class AttemptHandle {
   @Nullable CachedStream stream;
 
   /** No maintenance before this time can affect the attempt, because its deadlines only rise. */
-  private long deadlineMs;
+  long deadlineMs;
 
   /**
    * Remembers the attempt {@code attemptId} of {@code cachedStream}, or nothing if it is not

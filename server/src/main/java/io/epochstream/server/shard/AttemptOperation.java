@@ -152,6 +152,10 @@ final class AttemptOperation extends Operation {
     return tag == APPEND_TAG;
   }
 
+  boolean isCommit() {
+    return tag == COMMIT_TAG;
+  }
+
   long getStreamHash() {
     return Integer.toUnsignedLong(streamHash);
   }

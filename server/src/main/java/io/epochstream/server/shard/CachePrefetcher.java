@@ -1,12 +1,12 @@
 package io.epochstream.server.shard;
 
 import static io.epochstream.core.StatePrefetcher.readReference;
-import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.StatePrefetcher;
+import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,77 +15,106 @@ import org.jspecify.annotations.Nullable;
  * Owned by the shard loop.
  */
 public final class CachePrefetcher {
-  /** The number of commands whose objects fit the CPU's cache and TLB together. */
-  public static final int BATCH_SIZE = 256;
+  /** The most requests or operations that one load may cover. */
+  public static final int BATCH_SIZE = StatePrefetcher.BATCH_SIZE;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_ENTRY_BYTES = 256 << 10;
 
   private final StatePrefetcher states = new StatePrefetcher();
-  private final List<AttemptHandle> appendHandles = new ArrayList<>();
-  private final List<AttemptHandle> otherHandles = new ArrayList<>();
-  private final List<ActiveAttempt> attempts = new ArrayList<>();
-  private final List<UnwrittenCommits> commits = new ArrayList<>();
 
-  /** Streams of which the object itself is needed, and streams that are needed with their state. */
-  private final List<CachedStream> pinnedStreams = new ArrayList<>();
+  // Parallel arrays.
+  private final AttemptHandle[] handles = new AttemptHandle[BATCH_SIZE];
+  private final Request[] requests = new Request[BATCH_SIZE];
+  private int handleCount;
 
-  private final List<CachedStream> streams = new ArrayList<>();
+  private final ActiveAttempt[] attempts = new ActiveAttempt[BATCH_SIZE];
+  private final StreamChanges[] changes = new StreamChanges[BATCH_SIZE];
+
+  /** Streams of which only the object itself is needed. */
+  private final StreamBatch pinnedStreams = new StreamBatch();
+
+  /** Streams that a command finds by name. */
+  private final StreamBatch namedStreams = new StreamBatch();
+
+  /** Streams that are needed with their state, and those that also need the outcome history. */
+  private final StreamBatch changingStreams = new StreamBatch();
+
+  private final StreamBatch committingStreams = new StreamBatch();
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
   private long checksum;
 
-  /** Loads the state of the requests that {@link ShardService#addToPrefetcher} has added. */
-  public void loadRequestState() {
-    checksum = loadHandles(appendHandles) + loadHandles(otherHandles);
-    for (AttemptHandle handle : appendHandles) {
-      if (handle.stream != null) {
-        pinnedStreams.add(handle.stream);
-        states.addAppend(handle.getView(), handle.getAttempt());
-      }
-    }
-    for (AttemptHandle handle : otherHandles) {
-      if (handle.stream != null) {
-        pinnedStreams.add(handle.stream);
-        states.addStream(handle.getView());
-      }
-    }
-    checksum += loadNames() + loadStreamState();
-    appendHandles.clear();
-    otherHandles.clear();
-  }
-
   void addRequest(StreamCache cache, Request request, long hash, @Nullable AttemptHandle handle) {
     if (handle == null || request instanceof Command.Open) {
-      addIfPresent(streams, cache.guessStream(hash));
-    } else {
-      (request instanceof Command.Append ? appendHandles : otherHandles).add(handle);
+      namedStreams.addStream(cache.guessStream(hash));
+    } else if (handleCount < BATCH_SIZE) {
+      requests[handleCount] = request;
+      handles[handleCount++] = handle;
     }
+  }
+
+  /** Loads the state of the requests that {@link ShardService#addToPrefetcher} has added. */
+  public void loadRequestState() {
+    long sum = 0;
+    for (int i = 0; i < handleCount; i++) {
+      sum += handles[i].deadlineMs + readReference(handles[i].stream);
+    }
+    sum += namedStreams.loadStreams();
+    for (int i = 0; i < handleCount; i++) {
+      AttemptHandle handle = handles[i];
+      pinnedStreams.addStream(handle.stream);
+      if (handle.stream != null && requests[i] instanceof Command.Append) {
+        states.addAppend(handle.getView(), handle.getAttempt());
+      } else if (handle.stream != null) {
+        states.addStream(handle.getView(), requests[i] instanceof Command.Commit);
+      }
+    }
+    Arrays.fill(handles, 0, handleCount, null);
+    Arrays.fill(requests, 0, handleCount, null);
+    handleCount = 0;
+    namedStreams.addStates(/* needsHistory= */ true);
+    checksum = sum + finishLoads();
   }
 
   /** Loads the applied state that {@code operations} will change. */
   void loadOperationState(StreamCache cache, List<Operation> operations) {
+    int attemptCount = 0;
     for (Operation operation : operations) {
       if (operation instanceof AttemptOperation numbered) {
-        addIfPresent(attempts, cache.guessAttempt(numbered.attemptNumber));
+        ActiveAttempt active = cache.guessAttempt(numbered.attemptNumber);
+        if (active != null) {
+          attempts[attemptCount++] = active;
+        }
       } else {
-        addIfPresent(streams, cache.guessStream(((StreamOperation) operation).streamHash));
+        namedStreams.addStream(cache.guessStream(((StreamOperation) operation).streamHash));
       }
     }
-    checksum = loadAttempts() + loadNames();
+    long sum = loadAttempts(attemptCount) + namedStreams.loadStreams();
+    int commitCount = 0;
     for (Operation operation : operations) {
-      ActiveAttempt active =
-          operation instanceof AttemptOperation numbered
-              ? cache.findAttempt(numbered.attemptNumber)
-              : null;
-      if (active != null && operation.isAppend() && active.isAttached()) {
-        states.addAppend(active.streamState, active.getAttempt());
-        addIfPresent(pinnedStreams, operation.pinnedStream);
-      } else if (active != null) {
-        streams.add(active.stream);
+      if (operation instanceof AttemptOperation numbered) {
+        ActiveAttempt active = cache.findAttempt(numbered.attemptNumber);
+        if (active != null && numbered.isCommit()) {
+          committingStreams.addStream(active.stream);
+          attempts[commitCount++] = active;
+        } else if (active != null && numbered.isAppend() && active.isAttached()) {
+          states.addAppend(active.streamState, active.getAttempt());
+          pinnedStreams.addStream(operation.pinnedStream);
+        } else if (active != null) {
+          changingStreams.addStream(active.stream);
+        }
       }
     }
-    checksum += loadStreamState();
+    sum += changingStreams.loadStreams() + committingStreams.loadStreams();
+    for (int i = 0; i < commitCount; i++) {
+      sum += attempts[i].readLastFragment();
+    }
+    Arrays.fill(attempts, 0, attemptCount, null);
+    namedStreams.addStates(/* needsHistory= */ false);
+    changingStreams.addStates(/* needsHistory= */ false);
+    committingStreams.addStates(/* needsHistory= */ true);
+    checksum = sum + committingStreams.loadCommitRows(/* sealed= */ false) + finishLoads();
   }
 
   /** Decoding skips from one operation to the next, and would wait for memory at each. */
@@ -97,87 +126,92 @@ public final class CachePrefetcher {
     checksum = sum;
   }
 
+  /** Loads the state of {@code cachedStreams}, and any sealed changes. */
   void loadCachedStreams(List<CachedStream> cachedStreams) {
-    streams.addAll(cachedStreams);
-    checksum = loadNames() + loadStreamState();
+    cachedStreams.forEach(namedStreams::addStream);
+    long sum = namedStreams.loadStreams();
+    namedStreams.addStates(/* needsHistory= */ true);
+    checksum = sum + namedStreams.loadCommitRows(/* sealed= */ true) + finishLoads();
   }
 
-  /** Loads the state and the sealed changes of {@code sealedStreams}. */
-  void loadSealedChanges(List<CachedStream> sealedStreams) {
-    streams.addAll(sealedStreams);
-    long sum = loadNames();
-    for (CachedStream stream : streams) {
-      sum += readReference(requireNonNull(stream.sealedChanges).lastCommits);
-    }
-    for (CachedStream stream : streams) {
-      addIfPresent(commits, requireNonNull(stream.sealedChanges).lastCommits);
-    }
-    checksum = sum + loadStreamState();
-  }
-
-  private static long loadHandles(List<AttemptHandle> handles) {
+  private long loadAttempts(int count) {
     long sum = 0;
-    for (AttemptHandle handle : handles) {
-      sum += readReference(handle.stream);
+    for (int i = 0; i < count; i++) {
+      ActiveAttempt active = attempts[i];
+      sum += active.key + active.getSizeBytes() + readReference(active.getAttempt());
     }
     return sum;
   }
 
-  private long loadAttempts() {
-    long sum = 0;
-    for (ActiveAttempt active : attempts) {
-      sum += active.getSizeBytes() + readReference(active.getAttempt());
-    }
-    attempts.clear();
-    return sum;
-  }
-
-  private static long loadStreams(List<CachedStream> cachedStreams) {
-    long sum = 0;
-    for (CachedStream stream : cachedStreams) {
-      sum +=
-          stream.leaderPinCount
-              + readReference(stream.name)
-              + readReference(stream.blockedRequests);
-    }
-    return sum;
-  }
-
-  private long loadNames() {
-    long sum = loadStreams(streams);
-    for (CachedStream stream : streams) {
-      sum += stream.name.length();
-    }
-    return sum;
-  }
-
-  private long loadStreamState() {
-    long sum = loadStreams(pinnedStreams) + loadStreams(streams);
+  private long finishLoads() {
+    long sum = pinnedStreams.loadStreams() + namedStreams.loadNames() + states.loadState();
     pinnedStreams.clear();
-    for (CachedStream stream : streams) {
-      sum += stream.openChanges == null ? 0 : readReference(stream.openChanges.lastCommits);
-    }
-    for (CachedStream stream : streams) {
-      if (stream.openChanges != null) {
-        addIfPresent(commits, stream.openChanges.lastCommits);
-      }
-    }
-    for (UnwrittenCommits row : commits) {
-      sum += row.endOffset;
-    }
-    commits.clear();
-    for (CachedStream stream : streams) {
-      if (stream.state != null) {
-        states.addStream(stream.state);
-      }
-    }
-    streams.clear();
-    return sum + states.loadState();
+    namedStreams.clear();
+    changingStreams.clear();
+    committingStreams.clear();
+    return sum;
   }
 
-  private static <T> void addIfPresent(List<T> list, @Nullable T element) {
-    if (element != null) {
-      list.add(element);
+  /** Up to {@link #BATCH_SIZE} streams. {@link #loadStreams} must precede the other loads. */
+  private final class StreamBatch {
+    private final CachedStream[] streams = new CachedStream[BATCH_SIZE];
+    private int count;
+
+    void addStream(@Nullable CachedStream stream) {
+      if (stream != null && count < BATCH_SIZE) {
+        streams[count++] = stream;
+      }
+    }
+
+    long loadStreams() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        CachedStream stream = streams[i];
+        sum += stream.key + readReference(stream.name) + readReference(stream.subscriptions);
+      }
+      return sum;
+    }
+
+    long loadNames() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += streams[i].name.length();
+      }
+      return sum;
+    }
+
+    void addStates(boolean needsHistory) {
+      for (int i = 0; i < count; i++) {
+        StreamState state = streams[i].state;
+        if (state != null) {
+          states.addStream(state, needsHistory);
+        }
+      }
+    }
+
+    long loadCommitRows(boolean sealed) {
+      int changeCount = 0;
+      for (int i = 0; i < count; i++) {
+        StreamChanges streamChanges = sealed ? streams[i].sealedChanges : streams[i].openChanges;
+        if (streamChanges != null) {
+          changes[changeCount++] = streamChanges;
+        }
+      }
+      long sum = 0;
+      for (int i = 0; i < changeCount; i++) {
+        sum += readReference(changes[i].lastCommits);
+      }
+      for (int i = 0; i < changeCount; i++) {
+        UnwrittenCommits row = changes[i].lastCommits;
+        sum += row == null ? 0 : row.endOffset;
+      }
+      Arrays.fill(changes, 0, changeCount, null);
+      return sum;
+    }
+
+    void clear() {
+      Arrays.fill(streams, 0, count, null);
+      count = 0;
     }
   }
 }

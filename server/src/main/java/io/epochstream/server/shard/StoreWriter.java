@@ -270,7 +270,7 @@ final class StoreWriter {
   }
 
   private void captureStreams(List<CachedStream> streams) {
-    context.prefetcher.loadSealedChanges(streams);
+    context.prefetcher.loadCachedStreams(streams);
     streams.forEach(this::captureStream);
   }
 
