@@ -2,6 +2,8 @@ package io.epochstream.testkit.fault;
 
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,9 +61,10 @@ record FaultInjectingDisk(Disk delegate, Supplier<NodeFaults> faults) implements
     return delegate.getFreeBytes();
   }
 
-  private record UnsyncedWrite(long offset, byte[] bytes) {
+  /** Pooled, because a heap copy would cause collections that a production node does not have. */
+  private record UnsyncedWrite(long offset, ByteBuf bytes) {
     long getEndOffset() {
-      return offset + bytes.length;
+      return offset + bytes.readableBytes();
     }
   }
 
@@ -97,8 +100,8 @@ record FaultInjectingDisk(Disk delegate, Supplier<NodeFaults> faults) implements
 
     @Override
     public synchronized void write(long offset, ByteBuffer source) {
-      byte[] bytes = new byte[source.remaining()];
-      source.get(bytes);
+      ByteBuf bytes =
+          PooledByteBufAllocator.DEFAULT.directBuffer(source.remaining()).writeBytes(source);
       writes.add(new UnsyncedWrite(offset, bytes));
     }
 
@@ -122,7 +125,10 @@ record FaultInjectingDisk(Disk delegate, Supplier<NodeFaults> faults) implements
     }
 
     private synchronized void writeBack() {
-      writes.forEach(write -> file.write(write.offset, ByteBuffer.wrap(write.bytes)));
+      for (UnsyncedWrite write : writes) {
+        file.write(write.offset, write.bytes.nioBuffer());
+      }
+      writes.forEach(write -> write.bytes.release());
       writes.clear();
     }
   }
