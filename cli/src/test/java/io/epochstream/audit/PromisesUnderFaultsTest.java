@@ -40,7 +40,8 @@ class PromisesUnderFaultsTest {
   void keepsEveryPromiseWhileNodesAreKilledPausedIsolatedWipedAndRolledBack(@TempDir Path directory)
       throws Exception {
     try (AuditCluster cluster =
-        new AuditCluster(directory, REPLICA_COUNT, "--checkpoint-bytes=65536")) {
+        new AuditCluster(
+            directory, REPLICA_COUNT, "--outage-log-bytes=0", "--checkpoint-bytes=65536")) {
       for (int index = 0; index < STREAM_COUNT; index++) {
         StreamLoad load = new StreamLoad(cluster.getApi(), "audit/" + index);
         load.startHttpWorkflow("workflow");

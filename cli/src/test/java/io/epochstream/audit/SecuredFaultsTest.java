@@ -100,6 +100,7 @@ class SecuredFaultsTest {
     List<String> serverOptions =
         List.of(
             "--io-threads=1",
+            "--outage-log-bytes=0",
             "--checkpoint-bytes=" + (1 << 20),
             "--token-secret-file=" + Files.writeString(directory.resolve("token"), TOKEN_SECRET),
             "--cluster-secret-file="

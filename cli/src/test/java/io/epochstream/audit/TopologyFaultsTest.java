@@ -65,6 +65,7 @@ class TopologyFaultsTest {
             3,
             "--io-threads=1",
             "--repair-delay-seconds=" + REPAIR_DELAY.toSeconds(),
+            "--outage-log-bytes=0",
             "--checkpoint-bytes=" + (1 << 20),
             "--split-bytes=" + (16 << 20),
             "--stream-memory-bytes=" + Integer.getInteger("audit.streamMemoryBytes", 64 << 20));

@@ -38,7 +38,7 @@ class ClusterKillTest {
         LocalClusterSettings.of(directory)
             .withOptions(
                 List.of("-Xmx384m", "-XX:TieredStopAtLevel=1"),
-                List.of("--checkpoint-bytes=" + CHECKPOINT_BYTES));
+                List.of("--outage-log-bytes=0", "--checkpoint-bytes=" + CHECKPOINT_BYTES));
     try (LocalCluster cluster = LocalCluster.start(settings);
         ScenarioThread thread = new ScenarioThread(cluster.getAddresses())) {
       History history = History.create(System::nanoTime);

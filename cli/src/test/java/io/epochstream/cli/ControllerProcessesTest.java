@@ -73,7 +73,13 @@ final class ControllerProcessesTest {
   @ValueSource(strings = {"--split-bytes=1000", "--split-operations-per-second=10"})
   void largeOrHotShardSplitsByItself(String option, @TempDir Path directory) throws Exception {
     try (LocalCluster cluster =
-        startCluster(directory, 4, "--shards-per-node=0", "--checkpoint-bytes=65536", option)) {
+        startCluster(
+            directory,
+            4,
+            "--shards-per-node=0",
+            "--outage-log-bytes=0",
+            "--checkpoint-bytes=65536",
+            option)) {
       runUnderCheckedLoad(
           cluster,
           () -> awaitStatus(cluster.getNodes().get(0), status -> status.shards().size() >= 3));

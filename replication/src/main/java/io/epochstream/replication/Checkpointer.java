@@ -18,6 +18,9 @@ final class Checkpointer {
   /** A snapshot transfer may hold the log at this multiple of {@code retainedLogBytes}. */
   private static final int PINNED_RETENTION_FACTOR = 8;
 
+  /** How long a voter that has returned from an outage may still need the older entries. */
+  static final long CATCH_UP_NANOS = 60_000_000_000L;
+
   /**
    * A checkpoint cuts every write batch and memtable short. Within this time of the previous one,
    * the next therefore waits for {@code retainedLogBytes} instead of {@code checkpointBytes}.
@@ -28,17 +31,23 @@ final class Checkpointer {
   private static final int REUSED_WRITE_LIMIT_FACTOR = 3;
 
   private final EventLoop loop;
+  private final int nodeId;
   private final WriteAheadLog wal;
+  private final PeerTransport transport;
   private final ReplicationSettings settings;
   private final Consumer<Runnable> storeFlusher;
   private final Map<Integer, Replica> replicas;
   private boolean running;
   private long lastStartNanos;
+  private long lastOutageNanos;
 
   Checkpointer(NodeContext node, Consumer<Runnable> storeFlusher, Map<Integer, Replica> replicas) {
+    nodeId = node.nodeId();
     loop = node.loop();
     lastStartNanos = loop.nanoTime() - PREFERRED_INTERVAL_NANOS;
+    lastOutageNanos = loop.nanoTime() - CATCH_UP_NANOS;
     wal = node.wal();
+    transport = node.transport();
     settings = node.settings();
     this.storeFlusher = storeFlusher;
     this.replicas = replicas;
@@ -134,13 +143,28 @@ final class Checkpointer {
         > replica.getLog().getMarkerIndex();
   }
 
+  /** A voter that misses more than the retained log must copy all its shards, however large. */
+  private long updateRetainedBytes() {
+    boolean votersAlive =
+        replicas.values().stream()
+            .flatMap(replica -> replica.getLog().getMembership().without(nodeId).voters().stream())
+            .allMatch(transport::isAlive);
+    // Peers are also unreachable while a cluster starts, but its log is small then.
+    if (!votersAlive && wal.getSizeBytes() > settings.retainedLogBytes() / 2) {
+      lastOutageNanos = loop.nanoTime();
+    }
+    boolean extended = loop.nanoTime() - lastOutageNanos < CATCH_UP_NANOS;
+    return extended ? settings.outageLogBytes() : settings.retainedLogBytes();
+  }
+
   private void releaseEntries() {
+    long retainedBytes = updateRetainedBytes();
     boolean honorPins = wal.getSizeBytes() / PINNED_RETENTION_FACTOR < settings.retainedLogBytes();
-    for (int groupId : wal.getPinningGroups(settings.retainedLogBytes())) {
+    for (int groupId : wal.getPinningGroups(retainedBytes)) {
       long index =
           Math.min(
               wal.getSnapshotMarker(groupId).index(),
-              wal.getLastPinningIndex(groupId, settings.retainedLogBytes()));
+              wal.getLastPinningIndex(groupId, retainedBytes));
       Replica replica = replicas.get(groupId);
       if (replica != null && honorPins) {
         index = Math.min(index, replica.getSource().getPinnedIndex() - 1);

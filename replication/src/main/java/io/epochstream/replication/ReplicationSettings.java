@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param checkpointBytes log growth that triggers a checkpoint, and so bounds the replay after a
  *     restart. A log that grows this much within seconds uses {@code retainedLogBytes} instead
  * @param retainedLogBytes log kept on disk so that a lagging replica needs no snapshot
+ * @param outageLogBytes replaces {@code retainedLogBytes} while a voter is down or catching up
  * @param logCacheBytes the limit on entries that a group keeps on the heap to apply or send, beside
  *     a leader's unapplied proposals
  * @param catchUpBytesPerSecond limit on the snapshots and on-disk log that this node sends
@@ -25,6 +26,7 @@ public record ReplicationSettings(
     Duration balanceWindow,
     long checkpointBytes,
     long retainedLogBytes,
+    long outageLogBytes,
     long logCacheBytes,
     long catchUpBytesPerSecond) {
   public static final ReplicationSettings DEFAULTS =
@@ -34,6 +36,7 @@ public record ReplicationSettings(
           Duration.ofSeconds(3),
           128L << 20,
           512L << 20,
+          4L << 30,
           32L << 20,
           128L << 20);
 
@@ -51,6 +54,11 @@ public record ReplicationSettings(
         "retainedLogBytes %s is below checkpointBytes %s",
         retainedLogBytes,
         checkpointBytes);
+    checkArgument(
+        outageLogBytes >= retainedLogBytes,
+        "outageLogBytes %s is below retainedLogBytes %s",
+        outageLogBytes,
+        retainedLogBytes);
     checkArgument(logCacheBytes > 0, "logCacheBytes %s is not positive", logCacheBytes);
     checkArgument(
         catchUpBytesPerSecond > 0,
@@ -65,18 +73,26 @@ public record ReplicationSettings(
         balanceWindow,
         checkpointBytes,
         retainedLogBytes,
+        outageLogBytes,
         logCacheBytes,
         catchUpBytesPerSecond);
   }
 
+  /** Returns settings that retain no more log during an outage than otherwise. */
   public ReplicationSettings withLogLimits(
       long checkpointBytes, long retainedLogBytes, long logCacheBytes) {
+    return withLogLimits(checkpointBytes, retainedLogBytes, retainedLogBytes, logCacheBytes);
+  }
+
+  public ReplicationSettings withLogLimits(
+      long checkpointBytes, long retainedLogBytes, long outageLogBytes, long logCacheBytes) {
     return new ReplicationSettings(
         failureTimeout,
         diskStallTimeout,
         balanceWindow,
         checkpointBytes,
         retainedLogBytes,
+        outageLogBytes,
         logCacheBytes,
         catchUpBytesPerSecond);
   }

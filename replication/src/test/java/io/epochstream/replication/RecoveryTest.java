@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus.Role;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,22 @@ class RecoveryTest {
     cluster.waitUntil("a leader is elected", () -> cluster.findLeader(0).isPresent());
     cluster.awaitProgress();
     assertThat(cluster.getChecker(0).installedSnapshotCount).isOne();
+  }
+
+  @Test
+  void outageExtendsTheRetainedLogUntilTheVoterHasCaughtUp() {
+    TestCluster cluster = new TestCluster(3, 3, 1);
+    cluster.settings = cluster.settings.withLogLimits(16 << 10, 64 << 10, 1 << 20, 4 << 10);
+    cluster.start().runMillis(100);
+    cluster.getNode(3).crash();
+    cluster.runMillis(20_000);
+    cluster.restartNode(3);
+    cluster.awaitProgress();
+    assertThat(cluster.getChecker(0).installedSnapshotCount).isZero();
+
+    cluster.runMillis(TimeUnit.NANOSECONDS.toMillis(Checkpointer.CATCH_UP_NANOS) + 2000);
+    assertThat(cluster.getNode(1).wal.getSizeBytes())
+        .isLessThan(2 * cluster.settings.retainedLogBytes());
   }
 
   @Test

@@ -75,6 +75,11 @@ public final class ServerOptions {
       description = "Log growth between checkpoints. Four times this much log is retained.")
   long checkpointBytes = ReplicationSettings.DEFAULTS.checkpointBytes();
 
+  @Option(
+      names = "--outage-log-bytes",
+      description = "Log retained for a peer that is down, so that it needs no snapshot.")
+  long outageLogBytes = ReplicationSettings.DEFAULTS.outageLogBytes();
+
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
   @Mixin SecurityOptions security = new SecurityOptions();
@@ -110,6 +115,7 @@ public final class ServerOptions {
         defaults.withLogLimits(
             checkpointBytes,
             4 * checkpointBytes,
+            Math.max(4 * checkpointBytes, outageLogBytes),
             Longs.min(checkpointBytes, defaults.logCacheBytes(), streamMemoryBytes / 32)),
         cluster.createSettings(seeds),
         Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES));
