@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a busy node's other threads off the CPUs of its I/O loops, as {@link ReservationPolicy}
- * decides, and lowers the priority of its collector, compiler and store threads. A loop that needs
- * 80% of a CPU otherwise gets 50% whenever one of those runs beside it. See
+ * decides, and lowers the priority of its collector, compiler, store and reader threads. A loop
+ * that needs 80% of a CPU otherwise gets 50% whenever one of those runs beside it. See
  * journal/cpu-reservation.md.
  *
  * <p>Without Linux, {@code taskset} and {@code renice} it does nothing.
@@ -26,6 +26,11 @@ public final class CpuReservation {
 
   /** Such a thread still gets a tenth of a CPU beside a busy thread of any process. */
   private static final int BACKGROUND_NICE_VALUE = 10;
+
+  /** Readers wait for these threads, but a burst of readers must leave the shard loop its CPU. */
+  private static final Pattern READER_NAME = Pattern.compile("bulk-read-|accept-");
+
+  private static final int READER_NICE_VALUE = 5;
 
   private static final long SAMPLE_MS = 2000;
 
@@ -76,6 +81,8 @@ public final class CpuReservation {
       ThreadSample previous = previousThreads.get(thread.id());
       if (previous == null && BACKGROUND_NAME.matcher(thread.name()).lookingAt()) {
         LinuxScheduler.raiseNiceValue(thread.id(), BACKGROUND_NICE_VALUE);
+      } else if (previous == null && READER_NAME.matcher(thread.name()).lookingAt()) {
+        LinuxScheduler.raiseNiceValue(thread.id(), READER_NICE_VALUE);
       } else if (previous != null && thread.name().startsWith(LOOP_NAME_PREFIX)) {
         loopIds.add(thread.id());
         loopCores += (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;

@@ -44,6 +44,7 @@ public final class Node {
             environment.store(),
             environment.storeWriteExecutor(),
             environment.readExecutor(),
+            environment.bulkReadExecutor(),
             settings.replica(),
             environment.disk()::getFreeBytes);
 

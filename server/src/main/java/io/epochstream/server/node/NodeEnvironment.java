@@ -14,7 +14,8 @@ import io.epochstream.storage.KeyValueStore;
  * @param logExecutor serial; writes and syncs the log
  * @param storeWriteExecutor serial; writes to {@code store}
  * @param storeFlushExecutor serial; flushes {@code store}
- * @param readExecutor reads the log and {@code store}
+ * @param readExecutor reads the log, and the rows that commands wait for
+ * @param bulkReadExecutor reads records, listings and snapshots from {@code store}
  */
 public record NodeEnvironment(
     EventLoop loop,
@@ -24,4 +25,5 @@ public record NodeEnvironment(
     BlockingExecutor logExecutor,
     BlockingExecutor storeWriteExecutor,
     BlockingExecutor storeFlushExecutor,
-    BlockingExecutor readExecutor) {}
+    BlockingExecutor readExecutor,
+    BlockingExecutor bulkReadExecutor) {}

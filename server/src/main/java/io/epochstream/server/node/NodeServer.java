@@ -17,7 +17,6 @@ import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.ThreadBlockingExecutor;
 import io.epochstream.server.security.NodeSecurity;
-import io.epochstream.server.shard.ShardContext;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
@@ -39,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link Node} on real threads, sockets and files. */
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-  private static final int READ_THREAD_COUNT = 2 * ShardContext.BULK_READ_THREAD_COUNT;
+  private static final int READ_THREAD_COUNT = 4;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
 
   /** Closes its resources in the reverse order of their registration. */
@@ -114,7 +113,8 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("log", 1, shardLoop),
                 createExecutor("store-write", 1, shardLoop),
                 createExecutor("store-flush", 1, shardLoop),
-                createExecutor("read", READ_THREAD_COUNT, shardLoop)));
+                createExecutor("read", READ_THREAD_COUNT, shardLoop),
+                createExecutor("bulk-read", READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
     node =
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)

@@ -29,17 +29,26 @@ import org.jspecify.annotations.Nullable;
 final class QueryHandler {
   private static final int MAX_READ_BYTES = 4 << 20;
 
+  /** Bounds the memory of reads in progress, yet keeps the threads busy while the loop is slow. */
+  private static final int MAX_RUNNING_READS = 6;
+
+  private static final int MAX_RUNNING_SCANS = 2;
+  private static final int SCANNED_STREAMS_PER_TASK = 256;
+
   private final AppliedState state;
   private final KeyValueStore store;
   private final BlockingExecutor readExecutor;
   private final SlicedIteration slices;
-  private final ReadScheduler reads = new ReadScheduler();
+  private final ReadScheduler reads = new ReadScheduler(MAX_RUNNING_READS);
+
+  /** Separate, because a scan lasts for many loop tasks and readers must not wait behind it. */
+  private final ReadScheduler scans = new ReadScheduler(MAX_RUNNING_SCANS);
 
   QueryHandler(AppliedState state, BlockingExecutor readExecutor) {
     this.state = state;
     this.store = state.context.store;
     this.readExecutor = readExecutor;
-    slices = new SlicedIteration(state.context.backgroundTasks);
+    slices = new SlicedIteration(state.context.backgroundTasks, SCANNED_STREAMS_PER_TASK);
   }
 
   /** {@code stream} must stay pinned until {@code callback} has run. */
@@ -47,7 +56,8 @@ final class QueryHandler {
     if (query instanceof Query.Read read) {
       reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
     } else if (query instanceof Query.ReadStaged read) {
-      reads.queueRead(/* live= */ false, () -> readStaged(read, stream, callback));
+      // A reader that has a prefix of the attempt was at the tail, and awaits the commit.
+      reads.queueRead(/* live= */ read.sequence() > 0, () -> readStaged(read, stream, callback));
     } else {
       Response refusal = checkIncarnation(stream.getState(), 0);
       callback.accept(
@@ -62,7 +72,7 @@ final class QueryHandler {
               ErrorCode.INVALID_REQUEST, "the cursor does not come from an earlier page"));
       return;
     }
-    reads.queueRead(/* live= */ false, () -> scanPage(query, callback));
+    scans.queueRead(/* live= */ false, () -> scanPage(query, callback));
   }
 
   void close() {
@@ -90,6 +100,7 @@ final class QueryHandler {
     }
     List<CachedStream> unwritten = state.writer.listUnwrittenStreams();
     submitRead(
+        scans,
         Executors.callable(() -> scan.readRows(store), true),
         result -> finishPage(scan, unwritten, stream -> stream, callback));
   }
@@ -100,7 +111,7 @@ final class QueryHandler {
       List<T> candidates,
       Function<T, @Nullable CachedStream> streamFinder,
       Consumer<Response> callback) {
-    reads.acquireSlot();
+    scans.acquireSlot();
     slices.forEachSlice(
         candidates,
         slice -> {
@@ -114,7 +125,7 @@ final class QueryHandler {
           state.context.prefetcher.loadCachedStreams(covered);
           covered.forEach(stream -> scan.replaceStream(stream.getHash(), stream.getState()));
         },
-        () -> reads.releaseSlot(() -> callback.accept(scan.createPage())));
+        () -> scans.releaseSlot(() -> callback.accept(scan.createPage())));
   }
 
   private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
@@ -133,6 +144,7 @@ final class QueryHandler {
     long storedEndOffset = commits.isEmpty() ? info.nextOffset() : commits.get(0).offset();
     RecordReader reader = new RecordReader(store, stream.getId(), maxBytes);
     submitRead(
+        reads,
         () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
         ranges -> {
           if (!ranges.isEmpty()) {
@@ -181,6 +193,7 @@ final class QueryHandler {
     RecordReader reader =
         new RecordReader(store, stream.getId(), Math.min(query.maxBytes(), MAX_READ_BYTES));
     submitRead(
+        reads,
         () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, buffered),
         records -> {
           boolean isReclaimed = records.getRecordCount() == 0 && query.sequence() < recordCount;
@@ -240,14 +253,15 @@ final class QueryHandler {
     return stream.getInfo(state.clock.getTimeMs());
   }
 
-  private <T> void submitRead(Callable<T> operation, Consumer<T> callback) {
-    reads.acquireSlot();
+  private <T> void submitRead(
+      ReadScheduler scheduler, Callable<T> operation, Consumer<T> callback) {
+    scheduler.acquireSlot();
     Runnable unpinRecords = state.writer.pinRecords();
     readExecutor.submit(
         operation,
         result -> {
           unpinRecords.run();
-          reads.releaseSlot(() -> callback.accept(result));
+          scheduler.releaseSlot(() -> callback.accept(result));
         });
   }
 }

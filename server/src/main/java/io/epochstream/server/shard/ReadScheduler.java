@@ -7,17 +7,20 @@ import java.util.ArrayDeque;
  * loop.
  */
 final class ReadScheduler {
-  /** Bounds the memory of reads in progress, and leaves the read executor free for row loads. */
-  private static final int MAX_RUNNING_READS = 2;
 
   /** Keeps live reads from starving the others. */
   private static final int READS_PER_HISTORY_READ = 4;
 
+  private final int maxRunningReads;
   private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
   private final ArrayDeque<Runnable> queuedLiveReads = new ArrayDeque<>();
   private int startedReadCount;
   private int runningReadCount;
   private boolean startingReads;
+
+  ReadScheduler(int maxRunningReads) {
+    this.maxRunningReads = maxRunningReads;
+  }
 
   /**
    * Runs {@code read} once a slot is free. Unless it finishes inline, it calls {@link
@@ -45,7 +48,7 @@ final class ReadScheduler {
       return;
     }
     startingReads = true;
-    while (runningReadCount < MAX_RUNNING_READS
+    while (runningReadCount < maxRunningReads
         && !(queuedReads.isEmpty() && queuedLiveReads.isEmpty())) {
       removeNextRead().run();
     }

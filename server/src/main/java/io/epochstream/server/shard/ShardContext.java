@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Its methods must be called on the shard loop.
  */
 public final class ShardContext {
-  /** The read executor needs more threads than this. */
-  public static final int BULK_READ_THREAD_COUNT = 4;
 
   static final long TICK_MS = 100;
   private static final int DISK_POLL_TICKS = 5;
@@ -29,7 +27,7 @@ public final class ShardContext {
   final BlockingExecutor writeExecutor;
   final BlockingExecutor readExecutor;
 
-  /** Reads history and snapshots. It leaves threads free for the rows that commands wait for. */
+  /** Reads history and snapshots, which thus do not delay the rows that commands wait for. */
   final BlockingExecutor bulkReadExecutor;
 
   final ReplicaSettings settings;
@@ -68,6 +66,7 @@ public final class ShardContext {
       KeyValueStore store,
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
+      BlockingExecutor bulkReadExecutor,
       ReplicaSettings settings,
       LongSupplier freeDiskBytes) {
     this.loop = loop;
@@ -75,7 +74,7 @@ public final class ShardContext {
     this.store = store;
     this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;
-    bulkReadExecutor = new LimitedExecutor(readExecutor, BULK_READ_THREAD_COUNT);
+    this.bulkReadExecutor = bulkReadExecutor;
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
     startWallOffsetMs = ShardClock.readWallOffsetMs(loop);

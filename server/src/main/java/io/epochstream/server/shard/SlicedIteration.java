@@ -6,13 +6,19 @@ import java.util.function.Consumer;
 
 /** Spreads work on many streams over loop tasks, so that it does not delay requests. */
 final class SlicedIteration {
-  private static final int ITEMS_PER_TASK = 32;
+  private static final int DEFAULT_ITEMS_PER_TASK = 32;
 
   private final Executor executor;
+  private final int itemsPerTask;
   private boolean closed;
 
   SlicedIteration(Executor executor) {
+    this(executor, DEFAULT_ITEMS_PER_TASK);
+  }
+
+  SlicedIteration(Executor executor, int itemsPerTask) {
     this.executor = executor;
+    this.itemsPerTask = itemsPerTask;
   }
 
   /**
@@ -23,7 +29,7 @@ final class SlicedIteration {
     if (closed) {
       return;
     }
-    int endIndex = Math.min(items.size(), ITEMS_PER_TASK);
+    int endIndex = Math.min(items.size(), itemsPerTask);
     action.accept(items.subList(0, endIndex));
     if (endIndex == items.size()) {
       continuation.run();

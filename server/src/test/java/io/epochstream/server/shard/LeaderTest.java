@@ -280,6 +280,29 @@ class LeaderTest {
   }
 
   @Test
+  void readDoesNotWaitBehindQueuedListings() {
+    shard.execute(first.writeAll("a"));
+    shard.getLeader().loop.readsStalled = true;
+    List<Boolean> answeredReadFlags = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      Query listing = new Query.ListStreams(new ScanCursor(0, ""), "", true, 0, 1);
+      shard.getLeader().replica.submit(listing, response -> answeredReadFlags.add(false));
+    }
+    shard
+        .getLeader()
+        .replica
+        .submit(
+            new Query.Read("chat", 0, 0, 1_000, /* live= */ false),
+            response -> answeredReadFlags.add(true));
+    shard.runUntilIdle();
+    shard.getLeader().loop.readsStalled = false;
+    shard.runUntilIdle();
+
+    assertThat(answeredReadFlags).hasSize(101);
+    assertThat(answeredReadFlags.indexOf(true)).isBetween(0, 20);
+  }
+
+  @Test
   void readOvertakenByATrimIsRefusedInsteadOfSkippingRecords() {
     shard.execute(first.writeAll("a"));
     shard.writeCheckpoints();

@@ -29,7 +29,13 @@ final class TestReplica implements ReplicaGroup {
     this.loop = loop;
     context =
         new ShardContext(
-            loop, store, loop.writeExecutor, loop.readExecutor, settings, () -> freeDiskBytes);
+            loop,
+            store,
+            loop.writeExecutor,
+            loop.readExecutor,
+            loop.readExecutor,
+            settings,
+            () -> freeDiskBytes);
     replica = ShardReplica.open(context, route);
     replica.attach(this);
   }

@@ -45,7 +45,13 @@ final class TimedReplica implements ReplicaGroup {
     BlockingExecutor executor = loop.createExecutor(blockingThread);
     var context =
         new ShardContext(
-            loop, new DiscardingStore(), executor, executor, settings, () -> Long.MAX_VALUE);
+            loop,
+            new DiscardingStore(),
+            executor,
+            executor,
+            executor,
+            settings,
+            () -> Long.MAX_VALUE);
     replica = ShardReplica.open(context, new ShardRoute(0, 0, StreamHash.END, List.of(1)));
     replica.attach(this);
   }

@@ -53,7 +53,8 @@ public final class FaultInjectingNode implements RuntimeDecorator {
         environment.logExecutor(),
         environment.storeWriteExecutor(),
         environment.storeFlushExecutor(),
-        environment.readExecutor());
+        environment.readExecutor(),
+        environment.bulkReadExecutor());
   }
 
   @Override

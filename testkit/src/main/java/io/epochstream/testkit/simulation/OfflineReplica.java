@@ -39,7 +39,13 @@ final class OfflineReplica implements ReplicaGroup {
     this.loop = loop;
     context =
         new ShardContext(
-            loop, store, executor, executor, ReplicaSettings.DEFAULT, () -> Long.MAX_VALUE);
+            loop,
+            store,
+            executor,
+            executor,
+            executor,
+            ReplicaSettings.DEFAULT,
+            () -> Long.MAX_VALUE);
     replica = ShardReplica.open(context, route);
   }
 

@@ -201,6 +201,7 @@ final class SimulatedNode {
             process.createExecutor(loop, 1, latencyNanos),
             process.createExecutor(loop, 1, latencyNanos),
             process.createExecutor(loop, 1, 10 * latencyNanos),
+            process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2),
             process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2));
     Consumer<NodeIdentity> starter =
         identity -> {
