@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 /**
  * The shape of a {@link LocalCluster}.
  *
+ * @param gatewayCount how many of the nodes, from the last, start drained and so hold no replica
  * @param firstPort the port of node 1, which the other nodes follow; 0 selects free ports
  * @param mainClass a class that accepts the options of the {@code server} command
  * @param commandPrefix maps a machine's index, from 0, to the words that precede {@code java}
@@ -18,6 +19,7 @@ public record LocalClusterSettings(
     Path dataDirectory,
     int nodeCount,
     int machineCount,
+    int gatewayCount,
     int replicationFactor,
     int firstPort,
     String mainClass,
@@ -31,6 +33,7 @@ public record LocalClusterSettings(
         dataDirectory.toAbsolutePath().normalize(),
         3,
         3,
+        0,
         3,
         0,
         ServerCommand.class.getName(),
@@ -49,6 +52,27 @@ public record LocalClusterSettings(
         dataDirectory,
         nodeCount,
         machineCount,
+        gatewayCount,
+        replicationFactor,
+        firstPort,
+        mainClass,
+        commandPrefix,
+        jvmOptions,
+        serverOptions);
+  }
+
+  public LocalClusterSettings withGatewayCount(int gatewayCount) {
+    checkArgument(
+        gatewayCount >= 0 && gatewayCount <= nodeCount - machineCount,
+        "gatewayCount %s must leave each of %s machines one of the %s nodes",
+        gatewayCount,
+        machineCount,
+        nodeCount);
+    return new LocalClusterSettings(
+        dataDirectory,
+        nodeCount,
+        machineCount,
+        gatewayCount,
         replicationFactor,
         firstPort,
         mainClass,
@@ -62,6 +86,7 @@ public record LocalClusterSettings(
         dataDirectory,
         nodeCount,
         machineCount,
+        gatewayCount,
         replicationFactor,
         firstPort,
         mainClass,
@@ -76,6 +101,7 @@ public record LocalClusterSettings(
         dataDirectory,
         nodeCount,
         machineCount,
+        gatewayCount,
         replicationFactor,
         firstPort,
         mainClass,
@@ -89,6 +115,7 @@ public record LocalClusterSettings(
         dataDirectory,
         nodeCount,
         machineCount,
+        gatewayCount,
         replicationFactor,
         firstPort,
         mainClass,

@@ -79,16 +79,37 @@ final class NodeProvisioner {
             settings.nodeCount(), settings.machineCount(), settings.firstPort());
     requireFreePorts(nodes);
     String clusterId = UUID.randomUUID().toString();
-    ClusterMap map =
-        InitialPlacement.createClusterMap(
-            nodes,
-            settings.replicationFactor(),
-            ServerOptions.parse(settings.serverOptions()).getInitialShardCount(nodes.size()));
+    ClusterMap map = createClusterMap(settings, nodes);
     for (NodeInfo node : nodes) {
       new NodeIdentity(clusterId, node, true)
           .initializeDisk(new FileDisk(getNodeDirectory(settings, node.id())), map.listRecords());
     }
     return nodes;
+  }
+
+  private static ClusterMap createClusterMap(LocalClusterSettings settings, List<NodeInfo> nodes) {
+    int storageNodeCount = nodes.size() - settings.gatewayCount();
+    ClusterMap map =
+        InitialPlacement.createClusterMap(
+            nodes.subList(0, storageNodeCount),
+            settings.replicationFactor(),
+            ServerOptions.parse(settings.serverOptions()).getInitialShardCount(storageNodeCount));
+    for (NodeInfo gateway : nodes.subList(storageNodeCount, nodes.size())) {
+      NodeRecord neighbor =
+          map.streamMembers()
+              .filter(node -> node.info().machine().equals(gateway.machine()))
+              .findFirst()
+              .orElseThrow();
+      map.mergeRecord(
+          new NodeRecord(
+              neighbor.version(),
+              gateway,
+              neighbor.ringSlot(),
+              NodeRecord.State.DRAINING,
+              /* down= */ false,
+              /* recovering= */ false));
+    }
+    return map;
   }
 
   private static Path getNodeDirectory(LocalClusterSettings settings, int nodeId) {

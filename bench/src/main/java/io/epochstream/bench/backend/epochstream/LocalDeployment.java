@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A cluster of processes on this host, sized and limited for one workload. */
 final class LocalDeployment implements Deployment {
   private static final int REPLICATION_FACTOR = 3;
+  private static final int CPUS_PER_STORAGE_NODE = 2;
 
   private final LocalCluster cluster;
   private final FaultInjector injector;
@@ -45,6 +46,10 @@ final class LocalDeployment implements Deployment {
         LocalCluster.start(
             settings
                 .withTopology(nodeCount, topology.machineCount(), REPLICATION_FACTOR)
+                .withGatewayCount(
+                    topology.nodeCount() > 0
+                        ? 0
+                        : computeGatewayCount(nodeCount, topology.machineCount(), cpus))
                 .withLauncher(
                     hasServerEvents(workload)
                         ? FaultInjectingNode.class.getName()
@@ -66,6 +71,16 @@ final class LocalDeployment implements Deployment {
     int availableMachines = machineCount - (hasServerEvents(workload) ? 1 : 0);
     return machineCount
         * (int) Math.max(1, Math.ceil(readerSockets / readersPerNode / availableMachines));
+  }
+
+  /** Nodes that only the sockets call for hold no replica, because each leader costs packets. */
+  private static int computeGatewayCount(int nodeCount, int machineCount, CpuAllocation cpus) {
+    if (cpus.getServerCpuCount() == 0) {
+      return 0;
+    }
+    int storageNodesPerMachine =
+        Math.max(1, cpus.getServerCpuCount() / machineCount / CPUS_PER_STORAGE_NODE);
+    return Math.max(0, nodeCount - machineCount * storageNodesPerMachine);
   }
 
   private static boolean hasServerEvents(Workload workload) {
