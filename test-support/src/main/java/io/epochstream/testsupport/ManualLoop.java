@@ -24,6 +24,7 @@ public class ManualLoop implements EventLoop {
   private final RandomGenerator random;
   private long nowNanos;
   private long wallClockNanos;
+  private long busyNanos;
 
   public ManualLoop() {
     this(new SplittableRandom(1), 0);
@@ -89,6 +90,17 @@ public class ManualLoop implements EventLoop {
   public void advanceClocks(long nanos) {
     nowNanos += nanos;
     wallClockNanos += nanos;
+  }
+
+  /** Moves both clocks, and counts the share {@code utilization} of that time as busy. */
+  public void simulateLoad(long nanos, double utilization) {
+    advanceClocks(nanos);
+    busyNanos += (long) (nanos * utilization);
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
   }
 
   public void queueDueTimers() {

@@ -6,9 +6,9 @@ public enum FlushPriority {
   URGENT(128),
   /** Acknowledgements of appends. Also provisional records that have already been held. */
   ACKNOWLEDGEMENT(8),
-  /** Provisional records. */
+  /** Provisional records. Also keep-alives, because a late one costs a reconnect. */
   PROVISIONAL(4),
-  /** Events with very many readers, the remainder of large output, and keep-alives. */
+  /** Events with very many readers, and the remainder of large output. */
   BULK(1);
 
   final int writesPerRound;

@@ -2,6 +2,7 @@ package io.epochstream.server.flush;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -19,7 +20,9 @@ import java.util.concurrent.TimeUnit;
  * write, so an overloaded loop makes fewer and larger writes. See journal/write-priorities.md.
  */
 public final class FlushScheduler {
-  private static final long TIME_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final long MIN_TIME_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  private static final long MAX_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A delay may end this much early, to share a timer. */
   private static final long TIMER_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -31,6 +34,7 @@ public final class FlushScheduler {
   private final Map<FlushPriority, ArrayDeque<FlushTarget>> queues =
       new EnumMap<>(FlushPriority.class);
   private boolean sliceScheduled;
+  private long sliceRequestNanos;
 
   /** May be called on any thread. */
   public FlushScheduler(EventLoop loop) {
@@ -51,6 +55,7 @@ public final class FlushScheduler {
     getQueue(priority).add(target);
     if (!sliceScheduled) {
       sliceScheduled = true;
+      sliceRequestNanos = loop.nanoTime();
       loop.execute(this::runTimeSlice);
     }
   }
@@ -75,10 +80,16 @@ public final class FlushScheduler {
 
   private void runTimeSlice() {
     long startNanos = loop.nanoTime();
+    // A poll handles all ready input, so a fixed slice would starve the output of an overloaded
+    // loop.
+    long sliceNanos =
+        Longs.constrainToRange(
+            (startNanos - sliceRequestNanos) / 2, MIN_TIME_SLICE_NANOS, MAX_TIME_SLICE_NANOS);
     long nowNanos = startNanos;
     while (runRound(nowNanos)) {
       nowNanos = loop.nanoTime();
-      if (nowNanos - startNanos >= TIME_SLICE_NANOS) {
+      if (nowNanos - startNanos >= sliceNanos) {
+        sliceRequestNanos = nowNanos;
         loop.executeAfterPoll(this::runTimeSlice);
         return;
       }

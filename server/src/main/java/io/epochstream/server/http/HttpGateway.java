@@ -10,6 +10,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.epochstream.server.flush.FlushScheduler;
+import io.epochstream.server.overload.SaturationMonitor;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -42,6 +43,7 @@ public final class HttpGateway {
   public HttpGateway(
       EventLoop loop,
       FlushScheduler flushScheduler,
+      SaturationMonitor saturation,
       ClusterChannel channel,
       HttpSettings settings) {
     this.loop = loop;
@@ -49,7 +51,7 @@ public final class HttpGateway {
     this.settings = settings;
     this.isolationGuard = new IsolationGuard(loop);
     TailHub hub = new TailHub(loop, channel);
-    SseContext sseContext = new SseContext(loop, flushScheduler, settings.maxProvisionalDelay());
+    SseContext sseContext = new SseContext(loop, flushScheduler, saturation);
     EventEncoder encoder = new EventEncoder(loop);
 
     AttemptEndpoint attempts = new AttemptEndpoint(new ContentKindCache(loop, channel));

@@ -9,22 +9,12 @@ import java.time.Duration;
  * @param requestTimeout how long a connection may take to read a response and send its next request
  * @param longPollTimeout how long {@code live=long-poll} waits for a record
  * @param keepAliveInterval the longest silence on an event stream
- * @param maxProvisionalDelay how long provisional events are held for coalescing at the highest
- *     load
  */
 public record HttpSettings(
-    Limits limits,
-    Duration requestTimeout,
-    Duration longPollTimeout,
-    Duration keepAliveInterval,
-    Duration maxProvisionalDelay) {
+    Limits limits, Duration requestTimeout, Duration longPollTimeout, Duration keepAliveInterval) {
   public static HttpSettings withLimits(Limits limits) {
     return new HttpSettings(
-        limits,
-        Duration.ofSeconds(75),
-        Duration.ofSeconds(4),
-        Duration.ofSeconds(15),
-        Duration.ofMillis(40));
+        limits, Duration.ofSeconds(75), Duration.ofSeconds(4), Duration.ofSeconds(15));
   }
 
   /** Returns a size that fits the most streams with the longest names, fully percent-encoded. */

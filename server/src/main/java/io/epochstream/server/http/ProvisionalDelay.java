@@ -1,30 +1,32 @@
 package io.epochstream.server.http;
 
+import io.epochstream.runtime.DelayBudget;
+import io.epochstream.server.overload.SaturationMonitor;
 import java.util.concurrent.TimeUnit;
 
 /** How long one loop holds a provisional event, so that later ones share its socket write. */
 final class ProvisionalDelay {
 
-  private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** At one write per event, these rates take about 1% and 15% of a core. */
-  private static final double MIN_DELAYED_EVENTS_PER_SECOND = 500;
+  /** At one write per event, these rates take about 20% and 75% of a core. */
+  private static final double MIN_DELAYED_EVENTS_PER_SECOND = 14_000;
 
-  private static final double FULLY_DELAYED_EVENTS_PER_SECOND = 10_000;
+  private static final double FULLY_DELAYED_EVENTS_PER_SECOND = 50_000;
 
-  private final long maxDelayNanos;
+  private final SaturationMonitor saturation;
   private long windowStartNanos;
   private long windowEventCount;
   private long delayNanos;
 
-  ProvisionalDelay(long maxDelayNanos, long nowNanos) {
-    this.maxDelayNanos = maxDelayNanos;
+  ProvisionalDelay(SaturationMonitor saturation, long nowNanos) {
+    this.saturation = saturation;
     this.windowStartNanos = nowNanos;
   }
 
   /**
    * Counts an event and returns its delay, which is 0 on a lightly loaded loop and grows with the
-   * loop's rate of events.
+   * loop's rate of events and its saturation.
    *
    * @param gapNanos the time since its connection's previous one. After a long gap no second event
    *     is likely to join it, and a delay would save nothing.
@@ -38,7 +40,11 @@ final class ProvisionalDelay {
       double load =
           (windowEventCount * 1e9 / elapsedNanos - MIN_DELAYED_EVENTS_PER_SECOND)
               / (FULLY_DELAYED_EVENTS_PER_SECOND - MIN_DELAYED_EVENTS_PER_SECOND);
-      delayNanos = (long) (maxDelayNanos * Math.max(0, Math.min(1, load)));
+      delayNanos =
+          (long)
+              Math.max(
+                  DelayBudget.EVENT_HOLD_NANOS * Math.min(1, load),
+                  DelayBudget.SATURATED_EVENT_HOLD_NANOS * saturation.getEventDelayShare(nowNanos));
       windowStartNanos = nowNanos;
       windowEventCount = 0;
     }

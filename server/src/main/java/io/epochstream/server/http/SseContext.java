@@ -3,8 +3,8 @@ package io.epochstream.server.http;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.flush.FlushScheduler;
+import io.epochstream.server.overload.SaturationMonitor;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** What the event streams of one loop share. */
@@ -22,9 +22,9 @@ final class SseContext {
   private final ByteBuffer writeBuffer =
       ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
 
-  SseContext(EventLoop loop, FlushScheduler flushScheduler, Duration maxProvisionalDelay) {
+  SseContext(EventLoop loop, FlushScheduler flushScheduler, SaturationMonitor saturation) {
     this.flushScheduler = flushScheduler;
-    this.provisionalDelay = new ProvisionalDelay(maxProvisionalDelay.toNanos(), loop.nanoTime());
+    this.provisionalDelay = new ProvisionalDelay(saturation, loop.nanoTime());
     this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);
   }
 

@@ -203,7 +203,7 @@ final class SseWriter extends FlushTarget {
       lastFlushNanos = nowNanos;
       if (output.getSizeBytes() == 0) {
         writeBytes(KEEP_ALIVE);
-        requestFlush(FlushPriority.BULK);
+        requestFlush(FlushPriority.PROVISIONAL);
       }
     }
     keepAliveTimer =

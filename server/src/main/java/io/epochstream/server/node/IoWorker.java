@@ -72,7 +72,11 @@ final class IoWorker implements AutoCloseable {
     channel = new RoutingChannel(loop, network, List.of(ownAddress), GATEWAY_OPTIONS);
     gateway =
         new HttpGateway(
-            loop, sessions.getFlushScheduler(), channel, HttpSettings.withLimits(limits));
+            loop,
+            sessions.getFlushScheduler(),
+            sessions.getSaturationMonitor(),
+            channel,
+            HttpSettings.withLimits(limits));
     gateway.setReceiveBudget(security.getLimits().getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
     gateway.setAccessPolicy(security.createHttpPolicy());

@@ -2,6 +2,8 @@ package io.epochstream.server.session;
 
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.runtime.DelayBudget;
+import io.epochstream.server.overload.SaturationMonitor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,21 +13,16 @@ import java.util.concurrent.TimeUnit;
  * <p>The linger grows first, because it delays only provisional records. The frame interval also
  * delays outcomes. It grows only while they alone cause too many frames, and never beyond the time
  * that a request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
+ *
+ * <p>A {@link SaturationMonitor} may lengthen the advised linger and merge window further, but no
+ * delay that an outcome waits for.
  */
 final class BatchingAdvisor {
-  /** Half of the 50 ms within which an append should be acknowledged. */
-  static final int MAX_LINGER_MS = 25;
-
-  /** Only a loop that frames keep very busy also spends the margin for slow acknowledgements. */
-  private static final int MAX_BUSY_LINGER_MS = 30;
-
+  /** Above this multiple of the target frame rate, the linger may reach its busy bound. */
   private static final double BUSY_TARGET_FACTOR = 8;
 
-  /** Bounds a linger that saves few frames, because each connection sends rarely. */
-  private static final int MAX_SPARSE_LINGER_MS = 12;
-
-  private static final double SPARSE_REQUESTS_PER_FRAME = 1.3;
-  private static final double SPARSE_TARGET_FACTOR = 3;
+  /** Up to this multiple of the target frame rate, the linger keeps to its light bound. */
+  private static final double LIGHT_TARGET_FACTOR = 3;
 
   private static final int LINGER_STEP_MS = 3;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -46,6 +43,11 @@ final class BatchingAdvisor {
 
   final MergeWindow mergeWindow = new MergeWindow();
 
+  private final SaturationMonitor saturation;
+
+  /** The advice that the rates alone call for. */
+  private BatchingAdvice baseAdvice = BatchingAdvice.NONE;
+
   private BatchingAdvice advice = BatchingAdvice.NONE;
   private long windowStartNanos;
   private long frameCount;
@@ -54,7 +56,8 @@ final class BatchingAdvisor {
   private long totalResponseNanos;
   private long responseMs;
 
-  BatchingAdvisor(long nowNanos) {
+  BatchingAdvisor(SaturationMonitor saturation, long nowNanos) {
+    this.saturation = saturation;
     windowStartNanos = nowNanos;
   }
 
@@ -67,11 +70,14 @@ final class BatchingAdvisor {
   }
 
   /**
-   * Returns how long an acknowledgement waits for the others of its frame, which a slow node
-   * spreads out.
+   * Returns the advice without the effect of saturation, from which the loop's own delays follow.
    */
-  long getAckDelayMs() {
-    return advice.lingerMs() == 0 ? 0 : Math.max(advice.lingerMs() / 2, responseMs);
+  BatchingAdvice getBaseAdvice() {
+    return baseAdvice;
+  }
+
+  int getAckDelayMs(int acceptedDelayMs) {
+    return DelayBudget.computeAckDelayMs(baseAdvice.lingerMs(), responseMs, acceptedDelayMs);
   }
 
   /** Counts a received frame. It is {@code urgent} if it has a command that does not linger. */
@@ -85,7 +91,7 @@ final class BatchingAdvisor {
     totalResponseNanos += nanos;
   }
 
-  /** Returns whether the linger has changed. */
+  /** Returns whether the base advice has changed. */
   boolean updateAdvice(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos < WINDOW_NANOS) {
@@ -93,33 +99,39 @@ final class BatchingAdvisor {
     }
     long lingerMs =
         Longs.constrainToRange(
-            advice.lingerMs() + LINGER_STEP_MS * computeSteps((double) frameCount, elapsedNanos),
+            baseAdvice.lingerMs()
+                + LINGER_STEP_MS * computeSteps((double) frameCount, elapsedNanos),
             0,
             computeMaxLingerMs(elapsedNanos));
     responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
     int mergeWindowMs =
         mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);
     long intervalMs = computeFrameIntervalMs(lingerMs, mergeWindowMs, elapsedNanos);
-    boolean lingerChanged = lingerMs != advice.lingerMs();
-
-    advice = new BatchingAdvice((int) lingerMs, (int) intervalMs, mergeWindowMs);
+    BatchingAdvice previousAdvice = baseAdvice;
+    baseAdvice = new BatchingAdvice((int) lingerMs, (int) intervalMs, mergeWindowMs);
+    advice = lengthenAdvice(saturation.getAppendDelayShare(nowNanos));
     windowStartNanos = nowNanos;
     frameCount = 0;
     urgentFrameCount = 0;
     responseCount = 0;
     totalResponseNanos = 0;
-    return lingerChanged;
+    return !baseAdvice.equals(previousAdvice);
+  }
+
+  private BatchingAdvice lengthenAdvice(double share) {
+    return new BatchingAdvice(
+        Math.max(baseAdvice.lingerMs(), (int) (share * DelayBudget.SATURATED_LINGER_MS)),
+        baseAdvice.frameIntervalMs(),
+        Math.max(baseAdvice.mergeWindowMs(), (int) (share * DelayBudget.MERGE_WINDOW_MS)));
   }
 
   private int computeMaxLingerMs(long elapsedNanos) {
     if (computeSteps(frameCount / BUSY_TARGET_FACTOR, elapsedNanos) > 0) {
-      return MAX_BUSY_LINGER_MS;
+      return DelayBudget.BUSY_LINGER_MS;
     }
-    boolean sparse =
-        responseCount > 0
-            && responseCount < SPARSE_REQUESTS_PER_FRAME * frameCount
-            && computeSteps(frameCount / SPARSE_TARGET_FACTOR, elapsedNanos) <= 0;
-    return sparse ? MAX_SPARSE_LINGER_MS : MAX_LINGER_MS;
+    return computeSteps(frameCount / LIGHT_TARGET_FACTOR, elapsedNanos) > 0
+        ? DelayBudget.LINGER_MS
+        : DelayBudget.LIGHT_LINGER_MS;
   }
 
   private long computeFrameIntervalMs(long lingerMs, long mergeWindowMs, long elapsedNanos) {
@@ -129,11 +141,11 @@ final class BatchingAdvisor {
             mergeWindowMs / (2 * FRAMES_PER_MERGE_WINDOW),
             mergeWindowMs / FRAMES_PER_MERGE_WINDOW);
     long stepMs =
-        mergeWindowMs > MAX_LINGER_MS
+        mergeWindowMs > DelayBudget.LINGER_MS
             ? SATURATED_STEP_MS * computeSteps((double) urgentFrameCount, elapsedNanos)
             : computeSteps(urgentFrameCount / URGENT_TARGET_FACTOR, elapsedNanos);
     return Longs.constrainToRange(
-        advice.frameIntervalMs() + stepMs,
+        baseAdvice.frameIntervalMs() + stepMs,
         0,
         Math.max(Math.min(lingerMs, responseMs), saturatedMaxMs));
   }

@@ -18,6 +18,7 @@ import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.DelayBudget;
 import io.epochstream.server.flush.FlushPriority;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
@@ -222,7 +223,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     // Provisional records wait for a part of the linger, whatever the client's own requests accept.
     ServerMessageEncoder encoder =
         change instanceof StreamChange.Staged
-            ? output.getEncoder(FlushPriority.PROVISIONAL, group.advisor.getAdvice().lingerMs() / 3)
+            ? output.getEncoder(
+                FlushPriority.PROVISIONAL,
+                DelayBudget.computePushDelayMs(group.advisor.getBaseAdvice().lingerMs()))
             : output.getUrgentEncoder();
     encoder.writeChange(subscriptionId, change);
   }

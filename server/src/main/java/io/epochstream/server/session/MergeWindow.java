@@ -1,6 +1,7 @@
 package io.epochstream.server.session;
 
 import com.google.common.primitives.Longs;
+import io.epochstream.runtime.DelayBudget;
 
 /**
  * Adapts how long clients collect the records of an attempt into one append. Each command costs all
@@ -9,7 +10,7 @@ import com.google.common.primitives.Longs;
  * rate that would otherwise take most of the node's CPU. See journal/merge-window.md.
  */
 final class MergeWindow {
-  private static final int MAX_WINDOW_MS = 200;
+  private static final int MAX_WINDOW_MS = DelayBudget.MERGE_WINDOW_MS;
 
   /** The window for each multiple of the target rate by which the rate exceeds it. */
   private static final int WINDOW_MS_PER_EXCESS_LOAD = 100;

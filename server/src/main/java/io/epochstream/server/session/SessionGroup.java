@@ -8,13 +8,16 @@ import io.epochstream.core.RequestValidator;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.server.flush.FlushScheduler;
 import io.epochstream.server.overload.AttemptRateLimiter;
 import io.epochstream.server.overload.LoopDelayProbe;
+import io.epochstream.server.overload.SaturationMonitor;
 import io.epochstream.server.shard.ShardService;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -48,18 +51,6 @@ public final class SessionGroup {
           // A relay never uses another relay.
           .withSoftConnectionLimit(Integer.MAX_VALUE);
 
-  /** 0.5 ms at the longest linger. See journal/node-threads.md. */
-  private static final long POLL_NANOS_PER_LINGER_MS = 20_000;
-
-  /**
-   * 2 ms at the longest linger. A request waits for the next group commit anyway, whose timer wakes
-   * the shard loop.
-   */
-  private static final long HAND_OFF_NANOS_PER_LINGER_MS = 80_000;
-
-  /** 10 ms at the longest merge window, so that a saturated node has fewer, larger log entries. */
-  private static final long COLLECTION_NANOS_PER_WINDOW_MS = 50_000;
-
   final EventLoop ioLoop;
   final ShardDirectory directory;
   final Limits limits;
@@ -74,6 +65,7 @@ public final class SessionGroup {
   @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+  private final SaturationMonitor saturation;
   private final LoopDelayProbe loopDelayProbe;
   private final AttemptRateLimiter rateLimiter;
   private @Nullable RoutingTable table;
@@ -88,7 +80,8 @@ public final class SessionGroup {
     this.limits = limits;
     this.validator = new RequestValidator(limits);
     this.flushScheduler = new FlushScheduler(ioLoop);
-    this.advisor = new BatchingAdvisor(ioLoop.nanoTime());
+    this.saturation = new SaturationMonitor(List.of(ioLoop, shardLoop), ioLoop.nanoTime());
+    this.advisor = new BatchingAdvisor(saturation, ioLoop.nanoTime());
     this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, new PrefetchingRunner());
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop);
     shardLoop.execute(this::followDirectory);
@@ -97,6 +90,11 @@ public final class SessionGroup {
   /** Returns the I/O loop's scheduler, which its other connections must share. */
   public FlushScheduler getFlushScheduler() {
     return flushScheduler;
+  }
+
+  /** Returns the I/O loop's monitor, which its event streams must share. */
+  public SaturationMonitor getSaturationMonitor() {
+    return saturation;
   }
 
   /** Returns the handler for a trusted connection. Must be called on the I/O loop. */
@@ -140,12 +138,11 @@ public final class SessionGroup {
   /** Updates the advice, and paces the I/O loop in proportion to the linger. */
   void adaptToLoad(long nowNanos) {
     if (advisor.updateAdvice(nowNanos)) {
-      int lingerMs = advisor.getAdvice().lingerMs();
-      ioLoop.setMinPollInterval(lingerMs * POLL_NANOS_PER_LINGER_MS);
-      toShardLoop.setMaxDelay(lingerMs * HAND_OFF_NANOS_PER_LINGER_MS);
+      BatchingAdvice advice = advisor.getBaseAdvice();
+      ioLoop.setMinPollInterval(DelayBudget.computePollIntervalNanos(advice.lingerMs()));
+      toShardLoop.setMaxDelay(DelayBudget.computeHandOffNanos(advice.lingerMs()));
+      toShardLoop.setCollectionTime(DelayBudget.computeCollectionNanos(advice.mergeWindowMs()));
     }
-    toShardLoop.setCollectionTime(
-        advisor.getAdvice().mergeWindowMs() * COLLECTION_NANOS_PER_WINDOW_MS);
   }
 
   void removeSession(ClientSession session) {

@@ -30,10 +30,7 @@ final class SessionOutput extends FlushTarget {
   }
 
   int getAckDelayMs() {
-    return (int)
-        Math.min(
-            group.advisor.getAckDelayMs(),
-            2L * Math.min(maxDelayMs, BatchingAdvisor.MAX_LINGER_MS) / 3);
+    return group.advisor.getAckDelayMs(maxDelayMs);
   }
 
   BatchingAdvice getAdvice() {

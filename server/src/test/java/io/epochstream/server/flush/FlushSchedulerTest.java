@@ -27,6 +27,25 @@ class FlushSchedulerTest {
   }
 
   @Test
+  void slowPollsLeaveTheWritesAThirdOfTheLoop() {
+    List<Target> backlog = queueTargets(2000, FlushPriority.ACKNOWLEDGEMENT);
+    simulateSlowPolls(100);
+    loop.runAllTimers();
+
+    assertThat(backlog.get(1999).flushNanos).singleElement(LONG).isLessThan(4 * 2000 * WRITE_NANOS);
+  }
+
+  private void simulateSlowPolls(int count) {
+    if (count > 0) {
+      loop.executeAfterPoll(
+          () -> {
+            loop.advanceClocks(10_000_000);
+            simulateSlowPolls(count - 1);
+          });
+    }
+  }
+
+  @Test
   void urgentWritesDoNotStarveTheOthers() {
     List<Target> urgent = queueTargets(2000, FlushPriority.URGENT);
     Target bulk = queueTargets(1, FlushPriority.BULK).get(0);

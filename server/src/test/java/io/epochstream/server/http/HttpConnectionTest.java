@@ -14,8 +14,10 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.epochstream.server.flush.FlushScheduler;
+import io.epochstream.server.overload.SaturationMonitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -48,7 +50,12 @@ class HttpConnectionTest {
   private final EmbeddedChannel socket = new EmbeddedChannel();
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final HttpGateway gateway =
-      new HttpGateway(cluster, new FlushScheduler(cluster), cluster, SETTINGS);
+      new HttpGateway(
+          cluster,
+          new FlushScheduler(cluster),
+          new SaturationMonitor(List.of(), 0),
+          cluster,
+          SETTINGS);
   private long stagedCount;
 
   @BeforeEach
@@ -365,13 +372,13 @@ class HttpConnectionTest {
     ClusterChannel.Subscriber subscriber = openTail();
     assertThat(stageRecords(subscriber, 1)).contains("event: provisional");
 
-    stageRecords(subscriber, 2999);
+    stageRecords(subscriber, 9999);
     cluster.advanceTime(Duration.ofMillis(200));
     assertThat(stageRecords(subscriber, 1)).as("after a long gap").contains("event: provisional");
     assertThat(stageRecords(subscriber, 1)).isEmpty();
     assertThat(stageRecords(subscriber, 1)).isEmpty();
-    cluster.advanceTime(SETTINGS.maxProvisionalDelay());
-    assertThat(readText()).contains("\"sequence\":3001", "\"sequence\":3002");
+    cluster.advanceTime(Duration.ofNanos(DelayBudget.EVENT_HOLD_NANOS));
+    assertThat(readText()).contains("\"sequence\":10001", "\"sequence\":10002");
 
     assertThat(stageRecords(subscriber, 1)).isEmpty();
     subscriber.onChange(

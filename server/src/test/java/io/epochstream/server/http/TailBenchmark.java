@@ -15,6 +15,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.server.flush.FlushScheduler;
+import io.epochstream.server.overload.SaturationMonitor;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +64,11 @@ final class TailBenchmark implements ClusterChannel {
       throws Exception {
     HttpGateway gateway =
         new HttpGateway(
-            loop, new FlushScheduler(loop), this, HttpSettings.withLimits(Limits.DEFAULT));
+            loop,
+            new FlushScheduler(loop),
+            new SaturationMonitor(List.of(loop), loop.nanoTime()),
+            this,
+            HttpSettings.withLimits(Limits.DEFAULT));
     int port =
         PortListener.bind(
                 new NettyEventLoop("accept"),

@@ -1,5 +1,6 @@
 package io.epochstream.storage.wal;
 
+import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,15 +14,12 @@ import java.util.List;
  * on a nearly idle log. See journal/group-commit-pacing.md.
  */
 final class CommitPacer {
-  static final long MAX_INTERVAL_NANOS = 5_000_000;
+
   private static final long SAMPLE_NANOS = 100_000_000;
   private static final double MIN_PACED_BYTES_PER_SECOND = 512 << 10;
 
   /** The write rate at which the interval is one millisecond. */
   private static final double REFERENCE_BYTES_PER_SECOND = 2 << 20;
-
-  /** A commit waits for up to four rounds, which should take a quarter of its 25 ms. */
-  private static final double MAX_LOW_LATENCY_INTERVAL_MS = 1.6;
 
   /** At high write rates CPU matters more, and each such rate adds one millisecond. */
   private static final double BULK_BYTES_PER_SECOND = 24 << 20;
@@ -101,12 +99,10 @@ final class CommitPacer {
     if (bytesPerSecond < MIN_PACED_BYTES_PER_SECOND) {
       return 0;
     }
-    double intervalMs =
-        Math.max(
-            Math.min(
-                MAX_LOW_LATENCY_INTERVAL_MS,
-                Math.cbrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND)),
-            bytesPerSecond / BULK_BYTES_PER_SECOND);
-    return Math.min(MAX_INTERVAL_NANOS, (long) (1e6 * intervalMs));
+    long lowLatencyNanos = (long) (1e6 * Math.cbrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND));
+    long bulkNanos = (long) (1e6 * bytesPerSecond / BULK_BYTES_PER_SECOND);
+    return Math.max(
+        Math.min(lowLatencyNanos, DelayBudget.LOG_ROUND_NANOS),
+        Math.min(bulkNanos, DelayBudget.BULK_LOG_ROUND_NANOS));
   }
 }

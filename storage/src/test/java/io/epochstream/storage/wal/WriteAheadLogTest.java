@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.DelayBudget;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
@@ -182,7 +183,7 @@ class WriteAheadLogTest {
     for (int i = 1; i <= 40; i++) {
       log.appendEntry(1, new LogEntry(i, 1, (byte) 0, new byte[100_000]));
       loop.runUntilIdle();
-      loop.advanceTime(Duration.ofNanos(CommitPacer.MAX_INTERVAL_NANOS));
+      loop.advanceTime(Duration.ofNanos(DelayBudget.BULK_LOG_ROUND_NANOS));
     }
     appendDurably(2, 1);
     assertThat(log.getPendingBytes()).isZero();
@@ -192,7 +193,7 @@ class WriteAheadLogTest {
     loop.runUntilIdle();
     assertThat(log.getPendingBytes()).isPositive();
     assertThat(log.getLastIndex(3)).isZero();
-    loop.advanceTime(Duration.ofNanos(CommitPacer.MAX_INTERVAL_NANOS));
+    loop.advanceTime(Duration.ofNanos(DelayBudget.BULK_LOG_ROUND_NANOS));
     assertThat(log.getLastIndex(3)).isOne();
     assertThat(log.getPendingBytes()).isZero();
 
