@@ -22,19 +22,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to one node: the handshake, batching, the send window and liveness probes. */
+/** One connection to one node: the handshake, batching and the send window. */
 final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Handler {
-  static final int CLOSE_UNUSED_AFTER_TICKS = 1200;
-  private static final int PING_AFTER_TICKS = 20;
-  private static final int CLOSE_AFTER_TICKS = 80;
-
-  // See verifyPath.
-  private static final long STALE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int REPLACE_STALE_AFTER_TICKS = 3;
-
-  /** The slowest transfer of one large message that does not count as silence: 160 KiB/s. */
-  private static final int MIN_BYTES_PER_TICK = 8 << 10;
-
   /** The token in an older hello may have expired while the node was paused or unreachable. */
   private static final long MAX_HELLO_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -46,6 +35,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final ClientMessageEncoder encoder;
   private final FlushTimer flushTimer;
   private final HeldAppends heldAppends;
+  private final LivenessMonitor liveness;
   private final OpenPacer openPacer = new OpenPacer();
 
   /** By id. Those from {@link #nextUnsentId} on form the send queue. */
@@ -60,20 +50,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private int largestInFlightBytes;
   private boolean windowFull;
 
-  /** Counts ticks and not time, so that a pause of this process is not blamed on the node. */
-  private int silentTicks;
-
-  private int unusedTicks;
-
-  /** The requests and pings that were sent and have no reply yet, including abandoned ones. */
-  private int unansweredCount;
-
-  /** The latest time at which neither direction was stalled. */
-  private long verifiedNanos;
-
-  /** The ticks until this connection is replaced unless a frame arrives, or 0. */
-  private int replacementTicks;
-
   private boolean skipsBackoff;
   private boolean welcomed;
   private @Nullable String closeReason;
@@ -82,7 +58,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       EventLoop loop, Network network, Topology topology, Endpoint endpoint, Hello hello) {
     this.loop = loop;
     this.helloNanos = loop.nanoTime();
-    this.verifiedNanos = helloNanos;
+    this.liveness = new LivenessMonitor(loop, this);
     this.topology = topology;
     this.endpoint = endpoint;
     this.flushTimer = new FlushTimer(loop, this::flushMessages);
@@ -107,11 +83,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   void markUsed() {
-    unusedTicks = 0;
+    liveness.markUsed();
   }
 
   long getSilenceNanos() {
-    return silentTicks * RoutingChannel.TICK_NANOS;
+    return liveness.getSilenceNanos();
   }
 
   /** Holds or enqueues an append that was just issued. */
@@ -197,7 +173,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       PendingRequest request = requests.get(nextUnsentId);
       if (request != null) {
         RequestPipeline pipeline = request.pipeline;
-        unansweredCount++;
+        liveness.expectReply();
         if (!encoder.writeRequest(
             request.id, request.buildRequest(), pipeline.getRoutingHash(), pipeline.isRelayed())) {
           refuseOversizedRequest(request.id);
@@ -232,22 +208,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
    * @param awaitsPushes whether silence matters even if no request is in flight
    */
   void checkLiveness(boolean awaitsPushes) {
-    if (requests.isEmpty() && subscriptions.isEmpty() && ++unusedTicks > CLOSE_UNUSED_AFTER_TICKS) {
-      closeWithoutBackoff("unused");
-      return;
-    }
-    if (replacementTicks > 0 && --replacementTicks == 0) {
-      closeWithoutBackoff("silent although its node leads");
-      return;
-    }
-    if (!awaitsPushes && inFlightCount == 0) {
-      return;
-    }
-    if (++silentTicks == PING_AFTER_TICKS) {
-      sendPing();
-    } else if (silentTicks > CLOSE_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK) {
-      close("silent for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos()) + " ms");
-    }
+    liveness.runTick(
+        !requests.isEmpty() || !subscriptions.isEmpty(),
+        awaitsPushes || inFlightCount > 0,
+        largestInFlightBytes);
   }
 
   void requestRoutes(int region) {
@@ -255,27 +219,17 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     flushTimer.scheduleImmediateFlush();
   }
 
-  /**
-   * Replaces this connection unless its node, which is known to lead, answers soon. If the node has
-   * restarted after a power loss, the ping draws a reset. After a partition, either direction may
-   * be in TCP's retransmission backoff for as long as the partition lasted, and only a new
-   * connection is prompt. One that has worked recently is kept, so that a busy leader does not lose
-   * its clients.
-   */
   void verifyPath() {
-    if (replacementTicks == 0 && loop.nanoTime() - verifiedNanos > STALE_AFTER_NANOS) {
-      sendPing();
-      replacementTicks = REPLACE_STALE_AFTER_TICKS;
-    }
+    liveness.verifyPath();
   }
 
-  private void sendPing() {
+  void sendPing() {
     encoder.writePing();
-    unansweredCount++;
+    liveness.expectReply();
     flushTimer.scheduleImmediateFlush();
   }
 
-  private void closeWithoutBackoff(String reason) {
+  void closeWithoutBackoff(String reason) {
     skipsBackoff = true;
     close(reason);
   }
@@ -290,26 +244,15 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   @Override
   public void onFrame(ByteBuf frame) {
     if (closeReason == null) {
-      silentTicks = 0;
-      int awaitedCount = unansweredCount;
-      if (awaitedCount == 0) {
-        markVerified();
-      }
+      liveness.onFrameReceived();
       ServerMessageDecoder.decodeFrame(frame, this);
-      if (unansweredCount < awaitedCount) {
-        markVerified();
-      }
+      liveness.onFrameDecoded();
     }
-  }
-
-  private void markVerified() {
-    verifiedNanos = loop.nanoTime();
-    replacementTicks = 0;
   }
 
   @Override
   public void onPong() {
-    unansweredCount--;
+    liveness.onReply();
   }
 
   @Override
@@ -369,7 +312,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   @Override
   public void onResponse(long requestId, Response response) {
-    unansweredCount--;
+    liveness.onReply();
     PendingRequest request = requests.get(requestId);
     if (request != null) {
       request.pipeline.onResponse(request, response);
@@ -378,7 +321,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   @Override
   public void onAppendAck(long requestId) {
-    unansweredCount--;
+    liveness.onReply();
     PendingRequest request = requests.get(requestId);
     if (request != null) {
       request.pipeline.onResponse(request, new Response.Appended(request.getEndSequence()));

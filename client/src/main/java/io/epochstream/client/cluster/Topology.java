@@ -172,7 +172,7 @@ final class Topology {
       connection.checkLiveness(probesAll || awaitedEndpoints.contains(connection.getEndpoint()));
     }
     awaitedEndpoints.clear();
-    if (tickCount % NodeConnection.CLOSE_UNUSED_AFTER_TICKS == 0) {
+    if (tickCount % LivenessMonitor.CLOSE_UNUSED_AFTER_TICKS == 0) {
       // The subscriptions that still exist mark their shards again.
       subscribedShards.clear();
       listener.onRoutesChanged();

@@ -1,0 +1,111 @@
+package io.epochstream.client.cluster;
+
+import io.epochstream.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** Decides when to ping one {@link NodeConnection}, and when to close it as silent or unused. */
+final class LivenessMonitor {
+  static final int CLOSE_UNUSED_AFTER_TICKS = 1200;
+  private static final int PING_AFTER_TICKS = 20;
+  private static final int CLOSE_AFTER_TICKS = 80;
+
+  // See verifyPath.
+  private static final long STALE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int REPLACE_STALE_AFTER_TICKS = 3;
+
+  /** The slowest transfer of one large message that does not count as silence: 160 KiB/s. */
+  private static final int MIN_BYTES_PER_TICK = 8 << 10;
+
+  private final EventLoop loop;
+  private final NodeConnection connection;
+
+  /** Counts ticks and not time, so that a pause of this process is not blamed on the node. */
+  private int silentTicks;
+
+  private int unusedTicks;
+
+  /** The requests and pings that were sent and have no reply yet, including abandoned ones. */
+  private int unansweredCount;
+
+  private int unansweredCountBeforeFrame;
+
+  /** The latest time at which neither direction was stalled. */
+  private long verifiedNanos;
+
+  /** The ticks until the connection is replaced unless a frame arrives, or 0. */
+  private int replacementTicks;
+
+  LivenessMonitor(EventLoop loop, NodeConnection connection) {
+    this.loop = loop;
+    this.connection = connection;
+    verifiedNanos = loop.nanoTime();
+  }
+
+  long getSilenceNanos() {
+    return silentTicks * RoutingChannel.TICK_NANOS;
+  }
+
+  void markUsed() {
+    unusedTicks = 0;
+  }
+
+  void expectReply() {
+    unansweredCount++;
+  }
+
+  void onReply() {
+    unansweredCount--;
+  }
+
+  void onFrameReceived() {
+    silentTicks = 0;
+    unansweredCountBeforeFrame = unansweredCount;
+    if (unansweredCount == 0) {
+      markVerified();
+    }
+  }
+
+  /** While requests are unanswered, only a reply shows that the outbound direction works. */
+  void onFrameDecoded() {
+    if (unansweredCount < unansweredCountBeforeFrame) {
+      markVerified();
+    }
+  }
+
+  void runTick(boolean inUse, boolean awaitsFrames, int largestInFlightBytes) {
+    if (!inUse && ++unusedTicks > CLOSE_UNUSED_AFTER_TICKS) {
+      connection.closeWithoutBackoff("unused");
+    } else if (replacementTicks > 0 && --replacementTicks == 0) {
+      connection.closeWithoutBackoff("silent although its node leads");
+    } else if (awaitsFrames) {
+      countSilentTick(largestInFlightBytes);
+    }
+  }
+
+  /**
+   * Replaces the connection unless its node, which is known to lead, answers soon. If the node has
+   * restarted after a power loss, the ping draws a reset. After a partition, either direction may
+   * be in TCP's retransmission backoff for as long as the partition lasted, and only a new
+   * connection is prompt. One that has worked recently is kept, so that a busy leader does not lose
+   * its clients.
+   */
+  void verifyPath() {
+    if (replacementTicks == 0 && loop.nanoTime() - verifiedNanos > STALE_AFTER_NANOS) {
+      connection.sendPing();
+      replacementTicks = REPLACE_STALE_AFTER_TICKS;
+    }
+  }
+
+  private void countSilentTick(int largestInFlightBytes) {
+    if (++silentTicks == PING_AFTER_TICKS) {
+      connection.sendPing();
+    } else if (silentTicks > CLOSE_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK) {
+      connection.close("silent for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos()) + " ms");
+    }
+  }
+
+  private void markVerified() {
+    verifiedNanos = loop.nanoTime();
+    replacementTicks = 0;
+  }
+}
