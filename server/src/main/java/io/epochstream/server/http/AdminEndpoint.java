@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.io.BaseEncoding;
 import io.epochstream.protocol.Command;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the listings, and the stream operations that the Durable Streams protocol lacks. */
 final class AdminEndpoint {
+  private static final String CURSOR_VERSION = "1";
   private static final int DEFAULT_PAGE_SIZE = 1000;
 
   /**
@@ -87,20 +89,24 @@ final class AdminEndpoint {
   }
 
   private static String formatCursor(ScanCursor cursor) {
-    return cursor.hash() + "." + CURSOR_ENCODING.encode(cursor.position().getBytes(UTF_8));
+    return CURSOR_VERSION
+        + "."
+        + cursor.hash()
+        + "."
+        + CURSOR_ENCODING.encode(cursor.position().getBytes(UTF_8));
   }
 
   private static ScanCursor parseCursor(String text) {
-    int separator = text.indexOf('.');
-    String position = text.substring(separator + 1);
-    if (separator < 0 || !CURSOR_ENCODING.canDecode(position)) {
+    List<String> parts = Splitter.on('.').splitToList(text);
+    if (parts.size() != 3
+        || !parts.get(0).equals(CURSOR_VERSION)
+        || !CURSOR_ENCODING.canDecode(parts.get(2))) {
       throw RefusalException.invalidRequest(
           "cursor is \"%s\", expected the nextCursor of a page", text);
     }
     return new ScanCursor(
-        TextValues.parseInteger(
-            "the cursor's hash", text.substring(0, separator), 0, StreamHash.END - 1),
-        new String(CURSOR_ENCODING.decode(position), UTF_8));
+        TextValues.parseInteger("the cursor's hash", parts.get(1), 0, StreamHash.END - 1),
+        new String(CURSOR_ENCODING.decode(parts.get(2)), UTF_8));
   }
 
   /** Fills one page from consecutive shards, so that a short listing takes one request. */

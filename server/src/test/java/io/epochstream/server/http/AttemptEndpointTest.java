@@ -170,4 +170,10 @@ class AttemptEndpointTest {
         .filteredOn(stream -> stream.startsWith("listed/"))
         .containsExactlyInAnyOrderElementsOf(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1.0., 200", "2.0., 400", "1.0.*, 400"})
+  void cursorNeedsTheCurrentVersionAndAValidPosition(String cursor, int expectedStatus) {
+    api.get("/v1/streams?cursor=" + cursor).expectStatus(expectedStatus);
+  }
 }
