@@ -23,7 +23,7 @@ final class Election {
 
   private final NodeContext node;
   private final ReplicaLog log;
-  private final Runnable victoryCallback;
+  private final Runnable onElected;
 
   /** Includes this node while it is a pre-candidate, and is empty otherwise. */
   private final Set<Integer> preVotes = new HashSet<>();
@@ -37,10 +37,10 @@ final class Election {
   private int castVoteCount;
   private long remainingNanos;
 
-  Election(NodeContext node, ReplicaLog log, Runnable victoryCallback) {
+  Election(NodeContext node, ReplicaLog log, Runnable onElected) {
     this.node = node;
     this.log = log;
-    this.victoryCallback = victoryCallback;
+    this.onElected = onElected;
   }
 
   /** Ends any attempt, because a leader is known or the replica stops. */
@@ -161,7 +161,7 @@ final class Election {
     if (isCandidate() && term == campaignTerm) {
       votes.add(voterId);
       if (votes.contains(node.nodeId()) && log.getMembership().hasQuorum(votes::contains)) {
-        victoryCallback.run();
+        onElected.run();
       }
     }
   }
