@@ -1,5 +1,6 @@
 package io.epochstream.core;
 
+import static io.epochstream.protocol.Fields.checkFormatVersion;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
@@ -95,7 +96,7 @@ public final class RowCodec {
   }
 
   public static ShardSettings readSettings(ByteBuf input) {
-    checkVersion("settings", input);
+    checkFormatVersion(input, "settings", FORMAT_VERSION);
     Limits limits =
         new Limits(
             readVarInt(input),
@@ -123,7 +124,7 @@ public final class RowCodec {
 
   private static <T> T decodeRow(String kind, byte[] row, Function<ByteBuf, T> reader) {
     ByteBuf input = Unpooled.wrappedBuffer(row);
-    checkVersion(kind + " row", input);
+    checkFormatVersion(input, kind + " row", FORMAT_VERSION);
     T value;
     try {
       value = reader.apply(input);
@@ -135,13 +136,5 @@ public final class RowCodec {
           kind + " row has " + input.readableBytes() + " trailing bytes");
     }
     return value;
-  }
-
-  private static void checkVersion(String subject, ByteBuf input) {
-    long version = readVarLong(input);
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          subject + " format version is " + version + ", expected " + FORMAT_VERSION);
-    }
   }
 }

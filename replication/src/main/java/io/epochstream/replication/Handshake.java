@@ -1,7 +1,6 @@
 package io.epochstream.replication;
 
 import io.epochstream.protocol.Fields;
-import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 
@@ -26,11 +25,7 @@ record Handshake(String clusterId, int senderId, int recipientId, long bootId, l
   }
 
   static Handshake read(ByteBuf frame) {
-    int version = Fields.readVarInt(frame);
-    if (version != MessageCodec.WIRE_VERSION) {
-      throw new MalformedDataException(
-          "peer wire version is " + version + ", expected " + MessageCodec.WIRE_VERSION);
-    }
+    Fields.checkFormatVersion(frame, "peer wire", MessageCodec.WIRE_VERSION);
     return new Handshake(
         Fields.readString(frame),
         Fields.readVarInt(frame),

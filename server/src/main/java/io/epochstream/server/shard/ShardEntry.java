@@ -1,7 +1,5 @@
 package io.epochstream.server.shard;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Fields;
@@ -44,8 +42,7 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
       return new ShardEntry(0, null, List.of());
     }
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
-    int version = input.readByte();
-    checkState(version == VERSION, "log entry version %s, expected %s", version, VERSION);
+    Fields.checkFormatVersion(input, "log entry", VERSION);
     long timeMs = Fields.readVarLong(input);
     ShardSettings settings = input.readBoolean() ? RowCodec.readSettings(input) : null;
     List<Operation> operations = new ArrayList<>();

@@ -1,7 +1,6 @@
 package io.epochstream.server.shard.store;
 
 import io.epochstream.protocol.Fields;
-import io.epochstream.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -28,10 +27,7 @@ final class ValueFormat {
   /** Checks the version of {@code value} and returns its content. */
   static ByteBuf openValue(byte[] value) {
     ByteBuf input = Unpooled.wrappedBuffer(value);
-    long version = Fields.readVarLong(input);
-    if (version != VERSION) {
-      throw new MalformedDataException("store format version " + version + ", expected " + VERSION);
-    }
+    Fields.checkFormatVersion(input, "store", VERSION);
     return input;
   }
 }
