@@ -14,7 +14,6 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a running cluster. */
 final class ClientOptions extends OutputOptions {
-
   @Option(
       names = "--url",
       description = "URLs of one or more nodes, separated by commas. Also EPOCHSTREAM_URL.",

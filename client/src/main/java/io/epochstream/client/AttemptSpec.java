@@ -29,7 +29,6 @@ public record AttemptSpec(
     String contentType,
     String reference,
     boolean singleProducer) {
-
   public AttemptSpec {
     requireNonNull(stream, "stream");
     requireNonNull(epoch, "epoch");

@@ -135,7 +135,6 @@ public final class EpochStreamClient implements AutoCloseable {
 
   /** Collects the settings of a client. Only {@link #url} is required. */
   public static final class Builder {
-
     private static final long MAX_BUFFER_BYTES_LIMIT = 128 << 20;
 
     private final List<HostAndPort> seeds = new ArrayList<>();

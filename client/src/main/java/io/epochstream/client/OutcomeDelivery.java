@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * on the event loop.
  */
 final class OutcomeDelivery {
-  private static final Logger logger = LoggerFactory.getLogger(OutcomeDelivery.class);
+  private static final Logger LOG = LoggerFactory.getLogger(OutcomeDelivery.class);
 
   private final EventLoop loop;
   private final StreamAdmin admin;
@@ -110,10 +110,10 @@ final class OutcomeDelivery {
     }
     switch (refusal.getCode()) {
       case OUTCOME_CONFLICT, NOT_PREPARED ->
-          logger.error(
+          LOG.error(
               "The store refused outcome {} of {}: {}", outcome, attempt, refusal.getMessage());
       case UNAUTHENTICATED, FORBIDDEN, INVALID_REQUEST -> throw refusal;
-      default -> logger.debug("{} is already decided: {}", attempt, refusal.getMessage());
+      default -> LOG.debug("{} is already decided: {}", attempt, refusal.getMessage());
     }
   }
 

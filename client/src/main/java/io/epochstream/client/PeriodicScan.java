@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * because the part of its processing that succeeded may have removed it from the listing.
  */
 final class PeriodicScan<T> {
-  private static final Logger logger = LoggerFactory.getLogger(PeriodicScan.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PeriodicScan.class);
   private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long ITEM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SKIPPED_HASHES = StreamHash.END / 16;
@@ -194,7 +194,7 @@ final class PeriodicScan<T> {
   private void logFailure(Object subject, Throwable error) {
     Throwable cause = OutcomeDelivery.unwrapFailure(error);
     if (!stopCondition.getAsBoolean() && !(cause instanceof StreamNotFoundException)) {
-      logger.warn("The resolver skips {} until its next pass: {}", subject, cause.toString());
+      LOG.warn("The resolver skips {} until its next pass: {}", subject, cause.toString());
     }
   }
 }

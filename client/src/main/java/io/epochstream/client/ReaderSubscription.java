@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * had already requested. All state is owned by the event loop.
  */
 final class ReaderSubscription implements Flow.Subscription, TailListener {
-  private static final Logger logger = LoggerFactory.getLogger(ReaderSubscription.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ReaderSubscription.class);
   private static final long RESUME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
@@ -107,7 +107,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
       deliverEvents();
       return;
     }
-    logger.warn("A reader resumes after {}: {}", refusal.code(), refusal.detail());
+    LOG.warn("A reader resumes after {}: {}", refusal.code(), refusal.detail());
     TailPosition position = requireNonNull(cursor).getPosition();
     loop.schedule(
         RESUME_DELAY_NANOS,
@@ -155,7 +155,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     try {
       signal.run();
     } catch (RuntimeException e) {
-      logger.error("A Flow.Subscriber threw an exception, so its subscription is cancelled", e);
+      LOG.error("A Flow.Subscriber threw an exception, so its subscription is cancelled", e);
       terminate();
     }
   }

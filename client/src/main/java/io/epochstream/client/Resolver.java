@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * limited.
  */
 public final class Resolver implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(Resolver.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final long UNKNOWN_ALERT_MS = TimeUnit.MINUTES.toMillis(1);
   private static final int MAX_SWEEP_PAGE_SIZE = 500;
 
@@ -127,7 +127,7 @@ public final class Resolver implements AutoCloseable {
                   && attempt.idleMs() > UNKNOWN_ALERT_MS
                   && loop.nanoTime() - nextAlertNanos >= 0) {
                 nextAlertNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(UNKNOWN_ALERT_MS);
-                logger.error(
+                LOG.error(
                     "The outcome of {} (reference '{}') is still unknown after {} ms; commit or abort it manually",
                     attempt.id(),
                     attempt.reference(),

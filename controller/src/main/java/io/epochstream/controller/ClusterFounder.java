@@ -54,7 +54,6 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
         .anyMatch(
             other ->
                 !other.address().equals(node.address()) && !other.zone().equals(node.zone()))) {
-
       replyCallback.accept(
           new ControlMessage.Refused(
               "another node of machine "

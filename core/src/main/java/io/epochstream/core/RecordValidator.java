@@ -22,7 +22,6 @@ public final class RecordValidator {
    * none.
    */
   public static @Nullable Refused validate(Command command, StreamState stream) {
-
     if (command instanceof Command.Append append) {
       return acceptsJson(stream) ? validateJson(append.records()) : null;
     }

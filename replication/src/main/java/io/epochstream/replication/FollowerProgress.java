@@ -113,7 +113,6 @@ final class FollowerProgress {
   }
 
   void tick() {
-
     sinceReplyNanos += FailureDetector.TICK_NANOS;
     caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
     // The commit index normally travels with the next entries, which saves a frame per commit.

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * it first needs the other, and a link that neither side uses is closed.
  */
 final class PeerTransport {
-  private static final Logger logger = LoggerFactory.getLogger(PeerTransport.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long REDIAL_DELAY_NANOS = 100_000_000;
   private static final long HANDSHAKE_TIMEOUT_NANOS = 2_000_000_000L;
 
@@ -394,7 +394,7 @@ final class PeerTransport {
     private void logRefusal(Handshake handshake) {
       if (loop.nanoTime() - nextRefusalLogNanos >= 0) {
         nextRefusalLogNanos = loop.nanoTime() + REFUSAL_LOG_INTERVAL_NANOS;
-        logger.warn(
+        LOG.warn(
             "Node {} of cluster {} refused a connection from node {} of cluster {} for node {}",
             localId,
             clusterId,

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * replica's acknowledgement, so no such entry is replaced.
  */
 final class StateTransfer {
-  private static final Logger logger = LoggerFactory.getLogger(StateTransfer.class);
+  private static final Logger LOG = LoggerFactory.getLogger(StateTransfer.class);
   private static final long REPLY_TIMEOUT_NANOS = 30_000_000_000L;
 
   /**
@@ -196,7 +196,7 @@ final class StateTransfer {
       finish(Outcome.FAILED);
       return;
     }
-    logger.info(
+    LOG.info(
         "Shard {} installs a snapshot at index {} from node {}",
         log.getGroupId(),
         received.stateIndex(),

@@ -12,7 +12,6 @@ import java.util.Map;
  * runs up to one slot early. All calls are on the loop.
  */
 public final class CoarseTimers {
-
   private final EventLoop loop;
   private final long slotNanos;
   private final Map<Long, List<Timer>> timersBySlot = new HashMap<>();

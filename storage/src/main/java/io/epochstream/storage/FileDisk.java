@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** A {@link Disk} in a directory of the local file system. */
 public final class FileDisk implements Disk {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
 
   private final Path directory;
   private volatile boolean directIoSupported;
@@ -82,7 +82,7 @@ public final class FileDisk implements Disk {
           path, FileChannel.open(path, READ, WRITE, ExtendedOpenOption.DIRECT), true);
     } catch (IOException | UnsupportedOperationException e) {
       DiskFile file = openFile(name);
-      LOGGER.info(
+      LOG.info(
           "Using the page cache in {}, because direct I/O failed: {}", directory, e.toString());
       directIoSupported = false;
       return file;

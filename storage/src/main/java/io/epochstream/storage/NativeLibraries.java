@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * next start reuses, and unlinks it as soon as it is mapped.
  */
 final class NativeLibraries {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NativeLibraries.class);
+  private static final Logger LOG = LoggerFactory.getLogger(NativeLibraries.class);
   private static boolean loaded;
 
   private NativeLibraries() {}
@@ -33,7 +33,7 @@ final class NativeLibraries {
       try {
         extractAndLoad(Files.createDirectories(storeDirectory.resolve("native")));
       } catch (UnsatisfiedLinkError e) {
-        LOGGER.debug("{} may be mounted noexec; using the temporary directory", storeDirectory, e);
+        LOG.debug("{} may be mounted noexec; using the temporary directory", storeDirectory, e);
         extractAndLoad(Files.createTempDirectory("epochstream-rocksdb"));
       }
     } catch (IOException e) {

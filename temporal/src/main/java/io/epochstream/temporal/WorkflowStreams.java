@@ -27,7 +27,7 @@ final class WorkflowStreams implements AutoCloseable {
   /** Lower than the epoch of any real attempt, so it fences nothing. */
   static final Epoch OWNER_REGISTRATION_EPOCH = new Epoch(0, 0, 1);
 
-  private static final Logger logger = LoggerFactory.getLogger(WorkflowStreams.class);
+  private static final Logger LOG = LoggerFactory.getLogger(WorkflowStreams.class);
   private static final int BACKGROUND_THREAD_COUNT = 4;
   private static final int MAX_QUEUED_TASKS = 10_000;
 
@@ -126,7 +126,7 @@ final class WorkflowStreams implements AutoCloseable {
               case RUNNING, UNKNOWN -> {}
             }
           } catch (RuntimeException e) {
-            logger.debug("The outcome of {} was not read", attempt, e);
+            LOG.debug("The outcome of {} was not read", attempt, e);
           }
         });
   }
@@ -139,9 +139,9 @@ final class WorkflowStreams implements AutoCloseable {
           }
           if (Throwables.getRootCause(error) instanceof EpochStreamException refusal
               && refusal.getCode() == ErrorCode.OUTCOME_CONFLICT) {
-            logger.error("The outcome of {} in Temporal contradicts the stream", attempt, error);
+            LOG.error("The outcome of {} in Temporal contradicts the stream", attempt, error);
           } else {
-            logger.debug("The outcome of {} was not delivered", attempt, error);
+            LOG.debug("The outcome of {} was not delivered", attempt, error);
           }
         });
   }
@@ -164,7 +164,7 @@ final class WorkflowStreams implements AutoCloseable {
                             .closeStream(stream.name(), stream.incarnation(), reason)
                             .join());
           } catch (RuntimeException e) {
-            logger.debug("No stream was closed for {}", run, e);
+            LOG.debug("No stream was closed for {}", run, e);
           }
         });
   }

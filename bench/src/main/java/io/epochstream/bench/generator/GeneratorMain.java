@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  * standard input, one JSON value per line, and exits when that input ends.
  */
 public final class GeneratorMain {
-
   /** A shorter warm-up leaves most compilation to the measured period. */
   private static final double MIN_COMPILING_WARMUP_SECONDS = 5;
 

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * nothing. Every call, also of the constructor, is on the partition's event loop.
  */
 final class Partition implements EngineListener {
-
   /**
    * A wake-up costs more than the append that it serves, so a busy loop polls at this interval. The
    * delay is part of every measured latency.

@@ -19,7 +19,6 @@ public record Measurements(
     List<Samples> windows,
     List<LatencyHistogram> limitedWindows,
     Map<String, LatencyHistogram> steadyVisibility) {
-
   public static Measurements createEmpty() {
     return new Measurements(
         Samples.createEmpty(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /** The readers of one partition's streams. Owned by the partition's event loop. */
 public final class Readers {
-  private static final Logger logger = LoggerFactory.getLogger(Readers.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
   private static final int MAX_LOGGED_SESSIONS = 20;
   private static final long MIN_DELIVERY_TIMEOUT_MS = 1000L * Timeline.DRAIN_SECONDS;
   private static final int DISCONNECTS_PER_TASK = 16;
@@ -74,7 +74,6 @@ public final class Readers {
       int count = countLocalReaders(workload, group, partition);
       StreamPicker picker;
       if (group.target().equals(ReaderGroup.CLOSED_TARGET)) {
-
         picker = closedStreams.createPicker(group.zipfExponent());
       } else {
         StreamPool pool = producers.getPool(group.target());
@@ -234,7 +233,7 @@ public final class Readers {
   void logMissingDeliveries(String description) {
     if (loggedSessionCount < MAX_LOGGED_SESSIONS) {
       loggedSessionCount++;
-      logger.warn("Missing delivery: {}", description);
+      LOG.warn("Missing delivery: {}", description);
     }
   }
 

@@ -64,7 +64,6 @@ public final class WorkloadRun {
 
   /** Runs the workload. Temporary server files are kept after a violation or a failure. */
   public RunSamples collectSamples() throws IOException, InterruptedException {
-
     if (!options.urls().isEmpty()) {
       Instant startTime = options.startTime() == null ? Instant.now() : options.startTime();
       try (Deployment deployment = target.attachToServers(options.urls())) {

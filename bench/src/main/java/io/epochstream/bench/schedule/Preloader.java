@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 
 /** Commits the initial records of one partition's streams, interleaved across streams. */
 final class Preloader {
-
   private static final int MAX_RECORDS_PER_STEP = 200;
   private static final long MAX_RUNNING_BYTES = 4 << 20;
 

@@ -12,7 +12,6 @@ public record EngineParameters(
     double terminateRate,
     double duplicateAppendRate,
     double replayRate) {
-
   EngineParameters applyScale(double scale) {
     return new EngineParameters(
         Workload.scaleCount(workers, scale),

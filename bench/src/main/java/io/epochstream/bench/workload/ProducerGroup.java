@@ -17,7 +17,6 @@ public record ProducerGroup(
     double continueAsNewRate,
     double closeRate,
     Distribution preloadRecords) {
-
   ProducerGroup applyScale(double streamFactor, double rateFactor) {
     return fixed
         ? this

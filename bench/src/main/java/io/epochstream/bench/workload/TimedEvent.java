@@ -22,7 +22,6 @@ public record TimedEvent(
     double fsyncDelayMs,
     Direction direction,
     long offsetMs) {
-
   /** The effect of an event, with the keys that it takes beside the times. */
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   public enum Kind {

@@ -23,7 +23,6 @@ public record Workload(
     List<ReaderGroup> readers,
     List<TimedEvent> events,
     PassLimits limits) {
-
   /** Multiplies {@code count} by {@code scale}. A positive count stays at least 1. */
   static int scaleCount(int count, double scale) {
     long scaled = Math.round(count * scale);

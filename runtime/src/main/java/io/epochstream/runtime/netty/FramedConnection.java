@@ -178,7 +178,6 @@ public final class FramedConnection implements Connection {
   }
 
   private final class FailureHandler extends ChannelInboundHandlerAdapter {
-
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (cause instanceof DecoderException) {

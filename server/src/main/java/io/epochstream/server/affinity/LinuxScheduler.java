@@ -20,7 +20,6 @@ public final class LinuxScheduler {
 
   /** Returns the affinity of the process's first thread, in a mutable list. */
   public static List<Integer> readAllowedCpus() throws IOException {
-
     String line =
         Files.readAllLines(Path.of("/proc/self/status")).stream()
             .filter(text -> text.startsWith(ALLOWED_CPUS_KEY))

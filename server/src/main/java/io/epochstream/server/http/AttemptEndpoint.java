@@ -92,7 +92,6 @@ final class AttemptEndpoint {
     }
 
     void addCommand(Supplier<Command.AttemptCommand> parser) {
-
       try {
         Command.AttemptCommand command = parser.get();
         TextValues.checkStreamName(command.stream(), exchange.getSettings().limits());

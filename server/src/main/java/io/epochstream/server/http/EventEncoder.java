@@ -71,7 +71,6 @@ final class EventEncoder {
   }
 
   private byte[] encodeEvent(TailEvent event, byte[] quotedName, ContentKind kind) {
-
     writeFields(event, quotedName, kind);
     byte[] encoding = output.writeAscii('}').writeAscii('\n').removeBytes();
     if (encoding.length > MAX_RETAINED_BYTES) {

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * answered in order. It reads from the socket only while the next request can be held.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
   private final HttpGateway gateway;
   private final RequestAssembler assembler;
@@ -175,7 +175,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-
     dispatchRequests();
     updateReading();
   }
@@ -183,7 +182,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException)) {
-      logger.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+      LOG.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
     }
     context.close();
   }

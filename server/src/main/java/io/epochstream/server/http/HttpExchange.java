@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * has disconnected is dropped.
  */
 public final class HttpExchange {
-  private static final Logger logger = LoggerFactory.getLogger(HttpExchange.class);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
 
   private final HttpGateway gateway;
   private final HttpConnection connection;
@@ -254,7 +254,7 @@ public final class HttpExchange {
     } catch (RefusalException e) {
       abort(e.getRefusal());
     } catch (RuntimeException e) {
-      logger.error("An HTTP {} request failed", request.getMethod(), e);
+      LOG.error("An HTTP {} request failed", request.getMethod(), e);
       abort(
           new Response.Refused(
               ErrorCode.UNAVAILABLE, "internal error; the node's log has the cause"));

@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 
 /** How long one loop holds a provisional event, so that later ones share its socket write. */
 final class ProvisionalDelay {
-
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** At one write per event, these rates take about 20% and 75% of a core. */
@@ -33,7 +32,6 @@ final class ProvisionalDelay {
    * @param held whether the previous event is still being delayed
    */
   long computeDelayNanos(long nowNanos, long gapNanos, boolean held) {
-
     windowEventCount++;
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= RATE_WINDOW_NANOS) {

@@ -9,7 +9,6 @@ import picocli.CommandLine;
 
 /** The parsing and error reporting that all commands share. */
 public final class CommandLines {
-
   private static final Logger LOG = LoggerFactory.getLogger(CommandLines.class);
 
   private CommandLines() {}

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The routing table, replicas and known leaders of one node. Owned by the shard loop. */
 final class LocalShardDirectory implements ShardDirectory {
-
   private final NodeIdentity identity;
   private final EventLoop loop;
   private final ClusterMap map;

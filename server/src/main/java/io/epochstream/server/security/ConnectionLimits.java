@@ -7,7 +7,6 @@ import java.util.concurrent.Semaphore;
 
 /** Bounds a node's HTTP and client connections, and the memory of their requests. Thread-safe. */
 public final class ConnectionLimits {
-
   /**
    * A small part of the heap, because a request is copied several times on its way to the store.
    */

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /** The server's end of one client connection. Owned by the I/O loop. */
 final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Handler {
-  private static final Logger logger = LoggerFactory.getLogger(ClientSession.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
 
   /** A client that leaves this much unread is disconnected. It then resends and resubscribes. */
   static final long MAX_PENDING_OUTPUT_BYTES = 64L << 20;
@@ -261,7 +261,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private void closeConnection(String reason) {
     if (!closed) {
-      logger.warn("Closing a client connection: {}", reason);
+      LOG.warn("Closing a client connection: {}", reason);
       closed = true;
       connection.close();
     }

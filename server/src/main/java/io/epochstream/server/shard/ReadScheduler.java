@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
  * loop.
  */
 final class ReadScheduler {
-
   /** Keeps live reads from starving the others. */
   private static final int READS_PER_HISTORY_READ = 4;
 

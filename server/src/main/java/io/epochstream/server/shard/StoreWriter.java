@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * stores the batch. At most one batch is sealed at a time.
  */
 final class StoreWriter {
-
   /** The heap that a changed stream takes, beyond its cached state, until it is written. */
   private static final int CHANGED_STREAM_BYTES = 256;
 

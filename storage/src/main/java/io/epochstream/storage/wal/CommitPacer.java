@@ -14,7 +14,6 @@ import java.util.List;
  * on a nearly idle log. See journal/group-commit-pacing.md.
  */
 final class CommitPacer {
-
   private static final long SAMPLE_NANOS = 100_000_000;
   private static final double MIN_PACED_BYTES_PER_SECOND = 512 << 10;
 

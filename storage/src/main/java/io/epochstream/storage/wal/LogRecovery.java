@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * a torn tail; it leaves an old log, against which replica recovery guards on every start.
  */
 final class LogRecovery {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
   /** A larger last segment gets no more blocks, so that replay reads it through the page cache. */
   private static final long MAX_RESUMED_BYTES = 1 << 20;
@@ -88,7 +88,7 @@ final class LogRecovery {
       throw createException(fileName, "the block at offset " + offset + " is damaged");
     }
     if (segment.readBlockHeader(offset, fileSize) != null) {
-      LOGGER.info("Removing a torn tail at offset {} of log segment {}", offset, fileName);
+      LOG.info("Removing a torn tail at offset {} of log segment {}", offset, fileName);
     }
     file.truncate(offset);
     // After a process crash, the last block may be readable but not yet durable.

@@ -26,7 +26,6 @@ public record LocalClusterSettings(
     IntFunction<List<String>> commandPrefix,
     List<String> jvmOptions,
     List<String> serverOptions) {
-
   /** Returns the settings for three nodes on three machines, on free ports. */
   public static LocalClusterSettings of(Path dataDirectory) {
     return new LocalClusterSettings(

@@ -38,7 +38,6 @@ final class TimerWheel {
   }
 
   private static final class Bucket {
-
     /**
      * The time since {@link #startNanos} in the upper half, and the action's index in the lower.
      */

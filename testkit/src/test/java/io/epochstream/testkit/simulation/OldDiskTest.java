@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 
 /** Scripts in which replica B returns with an old disk, each with and without a planted bug. */
 class OldDiskTest {
-
   /**
    * The tail offsets that a reader gets while A is cut off and after it returns, or -1 for none.
    */

@@ -162,7 +162,6 @@ final class SseConnection extends ChannelInboundHandlerAdapter
   }
 
   private void handleStatus(HttpResponse response) {
-
     int status = response.status().code();
     if (response.decoderResult().isFailure() || status == 429 || status >= 500) {
       reportDisconnect();

@@ -65,7 +65,6 @@ final class KafkaChannel extends PeerChannel {
 
   /** Checks every stream once the consumers have reached its tail, or at {@code deadlineNanos}. */
   void readBack(History history, long deadlineNanos, Runnable onDone) {
-
     if (loop.nanoTime() - deadlineNanos < 0
         && !streams.values().stream().allMatch(KafkaStream::isConsumed)) {
       loop.schedule(POLL_INTERVAL_NANOS, () -> readBack(history, deadlineNanos, onDone));

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * it to the write executor, which builds the chunks and stores everything atomically.
  */
 public final class WriteBatch {
-
   private static final int INDEX_BITS = Long.SIZE - RowKind.PREFIX_BYTES * Byte.SIZE;
 
   private static final byte[] EMPTY_VALUE = new byte[0];
