@@ -34,7 +34,15 @@ Also tried:
 
 The last row (`c7bf645`). It needs no privilege, but a reserved CPU's idle time is lost to the other threads, and nodes that
 share CPUs would choose the same one. `ReservationPolicy` therefore requires that the node uses much of its CPUs, and backs
-off when the loop waits for its CPU all the same. Only nodes with two CPUs were measured.
+off when the loop waits for its CPU all the same.
+
+Larger nodes gained nothing. Each row is one pair of short runs on a shared machine at `f65f657`, with one unprivileged node, one
+replica, and Saltgrove with a quarter of its readers. The node reserved half of its CPUs in both rows.
+
+| CPUs | Appends/s | Cores used | Commit p99 with, ms | Without |
+| --- | --- | --- | --- | --- |
+| 4 | 104,000 | 2.7 | 67 | 52 |
+| 8 | 133,000 | 3.5 | 56 | 56 |
 
 ## Checkpoints
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Keeps a busy node's other threads off the CPUs of its I/O loops, as {@link ReservationPolicy}
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * that needs 80% of a CPU otherwise gets 50% whenever one of those runs beside it. See
  * journal/cpu-reservation.md.
  *
- * <p>Without Linux, {@code taskset} and {@code renice} it does nothing.
+ * <p>Without Linux, {@code taskset} and {@code renice} it only logs that once.
  */
 public final class CpuReservation {
   private static final Logger LOG = LoggerFactory.getLogger(CpuReservation.class);
@@ -33,6 +34,11 @@ public final class CpuReservation {
   private static final int READER_NICE_VALUE = 5;
 
   private static final long SAMPLE_MS = 2000;
+  private static final long RETRY_MS = 30_000;
+
+  interface Sampler {
+    void runSample() throws IOException, InterruptedException;
+  }
 
   private final ReservationPolicy policy = new ReservationPolicy();
 
@@ -46,23 +52,38 @@ public final class CpuReservation {
 
   /** Starts a daemon thread that controls the whole process. */
   public static void start() {
-    Thread thread = new Thread(new CpuReservation()::runSamples, "cpu-reservation");
+    Sampler sampler = new CpuReservation()::runSample;
+    Thread thread = new Thread(() -> runUntilInterrupted(sampler, RETRY_MS), "cpu-reservation");
     thread.setDaemon(true);
     thread.start();
   }
 
-  private void runSamples() {
+  /** Continues after a failure, such as a lack of descriptors, which may leave CPUs reserved. */
+  static void runUntilInterrupted(Sampler sampler, long retryMs) {
+    Level level = Level.INFO;
     try {
       while (true) {
-        long startNanos = System.nanoTime();
-        long startCpuNanos = readProcessCpuNanos();
-        Thread.sleep(SAMPLE_MS);
-        double elapsedNanos = (double) (System.nanoTime() - startNanos);
-        adaptToLoad((readProcessCpuNanos() - startCpuNanos) / elapsedNanos, elapsedNanos);
+        try {
+          sampler.runSample();
+        } catch (IOException e) {
+          LOG.atLevel(level)
+              .log(
+                  "Cannot set the threads' CPUs and priorities (--reserve-cpus): {}", e.toString());
+          level = Level.DEBUG;
+          Thread.sleep(retryMs);
+        }
       }
-    } catch (IOException | InterruptedException e) {
-      LOG.debug("Cannot reserve CPUs for the I/O loops", e);
+    } catch (InterruptedException e) {
+      LOG.debug("The CPU reservation was interrupted", e);
     }
+  }
+
+  private void runSample() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    long startCpuNanos = readProcessCpuNanos();
+    Thread.sleep(SAMPLE_MS);
+    double elapsedNanos = (double) (System.nanoTime() - startNanos);
+    adaptToLoad((readProcessCpuNanos() - startCpuNanos) / elapsedNanos, elapsedNanos);
   }
 
   private void adaptToLoad(double nodeCores, double elapsedNanos)
