@@ -10,6 +10,7 @@ final class CatchUpThrottle {
   private final EventLoop loop;
   private final double nanosPerByte;
   private long nextReadNanos;
+  private long totalBytes;
 
   CatchUpThrottle(EventLoop loop, long bytesPerSecond) {
     this.loop = loop;
@@ -17,8 +18,13 @@ final class CatchUpThrottle {
     nextReadNanos = loop.nanoTime();
   }
 
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
   /** Charges {@code byteCount}, and runs {@code task} once all earlier charges have elapsed. */
   void submit(long byteCount, Runnable task) {
+    totalBytes += byteCount;
     long now = loop.nanoTime();
     long delayNanos = Math.max(0, nextReadNanos - now);
     nextReadNanos = now + delayNanos + (long) ((double) byteCount * nanosPerByte);

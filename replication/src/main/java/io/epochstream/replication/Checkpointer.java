@@ -15,8 +15,14 @@ import java.util.function.Consumer;
  * retained part of the log.
  */
 final class Checkpointer {
-  /** A snapshot transfer may hold the log at this multiple of {@code retainedLogBytes}. */
-  private static final int PINNED_RETENTION_FACTOR = 8;
+  /** A peer that is catching up may extend the log by this multiple of {@code retainedLogBytes}. */
+  private static final int PINNED_RETENTION_FACTOR = 7;
+
+  /**
+   * Each byte sent to such peers lets them hold this many more. With a fixed limit, a large shard
+   * under load would lose its log during every snapshot, and never finish.
+   */
+  private static final int PINNED_BYTES_PER_SENT_BYTE = 2;
 
   /** How long a voter that has returned from an outage may still need the older entries. */
   static final long CATCH_UP_NANOS = 60_000_000_000L;
@@ -37,6 +43,12 @@ final class Checkpointer {
   private final ReplicationSettings settings;
   private final Consumer<Runnable> storeFlusher;
   private final Map<Integer, Replica> replicas;
+  private final CatchUpThrottle throttle;
+  private final PressureExchange pressure;
+
+  /** The throttle's total at the latest time when no pin held an entry. */
+  private long unpinnedSentBytes;
+
   private boolean running;
   private long lastStartNanos;
   private long lastOutageNanos;
@@ -49,6 +61,8 @@ final class Checkpointer {
     wal = node.wal();
     transport = node.transport();
     settings = node.settings();
+    throttle = node.throttle();
+    pressure = node.pressure();
     this.storeFlusher = storeFlusher;
     this.replicas = replicas;
   }
@@ -159,19 +173,32 @@ final class Checkpointer {
 
   private void releaseEntries() {
     long retainedBytes = updateRetainedBytes();
-    boolean honorPins = wal.getSizeBytes() / PINNED_RETENTION_FACTOR < settings.retainedLogBytes();
+    boolean honorPins = mayHonorPins(retainedBytes);
+    boolean pinned = false;
     for (int groupId : wal.getPinningGroups(retainedBytes)) {
       long index =
           Math.min(
               wal.getSnapshotMarker(groupId).index(),
               wal.getLastPinningIndex(groupId, retainedBytes));
       Replica replica = replicas.get(groupId);
-      if (replica != null && honorPins) {
-        index = Math.min(index, replica.getSource().getPinnedIndex() - 1);
+      if (replica != null && honorPins && replica.getPinnedIndex() <= index) {
+        index = replica.getPinnedIndex() - 1;
+        pinned = true;
       }
       if (index >= wal.getFirstIndex(groupId)) {
         wal.releasePrefix(groupId, index);
       }
     }
+    if (!pinned) {
+      unpinnedSentBytes = throttle.getTotalBytes();
+    }
+  }
+
+  private boolean mayHonorPins(long retainedBytes) {
+    long allowanceBytes =
+        PINNED_BYTES_PER_SENT_BYTE * (throttle.getTotalBytes() - unpinnedSentBytes);
+    return !pressure.isLocalDiskFull()
+        && (wal.getSizeBytes() - retainedBytes - allowanceBytes) / PINNED_RETENTION_FACTOR
+            < settings.retainedLogBytes();
   }
 }

@@ -120,6 +120,18 @@ final class Leadership {
     return follower == null ? 0 : follower.getCaughtUpNanos();
   }
 
+  /**
+   * Returns the lowest match index among the members on live nodes, which is 0 if one is
+   * recovering.
+   */
+  long getLowestLiveMatchIndex() {
+    return followers.keySet().stream()
+        .filter(node.transport()::isAlive)
+        .mapToLong(this::getMatchIndex)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   long getEvictableIndex() {
     long index = Long.MAX_VALUE;
     for (FollowerProgress follower : followers.values()) {

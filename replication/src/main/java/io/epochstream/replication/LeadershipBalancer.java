@@ -98,7 +98,9 @@ final class LeadershipBalancer {
         requestable.add(replica.getStatus());
       }
     }
-    if (!requestable.isEmpty()) {
+    // Snapshot pages would delay a leader's commits, and its work would prolong the rebuild.
+    if (!requestable.isEmpty()
+        && replicas.values().stream().noneMatch(Replica::isRebuildingVoter)) {
       selectGroupsToRequest(requestable).forEach(this::requestGroup);
     }
     offeredGroupIds.clear();

@@ -44,6 +44,10 @@ final class PressureExchange {
         .removeIf(report -> loop.nanoTime() - report.lastNanos() > REPORT_LIFETIME_NANOS);
   }
 
+  boolean isLocalDiskFull() {
+    return localPressure == Pressure.DISK_FULL;
+  }
+
   void recordReport(int peerId, Pressure pressure) {
     Report previous = reportsByPeer.remove(peerId);
     if (pressure != Pressure.NONE) {

@@ -48,6 +48,15 @@ final class Recovery {
           .thenComparing(ProbeReply::hasState)
           .thenComparingLong(ProbeReply::commitIndex);
 
+  /**
+   * A leader has every entry of its term, even if it answered before a follower did. It retains the
+   * log in proportion to the pages that it sends.
+   */
+  private static final Comparator<ProbeReply> AS_SNAPSHOT_SOURCE =
+      Comparator.<ProbeReply>comparingLong(reply -> reply.last().term())
+          .thenComparing(ProbeReply::leading)
+          .thenComparing(BY_LOG);
+
   private final NodeContext node;
   private final ReplicaLog log;
   private final StateMachineDriver driver;
@@ -175,6 +184,13 @@ final class Recovery {
         .hasQuorum(nodeId -> getReply(nodeId).membership().equals(Membership.NONE));
   }
 
+  /** Returns whether this replica is a voter that is copying a snapshot. */
+  boolean isRebuildingVoter() {
+    return transfer != null
+        && !driver.hasState()
+        && getReply(findBestNodeId()).membership().voters().contains(node.nodeId());
+  }
+
   List<Integer> getAwaitedNodeIds() {
     ProbeReply best = getReply(findBestNodeId());
     Set<Integer> nodeIds =
@@ -300,7 +316,7 @@ final class Recovery {
   private int findSnapshotSourceId() {
     return replies.entrySet().stream()
         .filter(reply -> reply.getValue().hasState())
-        .max(Map.Entry.comparingByValue(BY_LOG))
+        .max(Map.Entry.comparingByValue(AS_SNAPSHOT_SOURCE))
         .map(Map.Entry::getKey)
         .orElse(0);
   }

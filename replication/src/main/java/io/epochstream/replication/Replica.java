@@ -116,8 +116,16 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     return (recovery == null && consensus == null) || driver.isReplaying();
   }
 
-  TransferSource getSource() {
-    return source;
+  boolean isRebuildingVoter() {
+    return recovery != null && recovery.isRebuildingVoter();
+  }
+
+  /** Returns the lowest index whose successors a peer that is catching up may need. */
+  long getPinnedIndex() {
+    Leadership leadership = getLeadership();
+    return Math.min(
+        source.getPinnedIndex(),
+        leadership == null ? Long.MAX_VALUE : leadership.getLowestLiveMatchIndex());
   }
 
   @Override

@@ -23,6 +23,8 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   ReplicaGroup group;
   boolean leading;
   long minStateIndex;
+  int pageBytes = 1;
+  long pageWriteDelayNanos;
   private final TestNode node;
   private final int groupId;
   private final GroupChecker checker;
@@ -147,7 +149,9 @@ final class DigestStateMachine implements ReplicatedStateMachine {
                     byte[] page =
                         pageIndex == Long.BYTES
                             ? new byte[0]
-                            : new byte[] {Longs.toByteArray(pinned.digest())[pageIndex++]};
+                            : Arrays.copyOf(
+                                new byte[] {Longs.toByteArray(pinned.digest())[pageIndex++]},
+                                pageBytes);
                     runAfterIo(() -> pageCallback.accept(page));
                   }
 
@@ -168,7 +172,10 @@ final class DigestStateMachine implements ReplicatedStateMachine {
       public void writePage(byte[] page, Runnable callback) {
         state = new State(0, (state.digest() << Byte.SIZE) | Byte.toUnsignedLong(page[0]));
         checker.writtenPageCount++;
-        runAfterIo(callback);
+        runAfterIo(
+            pageWriteDelayNanos == 0
+                ? callback
+                : () -> node.loop.schedule(pageWriteDelayNanos, callback));
       }
 
       @Override
