@@ -28,11 +28,16 @@ public final class RoutingChannel implements ClusterChannel {
 
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** After this long without work, the channel closes its surplus connections. */
+  private static final long IDLE_TIMEOUT_NANOS =
+      LivenessMonitor.CLOSE_UNUSED_AFTER_TICKS * TICK_NANOS;
+
   private final EventLoop loop;
   private final Topology topology;
   private final RequestTracker requests;
   private final SubscriptionTracker subscriptions;
   private @Nullable Cancellable tickTimer;
+  private Cancellable idleTimer = () -> {};
   private boolean rerouteScheduled;
 
   /** May be called on any thread. Nothing connects before the first request or subscription. */
@@ -67,6 +72,7 @@ public final class RoutingChannel implements ClusterChannel {
   @Override
   public void close() {
     topology.close();
+    idleTimer.cancel();
     if (tickTimer != null) {
       tickTimer.cancel();
     }
@@ -80,6 +86,7 @@ public final class RoutingChannel implements ClusterChannel {
 
   private void scheduleTick() {
     if (tickTimer == null && !topology.isClosed()) {
+      idleTimer.cancel();
       tickTimer = loop.schedule(TICK_NANOS, this::onTick);
     }
   }
@@ -92,6 +99,8 @@ public final class RoutingChannel implements ClusterChannel {
     topology.checkConnections(stalled, !subscriptions.isEmpty());
     if (!requests.isEmpty() || !subscriptions.isEmpty()) {
       scheduleTick();
+    } else if (tickTimer == null && topology.hasSurplusConnections()) {
+      idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, topology::closeSurplusConnections);
     }
   }
 

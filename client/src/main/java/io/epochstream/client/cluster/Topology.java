@@ -41,6 +41,9 @@ final class Topology {
 
   private static final int ROUTE_CHECK_INTERVAL_TICKS = 20;
 
+  /** An idle channel keeps this many connections, which cover the replicas of a small cluster. */
+  private static final int MAX_IDLE_CONNECTIONS = 5;
+
   interface Listener {
     /** {@link #findLeaderConnection} may now give another result. Must not call back inline. */
     void onRoutesChanged();
@@ -267,6 +270,16 @@ final class Topology {
     }
     CachedShard shard = routes.findShardByHash(hash);
     return shard == null || shard.leader == null || shard.leader.getConnection() == null;
+  }
+
+  boolean hasSurplusConnections() {
+    return connections.size() > MAX_IDLE_CONNECTIONS;
+  }
+
+  void closeSurplusConnections() {
+    connections.stream()
+        .skip(MAX_IDLE_CONNECTIONS)
+        .forEach(connection -> connection.closeWithoutBackoff("unused"));
   }
 
   void flushRequests() {
