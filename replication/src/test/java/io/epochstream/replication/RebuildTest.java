@@ -62,13 +62,17 @@ class RebuildTest {
     cluster.getNode(1).crash();
     cluster.getNode(1).eraseDisk();
     cluster.runMillis(500);
-    // Among equal logs, the source with the lowest id would be chosen.
+    // Node 3 leads, but node 2 has an equal log and the lower id.
     cluster.getNode(2).service.transferLeadership(0, 3);
     cluster.waitUntil("the transfer", () -> cluster.isLeading(3, 0));
+    cluster.proposing = false;
+    cluster.runMillis(100);
     cluster.restartNode(1);
     cluster.nodes.forEach(node -> node.stateMachines.get(groupCount - 1).pageBytes = pageBytes);
     cluster.getNode(1).stateMachines.get(groupCount - 1).pageWriteDelayNanos =
         TimeUnit.SECONDS.toNanos(secondsPerPage);
+    cluster.runMillis(500);
+    cluster.proposing = true;
     return cluster;
   }
 }
