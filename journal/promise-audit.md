@@ -191,9 +191,9 @@ of the faults, and so also timed readers on failed machines.
    failed. It now reconnects if the rejected hello is over 2 s old; `ChannelTokenTest` covers that.
 2. **A pause of one node during a move stopped a shard for the whole 5 s.** The shard had begun to copy itself to a joining
    node 5 s earlier. Its leader, which was not the paused node, stepped down and led again 0.2 s after the resume. This was
-   seen once, and the cause is unknown.
+   seen once. Another voter was probably [still being rebuilt](slow-rebuild.md).
 3. **The end of a partition costs more than its start.** After a machine had been cut off from servers and clients, the
-   next window had 2.8 s in run 1 and 2.9 s in run 3. I suspect that leadership returns before clients have reconnected.
+   next window had 2.8 s in run 1 and 2.9 s in run 3. Clients kept [stalled connections](partition-healing.md).
 4. Other windows above 500 ms: up to 1.0 s before any fault, 1.2 s in the pause, 1.6 s with the slow disk, 1.0 s at the end
    of the one-way partition, 0.6 s around the replacement, and 1.0 s as machines joined.
 
@@ -209,7 +209,7 @@ Three runs at earlier commits failed while starved of CPU, none with a wrong ans
 
 | Run | Failure | Cause |
 | --- | --- | --- |
-| `TopologyFaultsTest`, seed 11, load average 66 | No listing for 90 s after the power loss on all nodes | Unknown, because the logs were not kept. The cluster did recover |
+| `TopologyFaultsTest`, seed 11, load average 66 | No listing for 90 s after the power loss on all nodes | The logs were not kept, and the cluster did recover. See [below](#the-listing-that-never-arrived) |
 | The same on one core, to reproduce that | Two nodes could not listen after that power loss. The others took about a minute to start | The test's ports were in that VM's ephemeral range, and a client apparently connected to itself |
 | `SecuredFaultsTest`, load average 66 | A reader got no first subscription within 5 s | An undocumented timeout, which java-client.md now states |
 
@@ -231,3 +231,17 @@ Three runs at earlier commits failed while starved of CPU, none with a wrong ans
 Full-scale load, a merge window that real saturation opens, and key rotation during faults. TLS bypasses the direct socket
 calls, so only the local plaintext tests reached those. The TypeScript and Temporal clients, overload, the soak, and the
 deadlines for isolation were not audited again.
+
+## The listing that never arrived
+
+`TopologyFaultsTest` with seed 11 failed in the same way in both runs on two cores beside eight busy loops, though before the
+power loss. It was no outage. A page of a listing queried up to 256 shards in sequence, and the audit's client gives each try 1 s.
+As the shards split, every try took longer than that. A probe every 6 s measured this with 17 or more shards:
+
+| | Median listing | Median `describe` | Result |
+| --- | --- | --- | --- |
+| Before | 1.50 s | 0.11 s | Timed out after fault 5 of 12, with about 27 shards |
+| `59f5606`: a page ends after 250 ms | 0.35 s | 0.11 s | Reached fault 10, past the power loss, with 80 shards. It was then stopped |
+
+Querying the shards in parallel was not built: each query's limit depends on the previous results. A page of records is still
+bounded only by its size, and one exceeded the 1 s when two such tests shared the two cores.

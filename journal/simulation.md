@@ -98,7 +98,20 @@ workflows on 8 KB. Both loads then needed a budget of 1 MB.
 `72b676e` returned the 24 workflows to all budgets. With that load forced on every budget below 30 KB, 3 of 300 seeds missed
 the 15 s deadline, at 4.7 to 7.7 KB. Such a budget admits about ten requests per round trip of 20 to 40 ms. They completed
 27 to 47 attempts per second throughout, against 120 offered, so admission did what it was configured to do. Below 24 KiB
-that load may now take up to 60 s, if each 15 s completes at least 150 attempts. Every other seed keeps the deadline.
+that load could then take up to 60 s, if each 15 s completes at least 150 attempts. Every other seed kept the deadline.
+
+`aa31513` removed that exception. These are the times until workflows and readers had finished, in 30 seeds with the load forced
+on budgets of 4 to 8 KiB and disk latencies of 8 to 20 ms:
+
+| Admission | Mean | Worst |
+| --- | --- | --- |
+| Unchanged | 16.9 s | 41.5 s |
+| The budget ignores each request's fixed overhead | 13.0 s | 29.3 s |
+| It ignores a leader's first 16 KiB of requests | 6.7 s | 13.7 s |
+| The same with 32 KiB, chosen | 5.7 s | 9.1 s |
+| A budget of at least 32 KiB | 4.6 s | 8.6 s |
+
+The last would also stop unwritten changes from causing refusals on small budgets, which is what those seeds are for.
 
 ## Cost
 
@@ -161,5 +174,6 @@ Seeds 1 to 100,000 at `6ce5a5f` took 1,046 s on 16 threads of a shared machine, 
 | 42035 | A follower stopped. It had checked that a producer's row was loaded, and then captured the stream for a write batch, which evicted that idle producer |
 | 65479 | A shard never recovered. One of its two voters had an old store beside a log committed to index 17, and its peers knew only of commits up to 8. The fix for splits above had left out the log's own marker |
 
-All three are fixed, and the four seeds pass. None has a scripted test. Seeds 1 to 100,000 then all passed at `b170ff2`,
+All three are fixed, and the four seeds pass. `LeaderTest`, `ShardStorageTest` and `RecoveryTest` script them, and fail
+with the fixes reverted. Seeds 1 to 100,000 then all passed at `b170ff2`,
 in 788 s on 20 threads. They are the seeds that found the defects, so a new range may find more.
