@@ -14,7 +14,17 @@ final class BackgroundTaskQueue implements Executor {
   private static final int PAUSE_PER_TURN_RATIO = 3;
 
   private static final long MAX_PAUSE_NANOS = 1_500_000;
-  private static final int MAX_TASKS_PER_TURN = 32;
+
+  /**
+   * A turn also ends after this many tasks, plus one for each {@link #MIN_TASK_NANOS} of its
+   * length.
+   */
+  private static final int BASE_TASKS_PER_TURN = 32;
+
+  private static final long MIN_TASK_NANOS = 50_000;
+
+  /** Bounds the turn that follows a pause of the whole process. */
+  private static final long MAX_TURN_NANOS = 25_000_000;
 
   private final EventLoop loop;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -42,12 +52,14 @@ final class BackgroundTaskQueue implements Executor {
   private void runTurn() {
     long startNanos = loop.nanoTime();
     // A busy loop pauses for longer than it was asked to, and the turn grows with that.
-    long turnNanos = (startNanos - pauseStartNanos) / PAUSE_PER_TURN_RATIO;
+    long turnNanos =
+        Math.min(MAX_TURN_NANOS, (startNanos - pauseStartNanos) / PAUSE_PER_TURN_RATIO);
+    long maxTaskCount = BASE_TASKS_PER_TURN + turnNanos / MIN_TASK_NANOS;
     int taskCount = 0;
     do {
       tasks.remove().run();
     } while (!tasks.isEmpty()
-        && ++taskCount < MAX_TASKS_PER_TURN
+        && ++taskCount < maxTaskCount
         && loop.nanoTime() - startNanos < turnNanos);
     turnPending = false;
     if (!tasks.isEmpty()) {
