@@ -24,6 +24,9 @@ public final class Admission {
    */
   private static final long LEADER_BUDGET_BYTES = 48L << 20;
 
+  /** A large node gives a leader more, so that a saturated shard can queue through a collection. */
+  private static final int LEADER_BUDGETS_PER_NODE = 8;
+
   /**
    * The requests of one leader that the node's budget does not limit. Without it, a small or nearly
    * used budget would leave a few requests per commit round, whose duration does not shrink.
@@ -40,6 +43,7 @@ public final class Admission {
   private final ShardContext context;
   private final ReplicaGroup group;
   private final AttemptRateLimiter rateLimiter;
+  private final long leaderBudgetBytes;
   private long admittedCount;
 
   // The requests that were admitted by markNanos. Their age is the leader's queueing delay.
@@ -49,6 +53,9 @@ public final class Admission {
   Admission(ShardContext context, ReplicaGroup group) {
     this.context = context;
     this.group = group;
+    leaderBudgetBytes =
+        Math.max(
+            LEADER_BUDGET_BYTES, context.settings.memoryBudgetBytes() / LEADER_BUDGETS_PER_NODE);
     markNanos = context.loop.nanoTime();
     rateLimiter = new AttemptRateLimiter(markNanos);
   }
@@ -123,7 +130,7 @@ public final class Admission {
               .formatted(context.isDiskFull() ? "the shard's leader" : "a follower of the shard"));
     }
     int percent = startsWork ? OPEN_LIMIT_PERCENT : RECORD_LIMIT_PERCENT;
-    Response.Refused refusal = checkLimit(leaderBytes, LEADER_BUDGET_BYTES, percent);
+    Response.Refused refusal = checkLimit(leaderBytes, leaderBudgetBytes, percent);
     return refusal != null
         ? refusal
         : checkNodeMemory(context, Math.min(leaderBytes, MIN_WINDOW_BYTES), percent);
