@@ -40,6 +40,10 @@ final class AttemptTransitions {
    * is at most hidden.
    */
   void enforceFences(StreamState stream, ProducerState producer, TaskFences fences, Epoch epoch) {
+    if (!producer.isActive()) {
+      producer.setFences(fences);
+      return;
+    }
     boolean keepsTasks = fences.keepsTasksOf(producer.getFences());
     producer.setFences(fences);
     Predicate<Attempt> isFenced =
@@ -75,9 +79,11 @@ final class AttemptTransitions {
   /** Publishes {@code attempt}, finishes its task, and returns the offset of its first record. */
   long commitAttempt(StreamState stream, ProducerState producer, Attempt attempt) {
     Epoch epoch = attempt.getEpoch();
-    for (Attempt sibling : producer.listTaskAttempts(epoch)) {
-      if (!sibling.getEpoch().equals(epoch)) {
-        withdrawAttempt(stream, producer, sibling);
+    if (producer.attempts.length > 1) {
+      for (Attempt sibling : producer.listTaskAttempts(epoch)) {
+        if (!sibling.getEpoch().equals(epoch)) {
+          withdrawAttempt(stream, producer, sibling);
+        }
       }
     }
     long offset = stream.header.nextOffset;

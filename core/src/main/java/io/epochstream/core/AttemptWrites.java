@@ -53,7 +53,8 @@ final class AttemptWrites {
           ? buildOpenReply(stream, existing)
           : Refusals.refuseWriter(id);
     }
-    Refused refusal = checkOpen(command, stream, producer);
+    TaskFences previousFences = producer.getFences();
+    Refused refusal = checkOpen(command, stream, producer, previousFences);
     if (refusal != null) {
       return refusal;
     }
@@ -62,8 +63,7 @@ final class AttemptWrites {
       return Refusals.refuseLimit(
           id, limits.maxActiveProducers(), "producers with an undecided attempt");
     }
-    TaskFences fences =
-        producer.getFences().computeAfterOpen(id.epoch(), command.concurrentTasks());
+    TaskFences fences = previousFences.computeAfterOpen(id.epoch(), command.concurrentTasks());
     if (fences.getWritableTaskCount() > limits.maxConcurrentTasks()) {
       return Refusals.refuseLimit(id, limits.maxConcurrentTasks(), "concurrent tasks");
     }
@@ -79,7 +79,7 @@ final class AttemptWrites {
   }
 
   private @Nullable Refused checkOpen(
-      Command.Open command, StreamState stream, ProducerState producer) {
+      Command.Open command, StreamState stream, ProducerState producer, TaskFences fences) {
     AttemptId id = command.attempt();
     if (stream.isClosed()) {
       return Refusals.refuseClosed(stream, shard.getTimeMs());
@@ -94,7 +94,7 @@ final class AttemptWrites {
               + " is not after the threshold "
               + thresholdMs);
     }
-    if (!producer.getFences().isAboveFence(id.epoch())) {
+    if (!fences.isAboveFence(id.epoch())) {
       return Refusals.refuseFenced(id, producer);
     }
     if (stream.header.writeMode != WriteMode.UNCONFIGURED

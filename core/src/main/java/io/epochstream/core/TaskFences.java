@@ -94,9 +94,11 @@ final class TaskFences {
     }
     addEntry(next, run, epoch.task(), epoch.attempt() + 1);
     next.addElements(next.size(), entries, higherIndex, entries.length - higherIndex);
+    long[] nextEntries =
+        next.size() == next.elements().length ? next.elements() : next.toLongArray();
     return isAboveHighest(run, epoch.task())
-        ? new TaskFences(run, epoch.task(), next.toLongArray())
-        : new TaskFences(highestRun, highestTask, next.toLongArray());
+        ? new TaskFences(run, epoch.task(), nextEntries)
+        : new TaskFences(highestRun, highestTask, nextEntries);
   }
 
   /**

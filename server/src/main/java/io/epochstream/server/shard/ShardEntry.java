@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation> operations) {
   private static final int VERSION = 5;
 
+  // Size the list of a decoded entry.
+  private static final int USUAL_OPERATION_BYTES = 256;
+  private static final int MAX_INITIAL_OPERATIONS = 512;
+
   void writeHeader(ByteBuf output) {
     output.writeByte(VERSION);
     Fields.writeVarLong(output, timeMs);
@@ -45,7 +49,9 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
     Fields.checkFormatVersion(input, "log entry", VERSION);
     long timeMs = Fields.readVarLong(input);
     ShardSettings settings = input.readBoolean() ? RowCodec.readSettings(input) : null;
-    List<Operation> operations = new ArrayList<>();
+    List<Operation> operations =
+        new ArrayList<>(
+            Math.min(MAX_INITIAL_OPERATIONS, encoded.length / USUAL_OPERATION_BYTES + 1));
     while (input.isReadable()) {
       int tag = input.readByte();
       boolean namesStream =

@@ -107,8 +107,10 @@ final class Subscriptions {
   }
 
   boolean hasSubscriber(CachedStream stream, boolean provisional) {
-    for (Subscription subscription : getSubscriptions(stream)) {
-      if (subscription.provisional == provisional) {
+    List<Subscription> subscriptions = getSubscriptions(stream);
+    // Each append asks, and the compiler does not remove an iterator here.
+    for (int i = 0; i < subscriptions.size(); i++) {
+      if (subscriptions.get(i).provisional == provisional) {
         return true;
       }
     }
