@@ -114,6 +114,7 @@ public final class CachePrefetcher {
     namedStreams.addStates(/* needsHistory= */ false);
     changingStreams.addStates(/* needsHistory= */ false);
     committingStreams.addStates(/* needsHistory= */ true);
+    sum += namedStreams.loadOpenChanges() + changingStreams.loadOpenChanges();
     checksum = sum + committingStreams.loadCommitRows(/* sealed= */ false) + finishLoads();
   }
 
@@ -187,6 +188,15 @@ public final class CachePrefetcher {
           states.addStream(state, needsHistory);
         }
       }
+    }
+
+    long loadOpenChanges() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        StreamChanges openChanges = streams[i].openChanges;
+        sum += openChanges == null ? 0 : readReference(openChanges.lastCommits);
+      }
+      return sum;
     }
 
     long loadCommitRows(boolean sealed) {
