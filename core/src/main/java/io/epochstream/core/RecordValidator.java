@@ -45,35 +45,50 @@ public final class RecordValidator {
 
   /** Returns null if each record is one JSON value, and otherwise the refusal. */
   public static @Nullable Refused validateJson(RecordBatch records) {
-    JsonVisitor visitor = new JsonVisitor();
-    records.forEachRecord(visitor);
-    return visitor.refusal;
+    JsonVisitor visitor = visitRecords(records);
+    return visitor.errorOffset == JsonSyntax.VALID
+        ? null
+        : new Refused(
+            ErrorCode.INVALID_REQUEST,
+            "record "
+                + visitor.recordIndex
+                + " is not one UTF-8 JSON value nested at most "
+                + JsonSyntax.MAX_DEPTH
+                + " deep: error at byte "
+                + visitor.errorOffset
+                + " of "
+                + visitor.recordBytes);
   }
 
+  /** Returns whether {@link #validateJson} accepts {@code records}. */
+  public static boolean isJson(RecordBatch records) {
+    return visitRecords(records).errorOffset == JsonSyntax.VALID;
+  }
+
+  private static JsonVisitor visitRecords(RecordBatch records) {
+    JsonVisitor visitor = new JsonVisitor();
+    records.forEachRecord(visitor);
+    return visitor;
+  }
+
+  /** Describes the first invalid record. */
   private static final class JsonVisitor implements RecordBatch.RecordVisitor {
     private int recordIndex;
-    private @Nullable Refused refusal;
+    private int recordBytes;
+    private int errorOffset = JsonSyntax.VALID;
 
     @Override
     public void visitRecord(byte[] array, int offset, int length) {
-      if (refusal != null) {
+      if (errorOffset != JsonSyntax.VALID) {
         return;
       }
       int errorIndex = JsonSyntax.findError(array, offset, offset + length);
-      if (errorIndex != JsonSyntax.VALID) {
-        refusal =
-            new Refused(
-                ErrorCode.INVALID_REQUEST,
-                "record "
-                    + recordIndex
-                    + " is not one UTF-8 JSON value nested at most "
-                    + JsonSyntax.MAX_DEPTH
-                    + " deep: error at byte "
-                    + (errorIndex - offset)
-                    + " of "
-                    + length);
+      if (errorIndex == JsonSyntax.VALID) {
+        recordIndex++;
+      } else {
+        errorOffset = errorIndex - offset;
+        recordBytes = length;
       }
-      recordIndex++;
     }
   }
 }

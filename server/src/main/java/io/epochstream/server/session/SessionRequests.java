@@ -2,9 +2,11 @@ package io.epochstream.server.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.core.RecordValidator;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
@@ -30,6 +32,9 @@ final class SessionRequests {
 
   /** Responses for this many bytes are not delayed, because they free the client's buffer. */
   private static final int MAX_DELAYED_BYTES = 256 << 10;
+
+  /** Bounds the time for which the JSON check of one append delays the I/O loop. */
+  private static final int MAX_VALIDATED_BYTES = 16 << 10;
 
   private final SessionGroup group;
   private final SessionOutput output;
@@ -119,6 +124,19 @@ final class SessionRequests {
             + " bytes in flight");
   }
 
+  /**
+   * Returns the records of a merged append if they are JSON. Clients merge for a node whose shard
+   * loop is saturated, so the I/O loop checks them, while they are in its CPU's cache.
+   */
+  private static @Nullable RecordBatch findMergedJson(Request request) {
+    return request instanceof Command.Append append
+            && append.records().getRecordCount() > 1
+            && append.records().getSizeBytes() <= MAX_VALIDATED_BYTES
+            && RecordValidator.isJson(append.records())
+        ? append.records()
+        : null;
+  }
+
   private void writeResponse(Call call, Response response) {
     boolean isAck =
         response instanceof Response.Appended appended
@@ -160,6 +178,7 @@ final class SessionRequests {
     private final Request request;
     private final long routingHash;
     private final @Nullable AttemptHandle shardHandle;
+    private final @Nullable RecordBatch validatedJson;
     private @Nullable Response response;
 
     // A copy, so that the shard loop reads no cache line that the I/O loop keeps writing.
@@ -178,6 +197,7 @@ final class SessionRequests {
       boolean bound = handle != WireProtocol.NO_HANDLE;
       routingHash = bound ? attempts.getRoutingHash(handle) : request.getRoutingHash();
       shardHandle = bound ? attempts.getShardHandle(handle) : null;
+      validatedJson = bound ? findMergedJson(request) : null;
     }
 
     @Override
@@ -200,8 +220,12 @@ final class SessionRequests {
       ShardService replica = sessionGroup.directory.findReplica(routingHash);
       if (replica == null) {
         accept(ClientSession.NOT_LEADER);
-      } else {
+      } else if (shardHandle == null || validatedJson == null) {
         replica.submit(request, routingHash, shardHandle, this);
+      } else {
+        shardHandle.setValidatedJson(validatedJson);
+        replica.submit(request, routingHash, shardHandle, this);
+        shardHandle.setValidatedJson(null);
       }
     }
 

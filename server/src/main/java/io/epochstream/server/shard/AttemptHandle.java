@@ -8,6 +8,7 @@ import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,21 @@ public final class AttemptHandle {
   private @Nullable StreamState view;
   private @Nullable Attempt attempt;
   private boolean requiresJson;
+  private @Nullable RecordBatch validatedJson;
 
   /** Null unless the handle is bound. */
   @Nullable CachedStream stream;
 
   /** No maintenance before this time can affect the attempt, because its deadlines only rise. */
   long deadlineMs;
+
+  /**
+   * Spares the shard loop the JSON check of {@code records}, which has succeeded on another thread.
+   * Null ends that.
+   */
+  public void setValidatedJson(@Nullable RecordBatch records) {
+    validatedJson = records;
+  }
 
   /**
    * Remembers the attempt {@code attemptId} of {@code cachedStream}, or nothing if it is not
@@ -56,9 +66,12 @@ public final class AttemptHandle {
    * Returns whether {@code machine} staged all the records of {@code append}. Requires that {@link
    * #findStream} has just succeeded.
    */
+  @SuppressWarnings("ReferenceEquality")
   boolean tryAppend(StreamStateMachine machine, Command.Append append, long nowMs) {
     return nowMs < deadlineMs
-        && (!requiresJson || RecordValidator.validateJson(append.records()) == null)
+        && (!requiresJson
+            || append.records() == validatedJson
+            || RecordValidator.validateJson(append.records()) == null)
         && machine.tryAppend(
             getView(),
             getAttempt(),
