@@ -15,19 +15,14 @@ import io.epochstream.bench.run.Comparison;
 import io.epochstream.bench.run.RateSeries;
 import io.epochstream.bench.run.RunOptions;
 import io.epochstream.bench.run.WorkloadRun;
-import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
-import io.epochstream.client.cluster.NodeUrl;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +45,6 @@ import picocli.CommandLine.Spec;
     })
 final class BenchCommand implements Callable<Integer> {
   private static final int EXIT_INCONCLUSIVE = 3;
-  private static final int MIN_MACHINE_COUNT = 3;
 
   @Spec private @Nullable CommandSpec spec;
 
@@ -111,79 +105,17 @@ final class BenchCommand implements Callable<Integer> {
           "The systems under test, in turn: epochstream, valkey, kafka, kafka-transactional.")
   private List<String> targets = new ArrayList<>(List.of("epochstream"));
 
-  @Option(
-      names = "--url",
-      paramLabel = "URLS",
-      split = ",",
-      description = "All nodes of a running cluster. Without it, a local cluster is started.")
-  private List<String> addresses = new ArrayList<>();
-
-  @Option(
-      names = "--event-hosts",
-      paramLabel = "HOSTS",
-      split = ",",
-      description = "With --url: the host on which you inject each server event, or \"all\".")
-  private List<String> eventHosts = new ArrayList<>();
-
-  @Mixin CredentialOptions credentialOptions = new CredentialOptions();
-
   @Option(names = "--report", paramLabel = "FILE", description = "Writes the report as JSON.")
   private @Nullable Path reportFile;
 
-  @Option(
-      names = "--history",
-      paramLabel = "DIR",
-      description = "Records the history for the check command.")
-  private @Nullable Path historyDirectory;
-
-  @Option(
-      names = "--data-dir",
-      paramLabel = "DIR",
-      description = "Keeps the local cluster's data and logs there.")
-  private @Nullable Path dataDirectory;
-
-  @Option(
-      names = "--machines",
-      paramLabel = "N",
-      description = "The machines of the local cluster.")
-  private int machineCount = MIN_MACHINE_COUNT;
-
-  @Option(
-      names = "--nodes",
-      paramLabel = "N",
-      description = "The nodes of the local cluster; 0 derives them from the connections.")
-  private int nodeCount;
-
-  @Option(
-      names = "--threads",
-      paramLabel = "N",
-      description = "The generator's threads; 0 derives them from the workload.")
-  private int threadCount;
-
-  @Option(
-      names = "--part",
-      paramLabel = "I/N",
-      description = "Runs part I, from 0, of a load that N machines generate.")
-  private String part = PartitionId.WHOLE.toString();
-
-  @Option(
-      names = "--start-at",
-      paramLabel = "UNIX_SECONDS",
-      description = "When the warm-up starts, after the preload and the first connects.")
-  private @Nullable Long startEpochSeconds;
-
-  @Option(
-      names = "--samples",
-      paramLabel = "FILE",
-      description = "Writes this part's samples for --merge.")
-  private @Nullable Path samplesFile;
+  @Mixin BenchRunOptions runOptions = new BenchRunOptions();
 
   @Option(names = "--merge", description = "Reports on the samples files of all parts of a run.")
   private boolean merges;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    checkWritable("--report", reportFile);
+    BenchRunOptions.checkWritable("--report", reportFile);
     if (merges) {
       List<RunSamples> parts = new ArrayList<>();
       for (Path file : files) {
@@ -197,7 +129,7 @@ final class BenchCommand implements Callable<Integer> {
     Workload workload = WorkloadParser.parseFile(files.get(0), overrides);
     checkSeriesOptions();
     if (!isSeries()) {
-      return publishReport(runWorkload(workload, createRunOptions(targets.get(0))));
+      return publishReport(runWorkload(workload, runOptions.createRunOptions(targets.get(0))));
     }
     List<RateSeries> series = new ArrayList<>();
     for (String target : targets) {
@@ -205,7 +137,7 @@ final class BenchCommand implements Callable<Integer> {
           new RateSeries(
               files.get(0),
               overrides,
-              createRunOptions(target),
+              runOptions.createRunOptions(target),
               ramps == null ? findsMax : ramps,
               this::printLine));
     }
@@ -232,7 +164,7 @@ final class BenchCommand implements Callable<Integer> {
     checkArgument(maxProbeCount > 0, "--max-probes must be positive, but is %s", maxProbeCount);
     checkArgument(findsMax || startRates.isEmpty(), "--start-rate needs --find-max");
     checkArgument(
-        ramps == null || (isSeries() && addresses.isEmpty()),
+        ramps == null || (isSeries() && runOptions.startsServers()),
         "--ramp needs --find-max or --rate, on local servers");
     checkArgument(
         startRates.size() <= 1 || startRates.size() == targets.size(),
@@ -242,9 +174,10 @@ final class BenchCommand implements Callable<Integer> {
     for (double rate : findsMax ? startRates : rates) {
       checkArgument(rate > 0 && Double.isFinite(rate), "a rate must be positive, but is %s", rate);
     }
-    checkArgument(addresses.isEmpty() || targets.size() == 1, "--url allows only one --target");
     checkArgument(
-        !isSeries() || (startEpochSeconds == null && samplesFile == null),
+        runOptions.startsServers() || targets.size() == 1, "--url allows only one --target");
+    checkArgument(
+        !isSeries() || (runOptions.startEpochSeconds == null && runOptions.samplesFile == null),
         "--start-at and --samples cannot be combined with --find-max, --rate or several targets");
     targets.forEach(target -> Target.getByName(target).checkInstalled());
   }
@@ -261,73 +194,11 @@ final class BenchCommand implements Callable<Integer> {
     return value;
   }
 
-  private RunOptions createRunOptions(String target) throws IOException {
-    PartitionId partId = PartitionId.parse(part);
-    checkArgument(
-        partId.count() == 1
-            || (!addresses.isEmpty() && startEpochSeconds != null && samplesFile != null),
-        "--part %s needs --url, --start-at and --samples",
-        part);
-
-    checkArgument(
-        eventHosts.isEmpty() || (!addresses.isEmpty() && startEpochSeconds != null),
-        "--event-hosts needs --url and --start-at");
-    checkArgument(
-        machineCount >= MIN_MACHINE_COUNT,
-        "--machines must be at least %s, but is %s",
-        MIN_MACHINE_COUNT,
-        machineCount);
-    checkArgument(
-        nodeCount == 0 || nodeCount >= machineCount,
-        "--nodes must be 0 or at least --machines %s, but is %s",
-        machineCount,
-        nodeCount);
-    checkArgument(threadCount >= 0, "--threads must not be negative, but is %s", threadCount);
-    checkWritable("--samples", samplesFile);
-    checkEmpty("--history", historyDirectory);
-    checkEmpty("--data-dir", dataDirectory);
-    return new RunOptions(
-        target,
-        addresses.stream().map(NodeUrl::parse).map(NodeUrl::toUri).distinct().toList(),
-        eventHosts,
-        credentialOptions.getCredentials(),
-        new Target.Topology(machineCount, nodeCount),
-        dataDirectory,
-        historyDirectory,
-        threadCount,
-        partId,
-        startEpochSeconds == null ? null : Instant.ofEpochSecond(startEpochSeconds));
-  }
-
-  private static void checkWritable(String option, @Nullable Path file) throws IOException {
-    if (file != null) {
-      checkArgument(!Files.isDirectory(file), "%s %s is a directory", option, file);
-      Path directory = requireNonNull(file.toAbsolutePath().getParent());
-      if (!Files.isDirectory(directory)) {
-        Files.createDirectories(directory);
-      }
-      checkArgument(
-          Files.isWritable(Files.exists(file) ? file : directory),
-          "%s %s is not writable",
-          option,
-          file);
-    }
-  }
-
-  private static void checkEmpty(String option, @Nullable Path directory) throws IOException {
-    if (directory != null && Files.exists(directory)) {
-      checkArgument(Files.isDirectory(directory), "%s %s is not a directory", option, directory);
-      try (Stream<Path> entries = Files.list(directory)) {
-        checkArgument(entries.findAny().isEmpty(), "%s %s is not empty", option, directory);
-      }
-    }
-  }
-
   private Report runWorkload(Workload workload, RunOptions options)
       throws IOException, InterruptedException {
     RunSamples samples = new WorkloadRun(workload, options, this::printLine).collectSamples();
-    if (samplesFile != null) {
-      Json.writeFile(samplesFile, samples);
+    if (runOptions.samplesFile != null) {
+      Json.writeFile(runOptions.samplesFile, samples);
     }
     return ReportBuilder.buildReport(samples);
   }
