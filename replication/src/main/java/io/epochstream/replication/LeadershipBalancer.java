@@ -33,6 +33,12 @@ final class LeadershipBalancer {
   /** Below this utilization, a node has headroom for another group. */
   private static final int HEADROOM_PERCENT = 70;
 
+  /**
+   * A leader sheds only to a follower whose utilization is this much lower. Nodes under equal load
+   * differ by up to 30 points, and moves between them only concentrate leadership.
+   */
+  private static final int SHED_MARGIN_PERCENT = 35;
+
   /** Below this utilization, a node requests all groups that prefer it at once. */
   private static final int IDLE_PERCENT = 15;
 
@@ -42,11 +48,14 @@ final class LeadershipBalancer {
   /** A node that starts under load compiles the follower's code before it runs the leader's. */
   private static final int WARM_UP_WINDOWS = 3;
 
-  private static final int MIN_BACKOFF_WINDOWS = 20;
-  private static final int MAX_BACKOFF_WINDOWS = 16 * MIN_BACKOFF_WINDOWS;
+  /** Short, because a first saturation is often only the compilation of code for a new load. */
+  private static final int MIN_BACKOFF_WINDOWS = 4;
+
+  private static final int BACKOFF_FACTOR = 4;
+  private static final int MAX_BACKOFF_WINDOWS = 256;
 
   /** The backoff is this many times shorter if the load has ended, or a peer is saturated. */
-  private static final int BACKOFF_DIVISOR = 6;
+  private static final int BACKOFF_DIVISOR = 8;
 
   private final NodeContext node;
   private final Map<Integer, Replica> replicas;
@@ -176,7 +185,10 @@ final class LeadershipBalancer {
             && leadership.getCaughtUpNanos(peerId) > CAUGHT_UP_NANOS
             && peerPercent < Math.max(HEADROOM_PERCENT, utilization.getPercent());
     // A saturated leader reads replies late, so no follower seems to stay caught up for long.
-    if (!(returnDue || isShedding()) || leadership.transferTo(peerId) != ChangeResult.ACCEPTED) {
+    boolean shedDue =
+        isShedding()
+            && (preferred || peerPercent + SHED_MARGIN_PERCENT <= utilization.getPercent());
+    if (!(returnDue || shedDue) || leadership.transferTo(peerId) != ChangeResult.ACCEPTED) {
       return;
     }
     lastMoveNanos = node.loop().nanoTime();
@@ -190,10 +202,10 @@ final class LeadershipBalancer {
 
   /** Shedding several groups in a row counts as one failure. */
   private void startBackoff() {
-    if (lastMoveNanos - lastShedNanos > 2 * backoffNanos) {
+    if (lastMoveNanos - lastShedNanos > BACKOFF_FACTOR * backoffNanos) {
       backoffNanos = MIN_BACKOFF_WINDOWS * windowNanos;
     } else if (requestedSinceShed) {
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_WINDOWS * windowNanos);
+      backoffNanos = Math.min(BACKOFF_FACTOR * backoffNanos, MAX_BACKOFF_WINDOWS * windowNanos);
     }
     lastShedNanos = lastMoveNanos;
     requestedSinceShed = false;

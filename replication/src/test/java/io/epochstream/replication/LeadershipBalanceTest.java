@@ -50,7 +50,7 @@ class LeadershipBalanceTest {
   void retriesOfASlowNodeBecomeRarer() {
     utilization = nodeId -> 20 + (nodeId == 1 ? 40 : 10) * countLedGroups(nodeId);
 
-    // The first move, and one in each direction after 60, 120 and 240 s.
+    // The first move, and one in each direction after 12, 48 and 192 s.
     assertThat(countElections(600)).isEqualTo(7);
   }
 
@@ -69,6 +69,9 @@ class LeadershipBalanceTest {
     assertThat(countElections(30)).isZero();
 
     utilization = nodeId -> nodeId == 1 ? 100 : 75;
+    assertThat(countElections(30)).isZero();
+
+    utilization = nodeId -> nodeId == 1 ? 90 : 60;
     assertThat(countElections(30)).isZero();
   }
 
