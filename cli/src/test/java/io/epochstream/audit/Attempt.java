@@ -16,6 +16,15 @@ record Attempt(String stream, String producer, int run, int task, int number, St
     return List.of(run, task, number);
   }
 
+  /** Returns a key that all attempts of this task share. */
+  List<?> getTaskKey() {
+    return List.of(producer, run, task);
+  }
+
+  Attempt withNumber(int otherNumber) {
+    return new Attempt(stream, producer, run, task, otherNumber, writer);
+  }
+
   Attempt withWriter(String otherWriter) {
     return new Attempt(stream, producer, run, task, number, otherWriter);
   }

@@ -39,13 +39,18 @@ final class AuditCluster implements AutoCloseable {
   /** Matches the payloads that no node may store. */
   static final Pattern REFUSED_PAYLOAD = Pattern.compile("refused-payload-[0-9a-f-]{36}");
 
+  /** Turns on compression and record packing, for a test that searches no disk. */
+  static final String COMPRESSION_OPTION = "--compression=true";
+
   private final LocalCluster cluster;
   private final HttpApi api;
   private final FaultInjector injector;
 
   AuditCluster(Path directory, int nodeCount, String... serverOptions) throws IOException {
     List<String> options = new ArrayList<>(List.of(serverOptions));
-    options.add("--compression=" + Boolean.getBoolean("audit.compression"));
+    if (!options.contains(COMPRESSION_OPTION)) {
+      options.add("--compression=" + Boolean.getBoolean("audit.compression"));
+    }
     cluster =
         LocalCluster.start(
             LocalClusterSettings.of(directory)
@@ -113,6 +118,18 @@ final class AuditCluster implements AutoCloseable {
         .filter(node -> node.getInfo().id() == nodeId)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns the number of lines with {@code text} in the logs of all nodes. */
+  long countLogLines(String text) throws IOException {
+    long count = 0;
+    for (NodeProcess node : getNodes()) {
+      count +=
+          Files.readAllLines(node.getLogFile()).stream()
+              .filter(line -> line.contains(text))
+              .count();
+    }
+    return count;
   }
 
   /** Starts the dead nodes, and waits until all nodes are ready. */
@@ -184,7 +201,7 @@ final class AuditCluster implements AutoCloseable {
     }
   }
 
-  private static List<Path> listPaths(Path directory) throws IOException {
+  static List<Path> listPaths(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths.toList();
     }

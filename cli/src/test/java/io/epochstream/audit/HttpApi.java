@@ -3,6 +3,7 @@ package io.epochstream.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -133,16 +134,21 @@ final class HttpApi {
 
   /** Returns the writers of the attempts that {@code query} lists under {@code streamPrefix}. */
   List<String> listWriters(String query, String streamPrefix) {
-    List<String> writers = new ArrayList<>();
-    String path = "/v1/attempts?" + query;
+    return listItems("attempts", query).stream()
+        .filter(attempt -> attempt.path("stream").asText().startsWith(streamPrefix))
+        .map(attempt -> attempt.path("writer").asText())
+        .toList();
+  }
+
+  /** Returns all pages of {@code collection}, which is {@code attempts} or {@code streams}. */
+  List<JsonNode> listItems(String collection, String query) {
+    List<JsonNode> items = new ArrayList<>();
+    String path = "/v1/" + collection + "?" + query;
     Reply page = get(path).requireSuccess();
     while (true) {
-      page.getField("attempts")
-          .valueStream()
-          .filter(attempt -> attempt.path("stream").asText().startsWith(streamPrefix))
-          .forEach(attempt -> writers.add(attempt.path("writer").asText()));
+      page.getField(collection).forEach(items::add);
       if (page.getField("nextCursor").isNull()) {
-        return writers;
+        return items;
       }
       String cursor = URLEncoder.encode(page.getField("nextCursor").asText(), UTF_8);
       page = get(path + "&cursor=" + cursor).requireSuccess();

@@ -23,8 +23,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * All of the audit's recorded clients, against a cluster that requires tokens: HTTP and Java
- * workflows with their readers, reused plain streams, refused requests and timed commits. It needs
- * only the nodes' URLs, so {@link #main} can check a cluster on other machines.
+ * workflows with their readers, reused plain streams, listings, similar records, refused requests
+ * and timed commits. It needs only the nodes' URLs, so {@link #main} can check a cluster on other
+ * machines.
  */
 final class MixedLoad implements AutoCloseable {
   private static final int STREAM_COUNT = Integer.getInteger("audit.streams", 4);
@@ -54,6 +55,7 @@ final class MixedLoad implements AutoCloseable {
     timedWriter = security.createClientBuilder(urls).requestTimeout(HttpApi.TIMEOUT).build();
     timedReader = security.createClientBuilder(urls).build();
     startCheck("refused requests", () -> AccessProbe.runUntil(api, isStopped::get));
+    startCheck("complete listings", () -> new IdleAttempts(api).runUntil(isStopped::get));
     for (int index = 0; index < STREAM_COUNT; index++) {
       StreamLoad load = new StreamLoad(api, "%s/attempts/%03d".formatted(prefix, index));
       if (index % 4 == 1) {
@@ -63,6 +65,8 @@ final class MixedLoad implements AutoCloseable {
       }
       if (index % 4 == 0) {
         load.startHttpWorkflow("workflow");
+        SimilarRecords similar = new SimilarRecords(api, prefix + "/similar/" + index);
+        startCheck("similar records", () -> similar.runUntil(isStopped::get));
       }
       loads.add(load);
       PlainStreamCycles cycles = new PlainStreamCycles(workers, api, prefix + "/plain/" + index);
@@ -71,12 +75,13 @@ final class MixedLoad implements AutoCloseable {
   }
 
   /**
-   * Arguments: the duration in seconds, the token secret file, the CA file and the node URLs. The
-   * exit code is 0 only if all checks pass.
+   * Arguments: the duration in seconds, the token secret file, the CA file (empty without TLS) and
+   * the node URLs. The exit code is 0 only if all checks pass.
    */
   public static void main(String[] arguments) throws Exception {
+    Path caFile = arguments[2].isEmpty() ? null : Path.of(arguments[2]);
     ClientSecurity security =
-        new ClientSecurity(Files.readString(Path.of(arguments[1])).strip(), Path.of(arguments[2]));
+        new ClientSecurity(Files.readString(Path.of(arguments[1])).strip(), caFile);
     try (MixedLoad load =
         new MixedLoad(Arrays.stream(arguments).skip(3).map(URI::create).toList(), security)) {
       load.startTimedCommits();

@@ -71,7 +71,7 @@ class TopologyFaultsTest {
             "--stream-memory-bytes=" + Integer.getInteger("audit.streamMemoryBytes", 64 << 20));
     cluster.getUrls().forEach(frameLoad::addNode);
     workers = new JavaWorkers(cluster.getUrls());
-    idleAttempts = new IdleAttempts(cluster);
+    idleAttempts = new IdleAttempts(cluster.getApi());
     for (int index = 0; index < STREAM_COUNT; index++) {
       StreamLoad load = new StreamLoad(cluster.getApi(), "audit/%03d".formatted(index));
       load.startJavaClients(workers);
@@ -115,7 +115,7 @@ class TopologyFaultsTest {
     assertThat(cluster.getApi().get("/v1/cluster").getField("shards").size())
         .isGreaterThanOrEqualTo(10);
 
-    idleAttempts.commitAttempts(cluster);
+    idleAttempts.commitAttempts();
     for (StreamLoad load : loads) {
       load.endStream();
     }

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
@@ -25,6 +27,8 @@ final class TranscriptChecker {
     FIXED_OFFSET,
     ONLY_COMPLETED,
     SUPERSEDED_REFUSED,
+    REPLAY_REFUSED,
+    STAGED_CONTENT,
     PRODUCER_ORDER,
     CAUSAL_ORDER,
     IDENTICAL_SEQUENCE,
@@ -38,18 +42,23 @@ final class TranscriptChecker {
   private final Transcript transcript;
   private final List<String> finalRecords;
   private final Map<Attempt, List<String>> acknowledgedRecords = new HashMap<>();
+  private final Map<String, List<String>> acknowledgedRecordsByEpoch = new HashMap<>();
+  private final List<Transcript.Exchange> opens;
   private final Map<Attempt, JsonNode> concurrentTasks = new HashMap<>();
   private final Map<Promise, String> violations = new EnumMap<>(Promise.class);
 
   private TranscriptChecker(Transcript transcript, List<String> finalRecords) {
     this.transcript = transcript;
     this.finalRecords = finalRecords;
+    opens = getAcknowledged("open");
   }
 
   /** Returns the first violation of each promise, given the stream's content after all faults. */
   static Map<Promise, String> findViolations(Transcript transcript, List<String> finalRecords) {
     TranscriptChecker checker = new TranscriptChecker(transcript, finalRecords);
     checker.checkAppends();
+    checker.checkPrepares();
+    checker.checkReplays();
     checker.checkContent();
     checker.checkOrder();
     checker.checkCommits();
@@ -60,7 +69,6 @@ final class TranscriptChecker {
   }
 
   private void checkAppends() {
-    List<Transcript.Exchange> opens = getAcknowledged("open");
     opens.forEach(
         open -> concurrentTasks.put(open.attempt(), open.request().path("concurrentTasks")));
     for (Transcript.Exchange append : getAcknowledged("append")) {
@@ -71,18 +79,45 @@ final class TranscriptChecker {
               .skip(Math.max(0, records.size() - append.request().path("sequence").asInt()))
               .toList();
       if (records.addAll(newRecords)) {
-        boolean isSuperseded =
-            opens.stream()
-                .anyMatch(
-                    open ->
-                        open.repliedNanos() < append.sentNanos()
-                            && open.attempt().producer().equals(attempt.producer())
-                            && Attempt.EPOCH_ORDER.compare(open.attempt(), attempt) > 0
-                            && !namesAsConcurrent(open.attempt(), attempt));
-        checkPromise(Promise.SUPERSEDED_REFUSED, !isSuperseded, append);
+        acknowledgedRecordsByEpoch.putIfAbsent(
+            attempt.producer() + Json.toTree(attempt.getEpoch()), records);
+        checkPromise(Promise.SUPERSEDED_REFUSED, !isSuperseded(append), append);
         checkPromise(Promise.CLOSED_REFUSES, append.sentNanos() < transcript.closedNanos, append);
       }
     }
+  }
+
+  /** Only a prepared attempt may repeat its {@code prepare} after it is superseded. */
+  private void checkPrepares() {
+    Set<Attempt> preparedAttempts = new HashSet<>();
+    for (Transcript.Exchange prepare : getAcknowledged("prepare")) {
+      if (preparedAttempts.add(prepare.attempt())) {
+        checkPromise(Promise.SUPERSEDED_REFUSED, !isSuperseded(prepare), prepare);
+      }
+    }
+  }
+
+  private void checkReplays() {
+    Map<List<?>, Long> committedNanosByTask = new HashMap<>();
+    for (Transcript.Exchange commit : getAcknowledged("commit")) {
+      committedNanosByTask.merge(commit.attempt().getTaskKey(), commit.repliedNanos(), Math::min);
+    }
+    for (Transcript.Exchange write : Iterables.concat(opens, getAcknowledged("append"))) {
+      long committedNanos =
+          committedNanosByTask.getOrDefault(write.attempt().getTaskKey(), Long.MAX_VALUE);
+      checkPromise(Promise.REPLAY_REFUSED, write.sentNanos() < committedNanos, write);
+    }
+  }
+
+  private boolean isSuperseded(Transcript.Exchange write) {
+    Attempt attempt = write.attempt();
+    return opens.stream()
+        .anyMatch(
+            open ->
+                open.repliedNanos() < write.sentNanos()
+                    && open.attempt().producer().equals(attempt.producer())
+                    && Attempt.EPOCH_ORDER.compare(open.attempt(), attempt) > 0
+                    && !namesAsConcurrent(open.attempt(), attempt));
   }
 
   private boolean namesAsConcurrent(Attempt attempt, Attempt other) {
@@ -188,12 +223,14 @@ final class TranscriptChecker {
           provisionalByProducer.computeIfAbsent(
               event.data().path("producer").asText(), key -> ArrayListMultimap.create());
       JsonNode epoch = event.data().path("epoch");
+      checkPromise(Promise.END_MARKER, endCount == 0 || epoch.isMissingNode(), event);
       switch (event.type()) {
         case "provisional" -> {
           checkPromise(
               Promise.PRODUCER_ORDER,
               event.data().path("sequence").asInt() == provisionalByEpoch.get(epoch).size(),
               event);
+          checkStagedRecords(event);
           provisionalByEpoch.putAll(epoch, event.getRecords());
           long visibleAttemptCount =
               provisionalByEpoch.keySet().stream()
@@ -235,6 +272,23 @@ final class TranscriptChecker {
       }
     }
     checkPromise(Promise.END_MARKER, endCount == 1, endCount + " end markers");
+  }
+
+  /** A staged record may lack an acknowledgement, unless its write had to be refused. */
+  private void checkStagedRecords(Event event) {
+    List<String> expectedRecords =
+        acknowledgedRecordsByEpoch.getOrDefault(
+            event.data().path("producer").asText() + event.data().path("epoch"), List.of());
+    int sequence = event.data().path("sequence").asInt();
+    for (String record : event.getRecords()) {
+      checkPromise(
+          Promise.STAGED_CONTENT,
+          sequence < expectedRecords.size()
+              ? record.equals(expectedRecords.get(sequence))
+              : !AuditCluster.REFUSED_PAYLOAD.matcher(record).find(),
+          event);
+      sequence++;
+    }
   }
 
   private boolean isStoredAt(int offset, List<String> records) {

@@ -48,8 +48,39 @@ class TranscriptCheckerTest {
 
   @Test
   void detectsAnAcknowledgedZombie() {
-    addAppend(FAILED, 1, "late");
+    addAppend(new Attempt("stream", "workflow", 0, 0, 1, "zombie"), 0, "late");
     assertOnlyBroken(Promise.SUPERSEDED_REFUSED);
+  }
+
+  @Test
+  void detectsAZombieThatPrepares() {
+    addExchange(FAILED, "prepare", Map.of(), Map.of());
+    assertOnlyBroken(Promise.SUPERSEDED_REFUSED);
+  }
+
+  @Test
+  void detectsAnOpenOfACommittedTask() {
+    addExchange(COMPLETED.withNumber(3), "open", Map.of(), Map.of());
+    assertOnlyBroken(Promise.REPLAY_REFUSED);
+  }
+
+  @Test
+  void detectsAnAlteredProvisionalRecord() {
+    addWithdrawnEvent(createProvisionalEvent(FAILED, "altered"));
+    assertOnlyBroken(Promise.STAGED_CONTENT);
+  }
+
+  @Test
+  void detectsARefusedRecordAtAProvisionalReader() {
+    addWithdrawnEvent(
+        createProvisionalEvent(FAILED, "withdrawn", AuditCluster.createRefusedPayload()));
+    assertOnlyBroken(Promise.STAGED_CONTENT);
+  }
+
+  @Test
+  void detectsARecordAfterTheEndMarker() {
+    transcript.readerEvents.add(List.of(RECORDS, END, createProvisionalEvent(FAILED, "withdrawn")));
+    assertOnlyBroken(Promise.END_MARKER);
   }
 
   @Test
@@ -83,8 +114,8 @@ class TranscriptCheckerTest {
   void detectsALateWithdrawal() {
     transcript.readerEvents.add(
         List.of(
-            createProvisionalEvent(FAILED),
-            createProvisionalEvent(COMPLETED),
+            createProvisionalEvent(FAILED, "withdrawn"),
+            createProvisionalEvent(COMPLETED, "a"),
             createEvent("reset", Map.of()),
             RECORDS,
             END));
@@ -123,6 +154,10 @@ class TranscriptCheckerTest {
     assertThat(findBrokenPromises("c", "a", "b")).doesNotContain(Promise.CAUSAL_ORDER);
   }
 
+  private void addWithdrawnEvent(Event event) {
+    transcript.readerEvents.add(List.of(event, createEvent("reset", Map.of()), RECORDS, END));
+  }
+
   private void addCompletedAttempt(Attempt attempt, String record) {
     addAppend(attempt, 0, record);
     transcript.completedAttempts.add(attempt);
@@ -153,9 +188,18 @@ class TranscriptCheckerTest {
     nowNanos += 2;
   }
 
-  private static Event createProvisionalEvent(Attempt attempt) {
+  private static Event createProvisionalEvent(Attempt attempt, String... records) {
     return createEvent(
-        "provisional", Map.of("epoch", attempt.getEpoch(), "sequence", 0, "records", List.of("a")));
+        "provisional",
+        Map.of(
+            "producer",
+            attempt.producer(),
+            "epoch",
+            attempt.getEpoch(),
+            "sequence",
+            0,
+            "records",
+            records));
   }
 
   private static Event createEvent(String type, Object data) {

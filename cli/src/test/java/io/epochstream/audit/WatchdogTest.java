@@ -5,8 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochstream.testkit.cluster.NodeProcess;
 import io.epochstream.testkit.fault.FaultInjector.Fault;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +31,7 @@ class WatchdogTest {
           .atMost(HttpApi.TIMEOUT)
           .until(() -> cluster.findLeader(STREAM).equals(leader));
       List<String> machines = List.of(leader.getInfo().machine());
-      long electionCount = countElections(cluster);
+      long electionCount = cluster.countLogLines(ELECTION_MESSAGE);
 
       for (int round = 0; round < 5; round++) {
         Fault stall = cluster.getInjector().blockShardLoops(machines);
@@ -41,25 +39,14 @@ class WatchdogTest {
         stall.close();
         Thread.sleep(SHORT_STALL_MS);
       }
-      assertThat(countElections(cluster)).isEqualTo(electionCount);
+      assertThat(cluster.countLogLines(ELECTION_MESSAGE)).isEqualTo(electionCount);
 
       Fault block = cluster.getInjector().blockShardLoops(machines);
       await()
           .pollInterval(Duration.ofMillis(10))
           .between(Duration.ofMillis(SHORT_STALL_MS), Duration.ofMillis(1500))
-          .until(() -> countElections(cluster) > electionCount);
+          .until(() -> cluster.countLogLines(ELECTION_MESSAGE) > electionCount);
       block.close();
     }
-  }
-
-  private static long countElections(AuditCluster cluster) throws IOException {
-    long count = 0;
-    for (NodeProcess node : cluster.getNodes()) {
-      count +=
-          Files.readAllLines(node.getLogFile()).stream()
-              .filter(line -> line.contains(ELECTION_MESSAGE))
-              .count();
-    }
-    return count;
   }
 }

@@ -131,6 +131,7 @@ final class Workflow {
       zombie.open();
     }
     zombie.append(getRecords(zombie).size(), List.of(AuditCluster.createRefusedPayload()));
+    zombie.prepare(getRecords(zombie).size());
   }
 
   private void replayAttempt(AttemptClient original) {
@@ -141,7 +142,10 @@ final class Workflow {
     replay.open();
     replay.append(0, getRecords(original));
     replay.prepare(getRecords(original).size());
-    replay.commit();
+    if (replay.commit().getResult().equals(Reply.OK)) {
+      Attempt retry = original.attempt().withNumber(original.attempt().number() + 1);
+      new AttemptClient(api, transcript, retry).open();
+    }
   }
 
   private void readFrom(int offset) {
