@@ -41,4 +41,17 @@ the node is down.
 
 `all-events.toml` at scale 0.03 and commit `417fb7b` still missed the limit, with 610 ms and no violation. That run shared
 its CPUs with test suites, and is invalid: generator lag was 34 ms at p99, and steady visibility 129 ms. The windows after the
-restart began had 237 to 610 ms, and those just before it up to 393 ms. It has not run on a quiet machine, or at a larger scale.
+restart began had 237 to 610 ms, and those just before it up to 393 ms.
+
+Its events then ran in three parts at the same scale and spacing, on ten reserved cores of a shared machine, without a violation.
+
+| Events | Commit | Worst window | Steady | Catch-up | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| Rerank to cold cache | `be93947` | 43 | 13 | 18 | Passed |
+| Clock steps to pause | `f0d69f2` | 91 | 12 | 89 | Passed |
+| Power loss to the loss of all power | `11bca4b` | 253 | **46** | **2,261** | Failed. Invalid: generator lag of 10 |
+| The same | `c201cc6` | 207 | **37** | **2,277** | Failed. Invalid: generator lag of 7.6 |
+
+The last part has only 10 s of steady time, half of it on JVMs that had run for under a minute. Its generator lags while all
+nodes are down. The catch-up figure equals a reader's response timeout of 2 s plus the retry delay, as for a connect to a machine
+without power. Such connects are a larger share of a part than of the whole, so only a whole run gives the workload's verdict.
