@@ -63,11 +63,15 @@ record SimulationSettings(
       ControllerSettings controller,
       ShardSettings shard) {
     long checkpointBytes = scheduler.drawLogUniform(1 << 10, 256 << 10);
+    long retainedLogBytes = scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes);
+    // Most seeds do not extend the log in an outage, so that outages end in snapshots.
+    long outageLogBytes = retainedLogBytes * (scheduler.getRandom().nextInt(4) == 0 ? 8 : 1);
     ReplicationSettings replication =
         ReplicationSettings.DEFAULTS
             .withLogLimits(
                 checkpointBytes,
-                scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes),
+                retainedLogBytes,
+                outageLogBytes,
                 scheduler.drawLogUniform(512, 64 << 10))
             // Short enough for a starved leader to shed its groups within one fault.
             .withBalanceWindow(Duration.ofMillis(300));
