@@ -14,6 +14,9 @@ final class StateMachineDriver {
   private static final long BACKLOG_RETRY_NANOS = 1_000_000;
   private static final long MAX_APPLY_DELAY_NANOS = 250_000_000;
 
+  /** A new leader serves only after its backlog, and applies this much in tens of milliseconds. */
+  private static final long MAX_CURRENT_BACKLOG_BYTES = 512 << 10;
+
   private final EventLoop loop;
   private final ReplicaLog log;
   private final ReplicatedStateMachine stateMachine;
@@ -23,10 +26,11 @@ final class StateMachineDriver {
   private boolean reading;
   private boolean retryScheduled;
 
-  /** A commit index that was unapplied at {@link #lagStartNanos}. */
-  private long lagIndex;
+  /** The commit index at the previous {@link #applyCommitted}. */
+  private long previousCommitIndex;
 
-  private long lagStartNanos;
+  /** The latest time at which only newly committed entries were unapplied. */
+  private long lastCurrentNanos;
 
   /** Rises when the state is discarded, which invalidates reads and checkpoints in progress. */
   private long generation;
@@ -40,6 +44,7 @@ final class StateMachineDriver {
     this.log = log;
     this.stateMachine = stateMachine;
     this.progressListener = progressListener;
+    lastCurrentNanos = loop.nanoTime();
   }
 
   void start() {
@@ -92,10 +97,16 @@ final class StateMachineDriver {
 
   /** Returns whether entries are applied soon after they commit, unlike during a long replay. */
   boolean isKeepingUp() {
-    return appliedIndex >= lagIndex || loop.nanoTime() - lagStartNanos < MAX_APPLY_DELAY_NANOS;
+    return stateMachine.getApplyBacklogBytes() <= MAX_CURRENT_BACKLOG_BYTES
+        && (appliedIndex >= previousCommitIndex
+            || loop.nanoTime() - lastCurrentNanos < MAX_APPLY_DELAY_NANOS);
   }
 
   void applyCommitted() {
+    if (appliedIndex >= previousCommitIndex) {
+      lastCurrentNanos = loop.nanoTime();
+    }
+    previousCommitIndex = log.getCommitIndex();
     while (hasState && !reading && !retryScheduled && appliedIndex < log.getCommitIndex()) {
       LogEntry entry = log.getCache().get(appliedIndex + 1);
       if (stateMachine.getApplyBacklogBytes() > MAX_BACKLOG_BYTES) {
@@ -106,10 +117,7 @@ final class StateMachineDriver {
         applyEntry(entry);
       }
     }
-    if (appliedIndex >= lagIndex && appliedIndex < log.getCommitIndex()) {
-      lagIndex = log.getCommitIndex();
-      lagStartNanos = loop.nanoTime();
-    }
+
     progressListener.run();
   }
 

@@ -23,6 +23,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   ReplicaGroup group;
   boolean leading;
   long minStateIndex;
+  long applyBacklogBytes;
   int pageBytes = 1;
   long pageWriteDelayNanos;
   private final TestNode node;
@@ -66,6 +67,11 @@ final class DigestStateMachine implements ReplicatedStateMachine {
             checker.confirmationCount++;
           });
     }
+  }
+
+  @Override
+  public long getApplyBacklogBytes() {
+    return applyBacklogBytes;
   }
 
   @Override

@@ -55,6 +55,27 @@ class LeadershipBalanceTest {
   }
 
   @Test
+  void followerWithAnApplyBacklogReceivesNoGroup() {
+    setPeerBacklogBytes(4 << 20);
+    countElections(1);
+    slowDownFirstNode(2);
+    assertThat(countElections(10)).isZero();
+
+    setPeerBacklogBytes(0);
+    assertThat(countElections(5)).isEqualTo(1);
+  }
+
+  private void setPeerBacklogBytes(long backlogBytes) {
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      cluster
+          .getNode(nodeId)
+          .stateMachines
+          .values()
+          .forEach(machine -> machine.applyBacklogBytes = backlogBytes);
+    }
+  }
+
+  @Test
   void burstMovesNothing() {
     slowDownFirstNode(4);
     int burstElectionCount = countElections(2);
