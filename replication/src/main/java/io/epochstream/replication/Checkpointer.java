@@ -1,6 +1,7 @@
 package io.epochstream.replication;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the write-ahead log. A checkpoint writes the state of every group, flushes the store once,
@@ -49,6 +51,7 @@ final class Checkpointer {
   /** The throttle's total at the latest time when no pin held an entry. */
   private long unpinnedSentBytes;
 
+  private LongSupplier spareDiskBytes = () -> Long.MAX_VALUE;
   private boolean running;
   private long lastStartNanos;
   private long lastOutageNanos;
@@ -65,6 +68,10 @@ final class Checkpointer {
     pressure = node.pressure();
     this.storeFlusher = storeFlusher;
     this.replicas = replicas;
+  }
+
+  void setSpareDiskSource(LongSupplier spareBytes) {
+    spareDiskBytes = spareBytes;
   }
 
   void maintainLog() {
@@ -167,8 +174,13 @@ final class Checkpointer {
     if (!votersAlive && wal.getSizeBytes() > settings.retainedLogBytes() / 2) {
       lastOutageNanos = loop.nanoTime();
     }
-    boolean extended = loop.nanoTime() - lastOutageNanos < CATCH_UP_NANOS;
-    return extended ? settings.outageLogBytes() : settings.retainedLogBytes();
+    if (loop.nanoTime() - lastOutageNanos >= CATCH_UP_NANOS) {
+      return settings.retainedLogBytes();
+    }
+    // The extension stays below the space that it leaves, so it never causes a refusal.
+    long affordableBytes = wal.getSizeBytes() / 2 + spareDiskBytes.getAsLong() / 2;
+    return Longs.constrainToRange(
+        affordableBytes, settings.retainedLogBytes(), settings.outageLogBytes());
   }
 
   private void releaseEntries() {

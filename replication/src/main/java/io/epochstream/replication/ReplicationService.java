@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,11 @@ public final class ReplicationService {
    */
   public void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork) {
     node.transport().startWatchdog(watchdogLoop, watchdogNetwork);
+  }
+
+  /** Sets the source of the disk space that a longer log could use. The default is unlimited. */
+  public void setSpareDiskSource(LongSupplier spareBytes) {
+    checkpointer.setSpareDiskSource(spareBytes);
   }
 
   /** Sets the source of the pressure that this node reports to its leaders. */

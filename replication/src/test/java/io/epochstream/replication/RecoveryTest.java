@@ -74,6 +74,21 @@ class RecoveryTest {
   }
 
   @Test
+  void outageLogTakesAtMostHalfOfTheAvailableDisk() {
+    long availableBytes = 400 << 10;
+    TestCluster cluster = new TestCluster(3, 3, 1);
+    cluster.settings = cluster.settings.withLogLimits(16 << 10, 64 << 10, 1 << 20, 4 << 10);
+    TestNode survivor = cluster.start().getNode(1);
+    survivor.service.setSpareDiskSource(() -> availableBytes - survivor.wal.getSizeBytes());
+    cluster.runMillis(100);
+    cluster.getNode(3).crash();
+    cluster.runMillis(20_000);
+
+    assertThat(survivor.wal.getSizeBytes())
+        .isBetween(availableBytes * 2 / 5, availableBytes * 2 / 3);
+  }
+
+  @Test
   void checkpointsBoundTheLog() {
     TestCluster cluster = new TestCluster(2, 3, 3).start();
     cluster.runMillis(20_000);

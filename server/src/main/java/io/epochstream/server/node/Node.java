@@ -61,6 +61,7 @@ public final class Node {
             settings.replication(),
             directory::setLeader);
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
+    replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     ControlContext context =
         new ControlContext(
             identity.nodeId(),

@@ -53,7 +53,7 @@ public final class ShardContext {
   private int tickCount;
   private long tickTimeMs;
   private boolean pollingDisk;
-  private boolean diskFull;
+  private long spareDiskBytes = Long.MAX_VALUE;
 
   /**
    * Creates the context, on any thread.
@@ -122,7 +122,12 @@ public final class ShardContext {
   }
 
   boolean isDiskFull() {
-    return diskFull;
+    return spareDiskBytes < 0;
+  }
+
+  /** Returns the free space above the limit at which records are refused, as of the latest poll. */
+  public long getSpareDiskBytes() {
+    return spareDiskBytes;
   }
 
   boolean isCacheFull() {
@@ -163,7 +168,7 @@ public final class ShardContext {
           freeDiskBytes::getAsLong,
           bytes -> {
             pollingDisk = false;
-            diskFull = bytes < settings.minFreeDiskBytes();
+            spareDiskBytes = bytes - settings.minFreeDiskBytes();
           });
     }
     slabPool.runTick();
