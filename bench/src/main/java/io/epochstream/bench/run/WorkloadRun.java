@@ -107,6 +107,12 @@ public final class WorkloadRun {
           "preloading %d streams on %d servers, with %d generator threads in %d processes"
               .formatted(
                   workload.openStreams(), deployment.getUrls().size(), threadCount, plans.size()));
+      int hostCpuCount = Runtime.getRuntime().availableProcessors();
+      if (cpus.getServerCpuCount() + threadCount > hostCpuCount) {
+        progress.accept(
+            "warning: %d server CPUs and %d generator threads exceed this machine's %d CPUs, so the run may be invalid; try --scale local or less"
+                .formatted(cpus.getServerCpuCount(), threadCount, hostCpuCount));
+      }
       generators.startProcesses(plans, cpus.getGeneratorPrefix(threadCount));
       awaitPreload(generators);
       Timeline timeline = new Timeline(workload, awaitConnectTime() + getConnectNanos());
