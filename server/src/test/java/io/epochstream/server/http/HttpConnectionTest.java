@@ -110,7 +110,7 @@ class HttpConnectionTest {
       cluster.sendResponse(new Response.AttemptPage(List.of(), new ScanCursor(nextHash, "")));
     }
 
-    assertThat(readText()).startsWith("HTTP/1.1 200").contains("\"nextCursor\":\"3.\"");
+    assertThat(readText()).startsWith("HTTP/1.1 200").contains("\"nextCursor\":\"1.3.\"");
     assertThat(cluster.callbacks).isEmpty();
   }
 
