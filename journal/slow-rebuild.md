@@ -38,3 +38,7 @@ can still cost a further snapshot. This was tested in simulation only.
 **The node led shards while it still copied others.** Its shard loop was then at 56% of a core, and the pages shared its
 connections. It now requests leadership only after its voters are rebuilt. The rebuild's worst window was 560 ms before and
 255 ms after, in [two runs](partition-healing.md#separate-machines) that also differed otherwise and copied 1.46 and 0.92 GB.
+
+**A quiet shard was copied without need.** The audit saw a snapshot although every missing entry was retained. The log had
+forgotten the term of the last released entry, which was the returning replica's last, so the leader could not match it.
+`ReplicaLog` now keeps that term in memory.

@@ -197,7 +197,12 @@ final class Checkpointer {
         index = replica.getPinnedIndex() - 1;
         pinned = true;
       }
-      if (index >= wal.getFirstIndex(groupId)) {
+      if (index < wal.getFirstIndex(groupId)) {
+        continue;
+      }
+      if (replica != null) {
+        replica.getLog().releasePrefix(index);
+      } else {
         wal.releasePrefix(groupId, index);
       }
     }

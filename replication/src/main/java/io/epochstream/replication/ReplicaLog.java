@@ -40,6 +40,9 @@ final class ReplicaLog {
   private LogPosition splitPosition;
   private long writePosition;
 
+  /** The last released entry, whose term the write-ahead log forgets. It starts at the marker. */
+  private LogPosition releasedPosition;
+
   ReplicaLog(WriteAheadLog wal, int groupId) {
     this.wal = wal;
     this.groupId = groupId;
@@ -47,6 +50,7 @@ final class ReplicaLog {
     GroupMetadata metadata = GroupMetadata.decode(marker.metadata());
     state = metadata.state();
     splitPosition = metadata.split();
+    releasedPosition = new LogPosition(marker.term(), marker.index());
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
     memberships.put(marker.index(), metadata.membership());
   }
@@ -107,13 +111,16 @@ final class ReplicaLog {
   }
 
   long getTerm(long index) {
+    if (index == releasedPosition.index()) {
+      return releasedPosition.term();
+    }
     return index == 0 ? 0 : wal.getTerm(groupId, index);
   }
 
   /** Returns the lowest index whose term is known and whose successors are all retained. */
   long getBaseIndex() {
     long firstIndex = wal.getFirstIndex(groupId);
-    return firstIndex == 1 ? 0 : Math.min(firstIndex, getMarkerIndex());
+    return firstIndex == 1 ? 0 : Math.min(firstIndex, releasedPosition.index());
   }
 
   boolean contains(LogPosition position) {
@@ -243,10 +250,17 @@ final class ReplicaLog {
     advanceCommitIndex(index);
   }
 
+  /** Drops the entries through {@code index}, which must not exceed the marker. */
+  void releasePrefix(long index) {
+    releasedPosition = getPosition(index);
+    wal.releasePrefix(groupId, index);
+  }
+
   /** Drops all entries, and continues after the committed {@code position}. Keeps term and vote. */
   void reset(LogPosition position, Membership membership, State newState) {
     state = newState;
     commitIndex = position.index();
+    releasedPosition = position;
     writePosition = wal.resetGroup(groupId, createMarker(position, membership));
     memberships.clear();
     memberships.put(position.index(), membership);

@@ -40,7 +40,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   }
 
   void proposeIfLeading(int sizeBytes) {
-    if (leading && proposals.size() < ReplicaGroup.MAX_UNAPPLIED_PROPOSALS) {
+    if (leading && !checker.quiet && proposals.size() < ReplicaGroup.MAX_UNAPPLIED_PROPOSALS) {
       propose(Arrays.copyOf(Longs.toByteArray(node.loop.getRandom().nextLong()), sizeBytes));
     }
   }

@@ -17,6 +17,10 @@ final class GroupChecker {
   final Set<Long> discardedEntries = new HashSet<>();
   int installedSnapshotCount;
   int writtenPageCount;
+
+  /** Whether the load proposes nothing to this group. */
+  boolean quiet;
+
   int confirmationCount;
   int abandonedProposalCount;
   private final Map<Long, Long> digestsByIndex = new HashMap<>();

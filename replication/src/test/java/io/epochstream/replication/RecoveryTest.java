@@ -73,6 +73,23 @@ class RecoveryTest {
         .isLessThan(2 * cluster.settings.retainedLogBytes());
   }
 
+  /**
+   * All entries that node 1 has of group 0 are released, and the next leader's first one is not.
+   */
+  @Test
+  void formerLeaderOfAQuietGroupReturnsWithoutASnapshot() {
+    TestCluster cluster = new TestCluster(3, 3, 2);
+    cluster.settings = cluster.settings.withLogLimits(16 << 10, 64 << 10, 1 << 20, 4 << 10);
+    cluster.start().getChecker(0).quiet = true;
+    cluster.runMillis(20_000);
+    cluster.getNode(1).crash();
+    cluster.runMillis(20_000);
+    cluster.restartNode(1);
+
+    cluster.awaitPreferredLeaders();
+    assertThat(cluster.getChecker(0).installedSnapshotCount).isZero();
+  }
+
   @Test
   void outageLogTakesAtMostHalfOfTheAvailableDisk() {
     long availableBytes = 400 << 10;
