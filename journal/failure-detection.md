@@ -49,6 +49,12 @@ The watchdog had a side effect. It hid the first second of a 2 s stall, so the p
 delay, and lengthened their timeout. A pause soon afterwards then missed the 250 ms limit of `FailoverTest`, which had been
 given 30 s to settle in between. Since `72b676e` the detector adds up the whole stall, and the test has no settling time.
 
+## Idle nodes
+
+An idle node's ticks take 100 ms and count as 25. After one late tick, that delay and the allowance added up, and the audit
+measured 540 ms until a commit was readable. The uncounted time now uses up the allowance. Counting it as silence was not built:
+an idle leader's heartbeats are 100 ms apart, which would leave 50 ms of the timeout.
+
 ## Measured on real processes
 
 Three nodes and six shards on that shared machine, with ten HTTP writers that append through a surviving

@@ -33,6 +33,12 @@ final class FailureDetector {
   /** The time since the last frame of the peer's loop, as of its watchdog's latest frame. */
   private long stallNanos;
 
+  /**
+   * How much longer than counted the ticks of the unannounced silence were. It uses up the
+   * allowance.
+   */
+  private long uncountedNanos;
+
   private long roundTripNanos;
   private long delayAllowanceNanos;
 
@@ -40,9 +46,15 @@ final class FailureDetector {
     baseTimeoutNanos = baseTimeout.toNanos();
   }
 
-  /** Counts one tick, which the local loop ran {@code localDelayNanos} late. */
-  void tick(long localDelayNanos) {
+  /**
+   * Counts one tick of {@code intervalNanos}, which the local loop ran {@code localDelayNanos}
+   * late.
+   */
+  void tick(long intervalNanos, long localDelayNanos) {
     silenceNanos += TICK_NANOS;
+    if (silenceNanos > expectedSilenceNanos) {
+      uncountedNanos += intervalNanos - TICK_NANOS;
+    }
     delayAllowanceNanos = (long) ((double) delayAllowanceNanos * DELAY_DECAY_PER_TICK);
     recordDelay(localDelayNanos);
   }
@@ -59,6 +71,7 @@ final class FailureDetector {
       recordDelay(delayNanos);
     }
     stallNanos += silenceNanos;
+    uncountedNanos = 0;
     silenceNanos = 0;
   }
 
@@ -75,6 +88,7 @@ final class FailureDetector {
   /** Restarts the silence without a lateness sample, for a new connection. */
   void resetSilence() {
     expectedSilenceNanos = 0;
+    uncountedNanos = 0;
     stallNanos = 0;
     silenceNanos = 0;
   }
@@ -100,7 +114,8 @@ final class FailureDetector {
 
   /** The limit on the allowance keeps a failover below 500 ms with the default timeout. */
   boolean isTimedOut() {
-    long allowanceNanos = Math.min(delayAllowanceNanos, baseTimeoutNanos * 3 / 2);
+    long allowanceNanos =
+        Math.max(0, Math.min(delayAllowanceNanos, baseTimeoutNanos * 3 / 2) - uncountedNanos);
     return silenceNanos - expectedSilenceNanos > baseTimeoutNanos + roundTripNanos + allowanceNanos;
   }
 

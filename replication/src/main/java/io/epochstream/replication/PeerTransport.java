@@ -169,7 +169,7 @@ final class PeerTransport {
     // A node without peers sends no messages under load either, so it never counts as idle.
     boolean peersResponsive = !peers.isEmpty();
     for (Peer peer : List.copyOf(peers.values())) {
-      peer.detector.tick(localDelayNanos);
+      peer.detector.tick(tickInterval.getNanos(), localDelayNanos);
       peer.unusedNanos += tickInterval.getNanos();
       peersResponsive &= peer.link != null && !peer.detector.isFrameOverdue();
       if (peer.unusedNanos > UNUSED_PEER_TIMEOUT_NANOS) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are simulated time. */
 class IdleNodeTest {
@@ -34,6 +36,17 @@ class IdleNodeTest {
     cluster.runMillis(IDLE_MS);
 
     assertThat(measureFailoverMs()).isLessThan(350);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 525, 550, 575})
+  void longTicksAndRecentDelaysDoNotAddUp(int faultDelayMs) {
+    cluster.runMillis(IDLE_MS);
+    cluster.getNode(2).loop.pause(200 * MILLISECOND);
+    cluster.getNode(3).loop.pause(200 * MILLISECOND);
+    cluster.runMillis(faultDelayMs);
+
+    assertThat(measureFailoverMs()).isLessThan(420);
   }
 
   @Test
