@@ -1,11 +1,14 @@
 package io.epochstream.server.affinity;
 
 import com.google.common.collect.Maps;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.time.Duration;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,16 +25,19 @@ import org.slf4j.event.Level;
 public final class CpuReservation {
   private static final Logger LOG = LoggerFactory.getLogger(CpuReservation.class);
   private static final String LOOP_NAME_PREFIX = "io-";
+
+  /** Omits C1: a loop runs new or deoptimized code in the interpreter until C1 has compiled it. */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("ZWorker|C[12] Compiler|rocksdb:|store-");
+      Pattern.compile("ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-");
 
   /** Such a thread still gets a tenth of a CPU beside a busy thread of any process. */
   private static final int BACKGROUND_NICE_VALUE = 10;
 
-  /** Readers wait for these threads, but a burst of readers must leave the shard loop its CPU. */
-  private static final Pattern READER_NAME = Pattern.compile("bulk-read-|accept-");
+  /** These threads may also use a reserved CPU, whose idle time a burst of new readers needs. */
+  private static final String READER_NAME_PREFIX = "bulk-read-";
 
-  private static final int READER_NICE_VALUE = 5;
+  /** Below this share of its CPUs, a node saves the cost of reading its threads. */
+  private static final double MIN_SAMPLED_SHARE = 0.25;
 
   private static final long SAMPLE_MS = 2000;
   private static final long RETRY_MS = 30_000;
@@ -41,6 +47,7 @@ public final class CpuReservation {
   }
 
   private final ReservationPolicy policy = new ReservationPolicy();
+  private final Set<Long> unrestrictedReaderIds = new HashSet<>();
 
   /** The previous sample by thread id, which is empty while the node is not busy. */
   private Map<Long, ThreadSample> previousThreads = Map.of();
@@ -92,18 +99,21 @@ public final class CpuReservation {
       allowedCpus = LinuxScheduler.readAllowedCpus();
     }
     List<ThreadSample> threads =
-        reserved || ReservationPolicy.isBusy(allowedCpus.size(), nodeCores)
+        reserved || nodeCores >= MIN_SAMPLED_SHARE * allowedCpus.size()
             ? ThreadSample.readAllThreads()
             : List.of();
     List<Long> loopIds = new ArrayList<>();
+    List<Long> readerIds = new ArrayList<>();
     double loopCores = 0;
     double loopWaitCores = 0;
     for (ThreadSample thread : threads) {
       ThreadSample previous = previousThreads.get(thread.id());
       if (previous == null && BACKGROUND_NAME.matcher(thread.name()).lookingAt()) {
         LinuxScheduler.raiseNiceValue(thread.id(), BACKGROUND_NICE_VALUE);
-      } else if (previous == null && READER_NAME.matcher(thread.name()).lookingAt()) {
-        LinuxScheduler.raiseNiceValue(thread.id(), READER_NICE_VALUE);
+      } else if (previous != null && thread.name().startsWith(READER_NAME_PREFIX)) {
+        readerIds.add(thread.id());
+        // Waiting for these is no sign of another process.
+        loopWaitCores -= (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;
       } else if (previous != null && thread.name().startsWith(LOOP_NAME_PREFIX)) {
         loopIds.add(thread.id());
         loopCores += (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;
@@ -120,10 +130,16 @@ public final class CpuReservation {
     } else if (reserved && !reservationDue) {
       releaseCpus();
     }
+    for (long readerId : readerIds) {
+      if (reserved && unrestrictedReaderIds.add(readerId)) {
+        LinuxScheduler.trySetThreadAffinity(readerId, allowedCpus);
+      }
+    }
   }
 
   private void reserveCpus(List<Long> loopIds) throws IOException, InterruptedException {
     reserved = true;
+    unrestrictedReaderIds.clear();
     int otherCpuCount = allowedCpus.size() - loopIds.size();
     List<Integer> loopCpus = allowedCpus.subList(otherCpuCount, allowedCpus.size());
     LOG.debug("Reserving CPUs {} for the I/O loops", loopCpus);
@@ -143,6 +159,6 @@ public final class CpuReservation {
   }
 
   private static long readProcessCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 }

@@ -29,10 +29,6 @@ final class ReservationPolicy {
   private boolean reserved;
   private int remainingBackoffSamples;
 
-  static boolean isBusy(int cpuCount, double nodeCores) {
-    return nodeCores >= MIN_NODE_SHARE * cpuCount;
-  }
-
   /** Returns whether the CPUs are reserved during the next sample. */
   boolean updateReservation(Load load) {
     if (reserved && load.loopWaitCores() > MAX_WAIT_SHARE * load.loopCount()) {

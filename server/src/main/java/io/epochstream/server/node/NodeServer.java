@@ -39,6 +39,10 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int READ_THREAD_COUNT = 4;
+
+  /** They wait for the disk for most of a read. */
+  private static final int BULK_READ_THREAD_COUNT = 8;
+
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
 
   /** Closes its resources in the reverse order of their registration. */
@@ -114,7 +118,7 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("store-write", 1, shardLoop),
                 createExecutor("store-flush", 1, shardLoop),
                 createExecutor("read", READ_THREAD_COUNT, shardLoop),
-                createExecutor("bulk-read", READ_THREAD_COUNT, shardLoop)));
+                createExecutor("bulk-read", BULK_READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
     node =
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
