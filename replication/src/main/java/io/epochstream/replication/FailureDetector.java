@@ -50,7 +50,7 @@ final class FailureDetector {
    * Counts one tick of {@code intervalNanos}, which the local loop ran {@code localDelayNanos}
    * late.
    */
-  void tick(long intervalNanos, long localDelayNanos) {
+  void runTick(long intervalNanos, long localDelayNanos) {
     silenceNanos += TICK_NANOS;
     if (silenceNanos > expectedSilenceNanos) {
       uncountedNanos += intervalNanos - TICK_NANOS;

@@ -112,7 +112,7 @@ final class FollowerProgress {
     sendKeepalive();
   }
 
-  void tick() {
+  void runTick() {
     sinceReplyNanos += FailureDetector.TICK_NANOS;
     caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
     // The commit index normally travels with the next entries, which saves a frame per commit.

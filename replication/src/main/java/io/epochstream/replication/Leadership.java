@@ -169,8 +169,8 @@ final class Leadership {
   }
 
   /** Runs the timers. A leader that is not {@code eligible} hands over as soon as it can. */
-  void tick(boolean eligible) {
-    followers.values().forEach(FollowerProgress::tick);
+  void runTick(boolean eligible) {
+    followers.values().forEach(FollowerProgress::runTick);
     dropRemovedFollowers();
     noQuorumNanos =
         hasResponsiveQuorum(log.getMembership()) ? 0 : noQuorumNanos + FailureDetector.TICK_NANOS;

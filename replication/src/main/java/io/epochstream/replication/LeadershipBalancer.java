@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * group backs off exponentially. See journal/leadership-balance.md. Owned by the shard loop.
  */
 final class LeadershipBalancer {
-  private static final Logger logger = LoggerFactory.getLogger(LeadershipBalancer.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LeadershipBalancer.class);
 
   private static final int SATURATED_PERCENT = 85;
 
@@ -87,7 +87,7 @@ final class LeadershipBalancer {
     lastShedNanos = startNanos;
   }
 
-  void tick() {
+  void runTick() {
     long nowNanos = node.loop().nanoTime();
     if (nowNanos - lastSampleNanos < windowNanos / LoopUtilization.SAMPLES_PER_WINDOW) {
       return;
@@ -193,7 +193,7 @@ final class LeadershipBalancer {
     }
     lastMoveNanos = node.loop().nanoTime();
     if (!preferred) {
-      logger.warn(
+      LOG.warn(
           "Handing shard {} to node {}: its busiest loop is {}% utilized, and this node's {}%",
           replica.getLog().getGroupId(), peerId, peerPercent, utilization.getPercent());
       startBackoff();

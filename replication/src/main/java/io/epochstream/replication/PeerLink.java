@@ -102,7 +102,7 @@ final class PeerLink {
     return wallClockMs;
   }
 
-  void tick() {
+  void runTick() {
     if (roundTripSampleNanos >= 0) {
       detector.recordRoundTrip(roundTripSampleNanos);
       roundTripSampleNanos = -1;

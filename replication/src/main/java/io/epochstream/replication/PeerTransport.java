@@ -163,13 +163,13 @@ final class PeerTransport {
   }
 
   /** Runs the timers, and returns the time until the next tick is due. */
-  long tick() {
+  long runTick() {
     long localDelayNanos = loop.nanoTime() - lastTickNanos - tickInterval.getNanos();
     lastTickNanos = loop.nanoTime();
     // A node without peers sends no messages under load either, so it never counts as idle.
     boolean peersResponsive = !peers.isEmpty();
     for (Peer peer : List.copyOf(peers.values())) {
-      peer.detector.tick(tickInterval.getNanos(), localDelayNanos);
+      peer.detector.runTick(tickInterval.getNanos(), localDelayNanos);
       peer.unusedNanos += tickInterval.getNanos();
       peersResponsive &= peer.link != null && !peer.detector.isFrameOverdue();
       if (peer.unusedNanos > UNUSED_PEER_TIMEOUT_NANOS) {
@@ -181,7 +181,7 @@ final class PeerTransport {
           && peer.detector.getSilenceNanos() > SILENT_SESSION_TIMEOUT_NANOS) {
         peer.replaceLink(null);
       } else {
-        peer.link.tick();
+        peer.link.runTick();
       }
     }
     tickInterval.recordTick(peersResponsive);

@@ -88,13 +88,13 @@ final class RaftConsensus implements Leadership.Listener {
   void retire() {
     retired = true;
     if (leadership != null) {
-      leadership.tick(false);
+      leadership.runTick(false);
     }
   }
 
-  void tick() {
+  void runTick() {
     if (leadership != null) {
-      leadership.tick(isEligible());
+      leadership.runTick(isEligible());
     } else if (leaderId != 0) {
       leaderSilenceNanos += FailureDetector.TICK_NANOS;
       if (leaderSilenceNanos > LEADER_TIMEOUT_NANOS || !node.transport().isAlive(leaderId)) {

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * and needs only one source.
  */
 final class Recovery {
-  private static final Logger logger = LoggerFactory.getLogger(Recovery.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final long PROBE_INTERVAL_NANOS = 100_000_000;
   private static final long WARNING_DELAY_NANOS = 10_000_000_000L;
 
@@ -121,13 +121,13 @@ final class Recovery {
     evaluateReplies();
   }
 
-  void tick() {
+  void runTick() {
     elapsedNanos += FailureDetector.TICK_NANOS;
     if (transfer != null) {
-      transfer.tick();
+      transfer.runTick();
     } else if (elapsedNanos % PROBE_INTERVAL_NANOS == 0) {
       if (elapsedNanos == WARNING_DELAY_NANOS) {
-        logger.warn(
+        LOG.warn(
             "Shard {} cannot recover yet: it needs a replica with data, and answers from nodes {}",
             log.getGroupId(),
             getAwaitedNodeIds());
@@ -160,7 +160,7 @@ final class Recovery {
 
   /** Stops waiting for unreachable voters, at the risk of losing what only they hold. */
   void force() {
-    logger.warn(
+    LOG.warn(
         "Shard {} is forced to recover without nodes {}", log.getGroupId(), getAwaitedNodeIds());
     forced = true;
   }
@@ -323,7 +323,7 @@ final class Recovery {
 
   private void finishTransfer(StateTransfer.Outcome outcome) {
     if (outcome == StateTransfer.Outcome.COMPLETED) {
-      logger.info(
+      LOG.info(
           "Shard {} has recovered to index {} in {} ms; {} bytes of snapshot took {} ms",
           log.getGroupId(),
           log.getLastIndex(),
@@ -334,7 +334,7 @@ final class Recovery {
       return;
     }
     if (outcome == StateTransfer.Outcome.DIVERGED) {
-      logger.warn(
+      LOG.warn(
           "Shard {} discards its replica: the group's log differs at or below applied index {}",
           log.getGroupId(),
           driver.getAppliedIndex());

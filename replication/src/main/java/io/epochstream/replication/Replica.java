@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * RaftConsensus}, and reports leadership to the state machine and the node.
  */
 final class Replica implements ReplicaGroup, RaftConsensus.Listener {
-  private static final Logger logger = LoggerFactory.getLogger(Replica.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
   private final NodeContext node;
   private final ReplicaLog log;
@@ -197,12 +197,12 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
-  void tick() {
+  void runTick() {
     if (recovery != null) {
-      recovery.tick();
+      recovery.runTick();
     } else if (consensus != null) {
       followerPressure = node.pressure().computeFollowerPressure(log.getMembership());
-      consensus.tick();
+      consensus.runTick();
     }
   }
 
@@ -272,7 +272,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   @Override
   public void onStateChange() {
     if (leadingTerm != 0 && (getRole() != Role.LEADER || log.getCurrentTerm() != leadingTerm)) {
-      logger.info("Shard {} lost the leadership of term {}", log.getGroupId(), leadingTerm);
+      LOG.info("Shard {} lost the leadership of term {}", log.getGroupId(), leadingTerm);
       leadingTerm = 0;
       publishLeader();
       stateMachine.onLeadershipLost();
@@ -340,7 +340,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         && getRole() == Role.LEADER
         && driver.getAppliedIndex() >= log.getCommitIndex()
         && log.getTerm(log.getCommitIndex()) == term) {
-      logger.info(
+      LOG.info(
           "Shard {} leads in term {} from index {}", log.getGroupId(), term, log.getLastIndex());
       leadingTerm = term;
       stateMachine.onLeadershipGained();

@@ -89,7 +89,7 @@ public final class ReplicationService {
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
     balancer = new LeadershipBalancer(node, replicas, utilization);
-    tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::tick);
+    tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::runTick);
   }
 
   /**
@@ -326,12 +326,12 @@ public final class ReplicationService {
     return replica;
   }
 
-  private void tick() {
-    long intervalNanos = node.transport().tick();
-    tickTimer = node.loop().schedule(intervalNanos, this::tick);
+  private void runTick() {
+    long intervalNanos = node.transport().runTick();
+    tickTimer = node.loop().schedule(intervalNanos, this::runTick);
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
-      forEachReplica(Replica::tick);
-      balancer.tick();
+      forEachReplica(Replica::runTick);
+      balancer.runTick();
       updateIsolation();
     }
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {

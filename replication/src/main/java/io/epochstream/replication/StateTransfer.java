@@ -92,7 +92,7 @@ final class StateTransfer {
     }
   }
 
-  void tick() {
+  void runTick() {
     waitNanos += FailureDetector.TICK_NANOS;
     long timeoutNanos = REPLY_TIMEOUT_NANOS;
     if (!node.transport().isAlive(sourceId)) {

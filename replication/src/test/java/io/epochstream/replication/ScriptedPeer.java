@@ -30,7 +30,7 @@ final class ScriptedPeer implements PeerTransport.Listener {
             peerId -> HostAndPort.fromParts("simulated", peerId),
             cluster.settings.failureTimeout(),
             this);
-    tick();
+    runTick();
   }
 
   /** Sends {@code message}, and lets the replies arrive. */
@@ -71,9 +71,9 @@ final class ScriptedPeer implements PeerTransport.Listener {
   @Override
   public void onSessionChange(int peerId) {}
 
-  private void tick() {
+  private void runTick() {
     transport.retainPeer(1);
-    transport.tick();
-    loop.schedule(FailureDetector.TICK_NANOS, this::tick);
+    transport.runTick();
+    loop.schedule(FailureDetector.TICK_NANOS, this::runTick);
   }
 }

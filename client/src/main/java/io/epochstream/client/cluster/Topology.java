@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * while it has subscriptions.
  */
 final class Topology {
-
   /** After this long without progress, the routing table itself may be out of date. */
   private static final long SEED_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
  * loop.
  */
 final class BackgroundTaskQueue implements Executor {
-
   private static final int PAUSE_PER_TURN_RATIO = 3;
 
   private static final long MAX_PAUSE_NANOS = 1_500_000;

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Its methods must be called on the shard loop.
  */
 public final class ShardContext {
-
   static final long TICK_MS = 100;
   private static final int DISK_POLL_TICKS = 5;
   private static final int RECLAIM_TICKS = 20;

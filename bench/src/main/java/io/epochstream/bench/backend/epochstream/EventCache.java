@@ -13,7 +13,6 @@ final class EventCache {
   private static final int SLOT_COUNT = 512;
   private static final int MAX_EVENT_BYTES = 64 << 10;
 
-  @SuppressWarnings("ArrayRecordComponent")
   private record Entry(String stream, byte[] data, EventParser event) {}
 
   /** An event is copied only on its second arrival, because most have a single reader. */

@@ -50,7 +50,6 @@ final class SseConnection extends ChannelInboundHandlerAdapter
   private static final byte[] RETRY_PREFIX = "retry: ".getBytes(UTF_8);
 
   /** What the connections of one event loop share. */
-  @SuppressWarnings("ArrayRecordComponent")
   record Shared(Bootstrap bootstrap, CoarseTimers timers, byte[] buffer, EventCache events) {}
 
   private final Shared shared;

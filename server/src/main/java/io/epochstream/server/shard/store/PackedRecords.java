@@ -7,7 +7,6 @@ import io.epochstream.protocol.RecordBatch;
  *
  * @param unpackedBytes the size of the equal {@link RecordBatch}, at most twice {@code sizeBytes}
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record PackedRecords(
     byte[] array, int arrayOffset, int sizeBytes, int recordCount, int unpackedBytes) {
   public static final PackedRecords EMPTY = of(RecordBatch.EMPTY);
