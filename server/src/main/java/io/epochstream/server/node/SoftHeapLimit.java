@@ -37,6 +37,7 @@ final class SoftHeapLimit {
       ManagementFactory.getGarbageCollectorMXBeans();
   private long allocatedBytes;
   private long collectionCount;
+  private boolean prefaulting;
 
   private SoftHeapLimit(HotSpotDiagnosticMXBean vm, long streamMemoryBytes) {
     this.vm = vm;
@@ -87,6 +88,10 @@ final class SoftHeapLimit {
     // The first sample covers the start of the JVM, which is no load.
     policy.recordAllocationRate(previousBytes == 0 ? 0 : allocatedBytes - previousBytes);
     setLimit(policy.getLimitBytes());
+    if (!prefaulting && Runtime.getRuntime().totalMemory() > HeapPrefaulter.MIN_HEAP_BYTES) {
+      prefaulting = true;
+      HeapPrefaulter.start();
+    }
     if (policy.pollFullCollection()) {
       System.gc(); // Concurrent: it blocks only this thread.
     }
