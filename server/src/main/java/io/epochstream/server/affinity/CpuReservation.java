@@ -47,6 +47,8 @@ public final class CpuReservation {
   }
 
   private final ReservationPolicy policy = new ReservationPolicy();
+  private final LoopSeparation separation =
+      new LoopSeparation(LinuxScheduler::trySetThreadAffinity);
   private final Set<Long> unrestrictedReaderIds = new HashSet<>();
 
   /** The previous sample by thread id, which is empty while the node is not busy. */
@@ -99,7 +101,7 @@ public final class CpuReservation {
       allowedCpus = LinuxScheduler.readAllowedCpus();
     }
     List<ThreadSample> threads =
-        reserved || nodeCores >= MIN_SAMPLED_SHARE * allowedCpus.size()
+        reserved || separation.isActive() || nodeCores >= MIN_SAMPLED_SHARE * allowedCpus.size()
             ? ThreadSample.readAllThreads()
             : List.of();
     List<Long> loopIds = new ArrayList<>();
@@ -129,6 +131,11 @@ public final class CpuReservation {
       reserveCpus(loopIds);
     } else if (reserved && !reservationDue) {
       releaseCpus();
+    }
+    if (reserved) {
+      separation.discardAssignments();
+    } else {
+      separation.adaptToLoad(nodeCores, threads, allowedCpus);
     }
     for (long readerId : readerIds) {
       if (reserved && unrestrictedReaderIds.add(readerId)) {
