@@ -37,7 +37,6 @@ final class SoftHeapLimit {
       ManagementFactory.getGarbageCollectorMXBeans();
   private long allocatedBytes;
   private long collectionCount;
-  private boolean prefaulting;
 
   private SoftHeapLimit(HotSpotDiagnosticMXBean vm, long streamMemoryBytes) {
     this.vm = vm;
@@ -88,10 +87,6 @@ final class SoftHeapLimit {
     // The first sample covers the start of the JVM, which is no load.
     policy.recordAllocationRate(previousBytes == 0 ? 0 : allocatedBytes - previousBytes);
     setLimit(policy.getLimitBytes());
-    if (!prefaulting && Runtime.getRuntime().totalMemory() > HeapPrefaulter.MIN_HEAP_BYTES) {
-      prefaulting = true;
-      HeapPrefaulter.start();
-    }
     if (policy.pollFullCollection()) {
       System.gc(); // Concurrent: it blocks only this thread.
     }
