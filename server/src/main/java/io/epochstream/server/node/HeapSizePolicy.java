@@ -22,24 +22,14 @@ final class HeapSizePolicy {
   /** Streams and buffers also become garbage without allocation, when they expire. */
   private static final int IDLE_INTERVAL_SECONDS = 120;
 
-  private static final int USUAL_LIMIT_PER_STREAM_MEMORY = 4;
-
-  /**
-   * A heap that fills faster than this may exceed the usual limit, because cycles then cost
-   * throughput.
-   */
-  private static final int SATURATED_INTERVAL_SECONDS = 25;
-
-  private static final int MAX_LIMIT_PER_STREAM_MEMORY = 6;
+  private static final int MAX_LIMIT_PER_STREAM_MEMORY = 4;
 
   /** Connections and the log need heap however small the stream memory is. */
   private static final long MIN_STREAM_MEMORY_BYTES = 256L << 20;
 
   private static final double DECAY_PER_SECOND = 0.95;
 
-  private final long usualLimitBytes;
   private final long maxLimitBytes;
-  private long peakBytesPerSecond;
   private long headroomBytes = MIN_HEADROOM_BYTES;
   private long bytesSinceFullCollection;
   private long secondsSinceFullCollection;
@@ -47,24 +37,19 @@ final class HeapSizePolicy {
   private long intervalSeconds = MIN_INTERVAL_SECONDS;
 
   HeapSizePolicy(long streamMemoryBytes, long maxHeapBytes) {
-    long availableBytes = maxHeapBytes / 4 * 3;
-    usualLimitBytes =
-        Math.min(
-            availableBytes,
-            USUAL_LIMIT_PER_STREAM_MEMORY * Math.max(MIN_STREAM_MEMORY_BYTES, streamMemoryBytes));
     maxLimitBytes =
-        Longs.constrainToRange(
-            MAX_LIMIT_PER_STREAM_MEMORY * streamMemoryBytes, usualLimitBytes, availableBytes);
+        Math.min(
+            maxHeapBytes / 4 * 3,
+            MAX_LIMIT_PER_STREAM_MEMORY * Math.max(MIN_STREAM_MEMORY_BYTES, streamMemoryBytes));
   }
 
   /** Takes one sample per second. The headroom rises at once, and falls gradually. */
   void recordAllocationRate(long bytesPerSecond) {
     long decayedBytes = (long) (headroomBytes * DECAY_PER_SECOND);
-    long neededBytes = Math.min(usualLimitBytes, bytesPerSecond * intervalSeconds);
+    long neededBytes = Math.min(maxLimitBytes, bytesPerSecond * intervalSeconds);
     headroomBytes = Longs.max(MIN_HEADROOM_BYTES, decayedBytes, neededBytes);
     bytesSinceFullCollection += Math.max(0, bytesPerSecond);
     secondsSinceFullCollection++;
-    peakBytesPerSecond = Math.max(bytesPerSecond, (long) (peakBytesPerSecond * DECAY_PER_SECOND));
   }
 
   void recordCollection(long retainedBytes, long durationMs) {
@@ -75,10 +60,7 @@ final class HeapSizePolicy {
   }
 
   long getLimitBytes() {
-    long saturatedBytes = retainedBytes + peakBytesPerSecond * SATURATED_INTERVAL_SECONDS;
-    return saturatedBytes > usualLimitBytes
-        ? Math.min(maxLimitBytes, saturatedBytes)
-        : Math.min(usualLimitBytes, retainedBytes + headroomBytes);
+    return Math.min(maxLimitBytes, retainedBytes + headroomBytes);
   }
 
   /**
