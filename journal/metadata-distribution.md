@@ -18,7 +18,7 @@ Only the last was built.
 Each key has one writer at a time: the controller's leader for nodes and plans, and a shard's leader for its own
 descriptor. The Raft term orders the writers.
 
-The tree follows node ids with a fan-out of 8. A new link compares 1,024 bucket hashes and sends only differing buckets.
+The tree follows node ids with a fan-out of 8. A new link compares a checksum, then 1,024 bucket hashes, and sends only differing buckets.
 Nodes report a silent Raft peer to the controller, which pings that node before it believes the report.
 
 Messages are Java records encoded as Smile. A schema compiler would have added a second set of types and a native build

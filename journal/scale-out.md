@@ -14,8 +14,10 @@ The guess was the controller. A profile of the simulation at 200 machines showed
 | The simulation compared the contents of all maps every 10 virtual ms | 58% of the profile | Compare them once the cheap conditions hold |
 | Whole routing tables on every connection | About 7% | [Routes by region](metadata-distribution.md#routes-for-clients) |
 | The resolver's sweep paused for a full page after each shard | The first complete run ended with a missing end marker: a sweep of 6,600 shards took 11 minutes | A shard's last page costs only its items, and a pass walks ranges concurrently |
+| An idle channel never closed a connection | A node that had relayed kept 198 at 100 machines, and 34 at 10 | It keeps five, which leaves 22 at every size (`c201cc6`) |
+| The metadata tree's root exchanged a digest every 5 s | It sent 1,500 B/s among 12 nodes, and 3,050 among 400 | Compare one checksum first (`c599a12`) |
 
-The last one was a defect of the product that no smaller run had shown. The simulation's memory still grows with the
+The sweep was a defect of the product that no smaller run had shown. The simulation's memory still grows with the
 square of the node count, because one process holds every node's map. The controller's planning steps are linear.
 
 ## Throughput
@@ -49,6 +51,20 @@ generators during the read-back. No generator reported a violation.
   held it; the slow node was not identified.
 - A node needs about 30 s of load before it holds the limit.
 
+### Merged runs at `cc679e6`
+
+Three-core servers with pre-touched heaps, without the VMs that had the most steal, for 20 + 20 s.
+
+| Machines | Generators | Appends/s per machine | Total | Worst window | Lag | Node cores | Machine cores | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 7 | 60,000 | 360,000 | 179 ms | 3.2 ms | 0.86 | 1.8 | Passed |
+| 12 | 14 | 60,000 | 721,000 | 189 ms | 3.2 ms | 0.86 | 1.9 | Passed |
+| 24 | 28 | 60,000 | 1,439,000 | 203 ms | 8.6 ms | 0.84 | 1.9 | Invalid |
+| 48 | 56 | 60,000 | 2,882,000 | 598 ms | 13.2 ms | 0.88 | 2.0 | Failed, invalid |
+| 6 | 7 | 85,000 | 509,000 | 277 ms | 5.9 ms | 0.86 | 1.8 | Invalid |
+| 12 | 14 | 85,000 | 1,019,000 | 307 ms | 4.8 ms | 0.84 | 1.9 | Passed |
+| 48 | 120 | 85,000 | 4,107,000 | 5,046 ms | 2.5 ms | 0.80 | 2.0 | Failed |
+
 ### Why single windows miss
 
 The guess for the 12 machines was an imbalance of shards, leaders or keys. It was wrong. Their logs show no election after the
@@ -66,13 +82,38 @@ fell 5 s or more behind in their third window. In the one that was examined, the
 with 2.4 and 2.5 s. All four runs were invalid. The merge window stayed closed at the lower rates, which that commit changed. Those runs also came first, so
 the memory may have contributed.
 
-The last run, on 48 three-core machines, had 120 generators with the first half of the [probe fix](full-scale-runs.md#liveness-probes), the file's
+The last of the merged runs, on 48 three-core machines, had 120 generators with the first half of the [probe fix](full-scale-runs.md#liveness-probes), the file's
 streams and readers per server, and 25 s of warm-up. It was valid at 4.1 million appends/s, but two windows missed. One server
 had the most retransmissions, the busiest shard loop and 0.5 cores of steal then. The runs at 85,000 with 28 and 56 generators
-could not be merged, because one generator of each missed the start. Moving leaders away from a slow node was not built.
+could not be merged, because one generator of each missed the start.
 
 A generator stayed valid at 34,000 appends/s per machine, and often not at 51,000. Letting its idle CPUs poll instead of halt
 raised its lag from about 3 to 12 ms.
+
+### With leadership balancing
+
+[Operations](../docs/operations.md#throughput) has the runs on three-core servers at `e4d4e38`. No server VM was left out, and six
+generator VMs with much steal were replaced. Three things had changed together, so their separate gains are unknown: a warm-up of 40 s,
+[shedding](leadership-balance.md), and real-time priority for the generator's thread.
+
+| Two-core servers | Appends/s per machine | Windows, ms | Verdict |
+| --- | --- | --- | --- |
+| 6, `c362454` | 40,000 | 174, 134, 150 | Passed |
+| 6, `c362454` without shedding | 80,000 | 262, 301, 289, 180 | Passed |
+| The same | 100,000 | 346, 247, 428, 459 | Passed |
+| 48, `e4d4e38`, from a cold start | 90,000 | 17,000 to 24,000 in one generator | Stopped in the read-back |
+
+The guess that two cores would do for 48 servers, because they did for 6, was wrong. Every generator talks to every leader, so at
+about the same rate a server receives 13,000 packets/s from 12 generators and 23,000 to 30,000 from 120. The tunnel's cost follows the
+packets: on three cores it took 1.1 of the machine's 1.9. The two-core machines also lost 0.3 cores to steal, and never cleared their first backlog.
+Shedding could not help there, and moved 116 shards in about 100 s.
+
+At 115,000 on 48 three-core servers, which would have been 82% of the rate of 6, the windows had 311, 393, 379 and 643 ms. The mean CPU use was the
+same in all four. The cause of the last was not found, and no rate between 90,000 and 115,000 was tried. With a warm-up of 20 s after an idle
+period, shards were still moving: 12 in that run. Fewer packets per append in a large cluster is the next thing to try.
+
+Two attempts were lost to my scripts, which left no budget to repeat 12 machines. The preload of 120 generators takes 30 s, and a
+generator exits if no node answers yet. The read-back takes about 10 s per million records on a two-core server.
 
 ## Growth under more load
 

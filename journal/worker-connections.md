@@ -50,4 +50,6 @@ never chosen. This was fixed before the Saltgrove runs above.
 
 Option 3. Commit `0fb4124` removed option 2. The relay saves no server CPU, but it bounds connections. Its cost is that a
 relayed commit can wait 300 ms for a silent relay. `ChannelRelayTest` kills, pauses and isolates the relay, and the
-simulation draws low connection limits. The bound did not hold [on 113 lightly loaded nodes](full-scale-runs.md#liveness-probes).
+simulation draws low connection limits. The bound did not hold [on 113 lightly loaded nodes](full-scale-runs.md#liveness-probes), because a worker relayed only while
+some node advised a linger. Nearly all of those 6,000 connections per node were idle, so `3ab2c4d` removed that condition. Beyond 16 nodes, most attempts of a
+slow worker now take the extra hop at any load. Its latency there was not measured.
