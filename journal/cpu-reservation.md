@@ -76,3 +76,4 @@ invalid through 23 ms of generator lag, and its worst window had 406 ms.
 Alone on a quiet VM, `417fb7b` then held the commit limit at scale 0.25 and missed only the provisional one;
 [performance.md](../docs/performance.md) has those runs. The fault run there failed at scale 0.15. Its last full-length pass
 was at scale 0.1 and commit `1bee348`, with 213 ms, and was not repeated, so a regression is not excluded.
+[saturation.md](saturation.md) continues from there.
