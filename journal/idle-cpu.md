@@ -62,7 +62,20 @@ Both versions ran side by side as an unprivileged user, on four CPUs of a busy h
 | CPU in the fifth minute | 3.06, 3.22, 3.12 | 2.22, 2.12, 2.13 |
 | The shard loop in the fifth minute: CPU, wake-ups/s | 1.75, 108 | 0.96, 50 |
 
+## The second minute
+
+On a four-core VM, `b3dd873` took 3.1 to 3.4 in its second minute and 2.5 to 2.8 in its third. A quarter of that minute is the JIT
+compiler, because periodic code reaches its thresholds then. Jackson had the most compiled methods, for the metadata relay's keepalives.
+
+| Option, side by side with the old version | Before | After | Kept |
+| --- | --- | --- | --- |
+| Four times the C2 thresholds | 3.21, 2.89, 2.88 | 3.04, 2.93, 3.06 | No. The loop loses what the compiler saves |
+| The same, and a tenth of the C1 thresholds | The same run | 2.52, 2.73, 2.49 | No. It changes the warm-up under load, which was not measured |
+| Empty keepalive frames (`c599a12`), and idle groups tick every 500 ms (`6f61cd5`) | 3.12, 2.89, 2.78 | 2.67, 2.48, 2.48 | Yes |
+| The same at `22d5ac1`, on a quieter host | 2.56, 2.28, 2.26 | 2.23, 2.23, 2.08 | |
+
+The two kept changes were not measured separately, nor on the four-core VM. Heartbeats keep their interval, and `IdleNodeTest` its limits.
+
 ## What remains
 
-The second minute is still above the limit. ZGC's director alone takes 0.5 to 0.8, so 1% needs another collector as well as
-groups that stop ticking.
+ZGC's director alone takes 0.4 to 0.8, so 1% needs another collector as well as groups that stop ticking.

@@ -123,6 +123,7 @@ generator exits if no node answers yet. The read-back takes about 10 s per milli
 | Scale 0.05, `b3dd873`, invalid | Snapshot pages of 128 KiB instead of 1 MiB | 602 ms | 123 ms | 930 ms |
 | Scale 0.05, `b3dd873`, invalid | Copies at 32 MiB/s instead of 128 | 545 ms | 322 ms | 1,008 ms |
 | Scale 0.03, `cc679e6` | | 406 ms | 156 ms | 317 ms |
+| Scale 0.03, `22d5ac1`, invalid | All 12 nodes and the generator on ten shared CPUs. The generator itself lagged by up to 450 ms during the growth | 1,933 ms | 220 ms | 165 ms |
 
 The guess that snapshot pages delayed the log on the shared connection was not confirmed: neither variant helped, so neither was
 committed. In those windows the first three machines were 75% busy, and a new node's JIT compiler took 0.6 to 0.8 cores. `edb8f5d`, which moves readers
