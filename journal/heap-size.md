@@ -33,3 +33,35 @@ collects every two minutes.
   noise. At 400,000 appends/s the worst window was 0.9 to 5.1 s in five runs with that cycle, and 1.0 to 4.1 s in four without.
 
 A fixed limit of 1.2 GB lost: at 400,000 appends/s the collectors of three nodes took up to 1.5 cores.
+
+## A larger heap under ingest
+
+At 900,000 appends/s a node allocates 350 MB/s. ZGC starts a cycle at 2.5 to 3.4 GB of the 4 GiB, every 4 to 8 s. `b37519d` raised the
+limit to 6 GiB for such rates, and `2d16388` removed that. These are single runs on a shared machine, each after a
+[ramp](find-max.md) at half the rate.
+
+| Limit | Appends/s | Cycles | Worst commit p99 in the warm-up | First measured window |
+| --- | --- | --- | --- | --- |
+| 8 GiB | 850,000 | Every 16 s | 7.1 s | 9.8 s |
+| 6 GiB | 900,000 | Every 11 s | 4.5 s | 5.8 s |
+| 4 GiB | 900,000 | Every 5 to 8 s | 4.3 s | 2.4 s |
+| 6 GiB, [separated loops](saturated-node.md) | 850,000 | | 6.6 s | 3.8 s |
+| 4 GiB, separated loops | 850,000 | | 0.4 s | 0.2 s |
+
+Only the last two rows are nearly the same code. A larger heap is still growing when the load rises. A cycle runs mostly on the other
+CPU, but growth runs on the loops. In one run it took the kernel's share to 2.9 cores, and the rate to 376,000 appends/s.
+
+## Huge pages ahead of the heap
+
+`b7c04be` had a thread map the 64 MiB after the committed part of ZGC's memory file, and call `MADV_COLLAPSE` on it. Unlike
+[the earlier attempt](jit-warm-up.md#second-attempt), that copies nothing. `38762c2` removed it. In a C program:
+
+| Pages | Preparing, ms per MiB | First use, ms per MiB |
+| --- | --- | --- |
+| Small | | 0.9 to 1.3 |
+| Huge, best run, just after another process freed its memory | 0.3 | 0.05 |
+| Huge, all other runs | 2.4 to 4.3 | 0.05 |
+
+The VM apparently returns free huge pages to its host. On a cold start at 750,000 appends/s the threads took a core in total, covered a
+third of the heap, and the backlog reached 11.6 s instead of 8.2 s. The committed version skips ahead after an expensive page, and so
+did nothing here. It is untested on a machine whose free memory is cheap, where it could save most of the cost of growth.

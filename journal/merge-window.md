@@ -58,7 +58,9 @@ The first controller, `3e1e087`, kept the rate of append *commands* under a targ
 exactly when a cold node is slowest. It also could not tell a merged heavy load from a light one, so a fault at Saltgrove's
 rates could have opened it. `b3dd873` replaced it with a function of the record rate, which merging does not change.
 
-## What limits the rate now
+## What limited the rate next
+
+[A later round](saturated-node.md) worked on these limits.
 
 A warm cluster needs about 5.2 µs per append, and acknowledged 1.01 to 1.06 million appends/s for 5 s while it caught up.
 Two things keep the passing rate lower.

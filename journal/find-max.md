@@ -1,0 +1,23 @@
+# Whether the search for the highest rate includes the servers' start
+
+## Problem
+
+`ingest.toml` says that `--find-max` raises the rate until a limit is missed. Our search started new servers for each trial, and
+gave them the full rate at once. A new node [compiles code and grows its heap](jit-warm-up.md) for longer than the file's 15 s of
+warm-up, so the result measured the start. Valkey has no such phase, and the Kafka target starts with a pre-touched heap.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| One set of servers for the whole search | Not built. A probe leaves 10 GB on the disk, and an aborted one leaves a backlog and open Kafka transactions to the next |
+| A synthetic load inside a node, before it serves | Not built. It would add about 10 s of CPU to every start, including a restart under load |
+| New servers for each trial, which first carry a probe at half the rate | Chosen (`201f31c`), for all targets. Trials stay independent |
+
+The ramp is a change of method, not a gain of the product: in effect it lengthens the warm-up. `--ramp false` keeps the old
+search, and a figure should say which one it is from.
+
+The ramp also has costs for the trial. Its 100,000 streams stay in the nodes' caches for 30 s, and its rows stay in the stores.
+Bulk reads, probably the new resolvers' first listings, take up to 0.7 cores as the trial starts.
+
+By itself the ramp did not raise the rate to 900,000 appends/s. It exposed [the limits of a warm node](saturated-node.md).
