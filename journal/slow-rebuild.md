@@ -35,6 +35,9 @@ found its log released, and started another snapshot. By calculation the default
 `RebuildTest` fails without any one of those three parts. A change of leader during the copy, or a start without a leader,
 can still cost a further snapshot. This was tested in simulation only.
 
+That commit had a defect, which the audit found: a follower that had caught up held the last entry of a quiet group, and with
+it eight times the retained log. A member now holds only the entries that it lacks.
+
 **The node led shards while it still copied others.** Its shard loop was then at 56% of a core, and the pages shared its
 connections. It now requests leadership only after its voters are rebuilt. The rebuild's worst window was 560 ms before and
 255 ms after, in [two runs](partition-healing.md#separate-machines) that also differed otherwise and copied 1.46 and 0.92 GB.

@@ -193,8 +193,8 @@ final class Checkpointer {
               wal.getSnapshotMarker(groupId).index(),
               wal.getLastPinningIndex(groupId, retainedBytes));
       Replica replica = replicas.get(groupId);
-      if (replica != null && honorPins && replica.getPinnedIndex() <= index) {
-        index = replica.getPinnedIndex() - 1;
+      if (replica != null && honorPins && replica.getPinnedIndex() < index) {
+        index = replica.getPinnedIndex();
         pinned = true;
       }
       if (index < wal.getFirstIndex(groupId)) {

@@ -105,9 +105,11 @@ class RecoveryTest {
         .isBetween(availableBytes * 2 / 5, availableBytes * 2 / 3);
   }
 
-  @Test
-  void checkpointsBoundTheLog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkpointsBoundTheLog(boolean hasQuietGroup) {
     TestCluster cluster = new TestCluster(2, 3, 3).start();
+    cluster.getChecker(0).quiet = hasQuietGroup;
     cluster.runMillis(20_000);
     for (TestNode node : cluster.nodes) {
       assertThat(node.wal.getAppendedPosition())
