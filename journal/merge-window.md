@@ -60,7 +60,7 @@ rates could have opened it. `b3dd873` replaced it with a function of the record 
 
 ## What limited the rate next
 
-[A later round](saturated-node.md) worked on these limits.
+[saturated-node.md](saturated-node.md) continues with these limits.
 
 A warm cluster needs about 5.2 µs per append, and acknowledged 1.01 to 1.06 million appends/s for 5 s while it caught up.
 Two things keep the passing rate lower.

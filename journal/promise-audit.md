@@ -68,7 +68,7 @@ split or move. A model that wrote none of the product extended them, starting fr
 ### Findings
 
 1. **Wrong order.** The TypeScript writer ignored the prepared attempts that `open` lists. After a child's lost commit,
-   its parent's reaction got offset 0. The auditor fixed it in `2b120a9`, with a test that failed before.
+   its parent's reaction got offset 0. `2b120a9` fixed it, with a test that failed before.
 2. **A false promise.** http-api.md said that a batch's operations on one stream run in order. Under overload, a later
    attempt overtakes a refused `open`. The page now says so; the behavior is unchanged.
 3. **Useless splits.** One stream above `--split-bytes` made its shard split repeatedly: from 32 to 46 shards after all

@@ -30,7 +30,8 @@ Two other clusters ran on the same machine. The ordinary streams took 5,000 appe
 A new, empty node takes 3 to 5 s. Each further stream cost 5 B of live heap and 55 B of allocated native memory, or 90 B
 of resident memory. Most of that was the block cache, which `c7e0a4f` cut from 128 MiB to 32. A later run with 3 million
 streams and five CPUs per node (`bf4af1a`) had 82 and 106 MiB allocated, 396 and 428 MiB resident without the heap, and
-72 and 82 MiB of live heap. Its rebuild took 15.8 s, with windows of 29 to 46 ms. Its power loss gave 352 ms, directly
+72 and 82 MiB of live heap: 54 to 66 bytes per stream. Just after the preload, about 7 GiB were resident, nearly all free heap.
+Its rebuild took 15.8 s, with windows of 29 to 46 ms. Its power loss gave 352 ms, directly
 after the heap inspection had paused two nodes.
 
 The last row is not live data. ZGC grew the heap during the preload, and had not returned it yet.

@@ -112,7 +112,7 @@ At 115,000 on 48 three-core servers, which would have been 82% of the rate of 6,
 same in all four. The cause of the last was not found, and no rate between 90,000 and 115,000 was tried. With a warm-up of 20 s after an idle
 period, shards were still moving: 12 in that run. Fewer packets per append in a large cluster is the next thing to try.
 
-Two attempts were lost to my scripts, which left no budget to repeat 12 machines. The preload of 120 generators takes 30 s, and a
+Two attempts failed through errors in the run scripts, and 12 machines were not repeated. The preload of 120 generators takes 30 s, and a
 generator exits if no node answers yet. The read-back takes about 10 s per million records on a two-core server.
 
 ## Growth under more load
