@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -125,8 +126,13 @@ class LogRetentionTest {
     }
   }
 
+  /** Uses the positions in the file names, because a reused file can be longer than its segment. */
   private long measureLogBytes() {
-    return listLogSegments().stream().mapToLong(File::length).sum();
+    LongSummaryStatistics positions =
+        listLogSegments().stream()
+            .mapToLong(file -> Long.parseLong(file.getName().replace(".wal", "")))
+            .summaryStatistics();
+    return positions.getMax() - positions.getMin();
   }
 
   private List<File> listLogSegments() {
