@@ -62,7 +62,6 @@ class LogRetentionTest {
         new FutureTask<>(
             () -> new SimilarRecords(cluster.getApi(), "similar").runUntil(isStopped::get));
     new Thread(similarRecords, "audit-similar-records").start();
-    StreamLoad.awaitProgress(loads, 10);
   }
 
   @AfterEach
@@ -76,6 +75,7 @@ class LogRetentionTest {
   @Test
   void checkpointsOfBusyShardsSurvivePowerLossOnAllNodes() throws Exception {
     startLoad(0);
+    StreamLoad.awaitProgress(loads, 10);
     for (int round = 0; round < 6; round++) {
       cluster.killAllNodes();
       cluster.startDeadNodes();
@@ -84,9 +84,20 @@ class LogRetentionTest {
     checkTranscripts();
   }
 
+  /** A busy shard may hold three times the retained log, which is four checkpoints. */
+  @Test
+  void quietShardsDoNotHoldTheLog() throws Exception {
+    startLoad(0);
+    for (int round = 0; round < 30; round++) {
+      StreamLoad.awaitProgress(loads, 1);
+      assertThat(measureLogBytes()).isLessThan(EXTENDED_LOG_BYTES);
+    }
+  }
+
   @Test
   void outageExtendsTheLogUpToItsLimitAndOnlyForAWhile() throws Exception {
     startLoad(OUTAGE_LOG_BYTES);
+    StreamLoad.awaitProgress(loads, 10);
     long snapshotCount = cluster.countLogLines(SNAPSHOT_MESSAGE);
     NodeProcess failingNode = cluster.getNodes().get(2);
     failingNode.kill();
