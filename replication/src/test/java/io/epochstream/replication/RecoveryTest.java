@@ -110,11 +110,15 @@ class RecoveryTest {
   void checkpointsBoundTheLog(boolean hasQuietGroup) {
     TestCluster cluster = new TestCluster(2, 3, 3).start();
     cluster.getChecker(0).quiet = hasQuietGroup;
-    cluster.runMillis(20_000);
+    for (int second = 0; second < 20; second++) {
+      cluster.runMillis(1000);
+      for (TestNode node : cluster.nodes) {
+        assertThat(node.wal.getSizeBytes()).isLessThan(2 * cluster.settings.retainedLogBytes());
+      }
+    }
     for (TestNode node : cluster.nodes) {
       assertThat(node.wal.getAppendedPosition())
           .isGreaterThan(10 * cluster.settings.retainedLogBytes());
-      assertThat(node.wal.getSizeBytes()).isLessThan(2 * cluster.settings.retainedLogBytes());
     }
   }
 
