@@ -245,3 +245,72 @@ As the shards split, every try took longer than that. A probe every 6 s measured
 
 Querying the shards in parallel was not built: each query's limit depends on the previous results. A page of records is still
 bounded only by its size, and one exceeded the 1 s when two such tests shared the two cores.
+
+## The fourth audit, at `74bc17a`
+
+A model that wrote none of the product started again from the documentation. It found no wrong answer, five defects that cost
+time or disk space, and misses of the 500 ms target.
+
+The checker had gaps. It accepted a zombie's `prepare`, a replay's `open`, any content in a withdrawn attempt, and provisional
+records after the end marker. `TranscriptCheckerTest` now shows each being rejected, two as `REPLAY_REFUSED` and `STAGED_CONTENT`.
+
+| Promise | New check | Seen failing |
+| --- | --- | --- |
+| Packed records read back unchanged, after any resend or trim | `SimilarRecords` | Invalid JSON, with a planted prefix limit of 128 |
+| Listings of attempts and streams are complete during faults | `IdleAttempts`, now in `MixedLoad` | Missing streams, when a page that ends on time drops its cursor |
+| A checkpoint that reuses a write loses nothing | `LogRetentionTest` | No recovery after a kill, with the marker planted at the applied index |
+| A restart needs no snapshot, and the log stays bounded | `LogRetentionTest` | Findings 3 and 5 |
+| An idle cluster fails over within 500 ms, without a stale read | `IdleFailoverTest` | Finding 4 |
+| Temporal records keep program order through evictions and cancellations | `RandomWorkflowTest`; 136 seeds passed | A timeout, without replay suppression. With `11bca4b` reverted, 60 seeds passed, so only `EarlyResumptionTest` covers those defects |
+
+### Findings
+
+| | Defect | Found by | Fixed in |
+| --- | --- | --- | --- |
+| 1 | An outage's log ignored free space, so one dead node could fill the other disks | Reading | `d6f6305` |
+| 2 | After a long outage, a snapshot transfer could not hold its log | Reading | `8664b3f`, independently |
+| 3 | A restarted node copied each quiet shard that it had led, because its peers had forgotten the term of the last released entry | `LogRetentionTest` | `7690c7a` |
+| 4 | Failover from idle took 540 ms. Six samples now took 264 to 404 ms | `IdleFailoverTest` | `39c4609` |
+| 5 | A quiet group's last entry held up to eight times the retained log, without any fault | `LogRetentionTest` | `524173e` |
+
+I first blamed my own test for finding 5, because reused files are longer than their segments. Measured by position, it failed at
+the same size, and always on the controller's leader. An earlier failure was the test's: its load outran an outage limit of 64 MiB,
+which is now 256.
+
+### Separate machines
+
+Four-core VMs served `MixedLoad` with 12 streams and tokens, over a tunnelled network, beside `saltgrove.toml` at scale 0.02 in
+run 1 and 0.01 afterwards. Every run had a pause, two-way and one-way partitions, a slow disk, a power loss on one machine, and last
+a power loss on all. In runs 2 and 3, two machines joined the first three, one was replaced, one was being drained at that last power
+loss, and nodes shed leadership. They used `--split-bytes=200000000 --repair-delay-seconds=20`.
+
+| Run | Commit | Variation | Records, all right | 5 s windows with a p99 over 500 ms, outside the loss of all machines | Longest delay in that loss |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `22d5ac1` | 16 busy loops at a higher priority on one machine | 528,713 | 5 of 59: 558, 787 and 605 ms after the pause; 5,771 and 1,250 ms with the busy loops | 23 s |
+| 2 | `22ec766` | TLS; from 6 to 17 shards | 396,640 | 1 of 50: 521 ms, 30 s after the restart | 13 s |
+| 3 | `74bc17a` | From 6 to 29 shards | 492,942 | 1 of 57: 577 ms, as a one-way partition began | 37 s |
+
+- The starved leader was replaced only after 6.4 s, and logged no handover.
+- In run 3, one node took 30 s to listen, and its shards waited for it. The others took 4 to 14 s. Its log had reached about 1.4 GB,
+  presumably during the replacement. I suspect the time to read that log, but did not measure it.
+- The timed readers are Java clients, which follow the leader. The benchmark's HTTP readers saw 4 to 8 s during the partitions of
+  run 1; it was not told of the faults, and so also timed readers on failed machines. It found no violation in any run, but missed
+  its limits and was invalid.
+
+At `74bc17a`, every test of the package passed on six-core VMs, including the opt-in ones, five replicas, a zombie's pause of 30 s,
+and `TopologyFaultsTest` with seed 22. Seed 21 had passed with compression at `09f7432`.
+
+### Tests that were changed
+
+| Change | Verdict |
+| --- | --- |
+| `1c6ed08`: `OverloadTest` hides busy time | Accepted: same seeds and limit, and the handover is intended. With busy time, six seeds had exactly one election each, and none in two minutes with all nodes starved |
+| `3d0f37b`: five tests set `--outage-log-bytes=0` | Accepted: that is their former retention. No test ran the extension then; `40b8ac8` and `LogRetentionTest` do |
+| `a89eabc`: half of the seeds pack records | Accepted as added coverage. In those seeds, the search for fenced payloads is sure to see only an append's first record |
+| The 15 s drain, Linux's retransmission limit, `b65f0ed` | Accepted: stricter |
+| New thresholds and formats in unit tests | Accepted: they follow changed behavior, with exact values |
+
+### Not covered
+
+Full-scale load, key rotation, the TypeScript client, overload and the soak. Temporal was tested without node faults. The fixes
+of findings 1 and 2 have simulated tests only.
