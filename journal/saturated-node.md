@@ -65,3 +65,25 @@ samples, and that state's copies and prefetching about 2% more. Flat stream stat
 
 The cold start has gained little or nothing: C2 takes up to 1.4 cores in the first 10 s, and the heap grows on the loops. After a ramp, the worst
 period is the first collections, which copy the 100,000 new streams and take about a core.
+
+All of these runs may include a regression of `8664b3f`, which `524173e` fixed: the controller's leader grew its log in new files
+instead of reusing them.
+
+## The search on a quiet VM gave no ratio
+
+`--find-max` with the ramp ran at `4d106b1`, also with that regression, and reached its time limit of 800 s.
+
+| Target | Trial | Offered appends/s | Worst window p99, ms |
+| --- | --- | --- | --- |
+| Epochstream | Probe | 810,000 | 336 |
+| | Probe | 972,000 | 11,990 |
+| | Confirmation | 810,000 | 11,600 |
+| | Confirmation | 771,000 | 1,737; 243 to 749 in the first 55 s |
+| | Confirmation | 700,000 | Overloaded in its ramp |
+| | Confirmation | 576,000 | 8,716 |
+| | Confirmation | 390,000 | 373 |
+| Fenced Valkey | Probe | 205,000 | 7,930 |
+
+The VM apparently slowed down during the search, since Valkey had earlier sustained 240,000. The cause is not established; the
+disk's [fall after a burst](merge-window.md) is a candidate, and each ramp adds to the bytes written. No search has therefore
+confirmed a gain from this round, and the target of four times Valkey is still missed.
