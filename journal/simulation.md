@@ -177,3 +177,9 @@ Seeds 1 to 100,000 at `6ce5a5f` took 1,046 s on 16 threads of a shared machine, 
 All three are fixed, and the four seeds pass. `LeaderTest`, `ShardStorageTest` and `RecoveryTest` script them, and fail
 with the fixes reverted. Seeds 1 to 100,000 then all passed at `b170ff2`,
 in 788 s on 20 threads. They are the seeds that found the defects, so a new range may find more.
+
+## The third sweep
+
+Seeds 100,001 to 204,000 all passed. They ran in blocks of 2,000 on successive commits from `aafb3c0` to `07f67ff`, so they are
+no sweep of one build. With 24 workflows forced on budgets of 4 to 8 KiB and slow disks, 1,500 seeds met the 15 s deadline
+at `8664b3f`. The slowest took 15.2 s including its read-back, so the margin is small.
