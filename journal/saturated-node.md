@@ -86,4 +86,4 @@ instead of reusing them.
 
 The VM apparently slowed down during the search, since Valkey had earlier sustained 240,000. The cause is not established; the
 disk's [fall after a burst](merge-window.md) is a candidate, and each ramp adds to the bytes written. No search has therefore
-confirmed a gain from this round, and the target of four times Valkey is still missed.
+confirmed a gain from these changes, and the target of four times Valkey is still missed.
