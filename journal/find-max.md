@@ -21,3 +21,15 @@ The ramp also has costs for the trial. Its 100,000 streams stay in the nodes' ca
 Bulk reads, probably the new resolvers' first listings, take up to 0.7 cores as the trial starts.
 
 By itself the ramp did not raise the rate to 900,000 appends/s. It exposed [the limits of a warm node](saturated-node.md).
+
+## Searches
+
+| Commit | Ramp | epochstream | Valkey | Note |
+| --- | --- | --- | --- | --- |
+| `1e1737b` | No | 666,667; 730,297 failed | 240,000; 252,000 failed its confirmation | 2.78 times |
+| `4d106b1` | Yes | A probe held 810,000, but confirmations failed down to 390,000 | 205,000 failed | Stopped after 800 s. The VM seems to have degraded, and this commit retained too much log |
+| `07f67ff` | Yes | A probe at 780,000 had 197 ms, but was invalid | | Stopped: the generator had 14 CPUs, beside a test suite |
+| `07f67ff` | Yes | [780,000](../docs/performance.md#ingest) | 240,000 | The whole VM |
+
+The first and last rows differ in method and VM, so they do not show a gain of the product. Without the ramp, one of two runs near
+`2d16388` held 700,000 on a shared machine.

@@ -97,3 +97,13 @@ loop, and no other method takes over 1.5%. At scale 0.16, a node received 13,000
 
 - Synthetic traffic to compile the leader's code on a follower. Catch-up leaves no CPU for it until the handover is due.
 - Moving readers back to a restarted node. At scale 0.2 the survivors' I/O loops stay 89% busy, against 58% on that node.
+
+## Cost without faults
+
+**Fault-free Saltgrove at scale 0.25 got worse.** One run of `417fb7b` used 4.89 of six cores, had a commit p99 of 20.7 ms, and missed
+only the provisional limit, with 102 ms. [Two runs of `07f67ff`](../docs/performance.md#saltgrove) on another VM used 5.2 cores, and missed
+the acknowledgement and provisional limits about twofold. The versions were not alternated. The saturation level probably rises
+in steady state at this load, but it was not logged.
+
+Scale 0.5 at `4d106b1` collapsed before its first measured window, and was stopped during the read-back. That commit retained too
+much log (fixed in `524173e`), and the VM's CPUs waited 915 s in total for the host. `07f67ff` carried the same load on another VM.

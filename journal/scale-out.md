@@ -124,10 +124,17 @@ generator exits if no node answers yet. The read-back takes about 10 s per milli
 | Scale 0.05, `b3dd873`, invalid | Copies at 32 MiB/s instead of 128 | 545 ms | 322 ms | 1,008 ms |
 | Scale 0.03, `cc679e6` | | 406 ms | 156 ms | 317 ms |
 | Scale 0.03, `22d5ac1`, invalid | All 12 nodes and the generator on ten shared CPUs. The generator itself lagged by up to 450 ms during the growth | 1,933 ms | 220 ms | 165 ms |
+| Scale 0.03, `07f67ff` | Nine nodes join at once | 1,974 ms | 311 ms | 2,130 ms |
+| The same | New VMs, with CPU steal recorded | 408 ms | 123 ms | 477 ms |
+
+The first run at `07f67ff` already had 400 ms before the growth. Its p99 fell to 25 and 27 ms while one node was stopped, and
+rose to 2,130 ms when that node led again. That handover took 130 ms, where those between two other nodes took about 1 ms. So that VM was
+probably slow, but its steal was not recorded, and it logged no shedding. In the second run one VM lost 0.9 of its four
+cores to steal.
 
 The guess that snapshot pages delayed the log on the shared connection was not confirmed: neither variant helped, so neither was
 committed. In those windows the first three machines were 75% busy, and a new node's JIT compiler took 0.6 to 0.8 cores. `edb8f5d`, which moves readers
-gradually before a node stops, came between the last two rows.
+gradually before a node stops, came before `cc679e6`.
 
 ## Small machines
 
