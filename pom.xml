@@ -24,6 +24,8 @@
     <module>replication</module>
     <module>controller</module>
     <module>client</module>
+    <module>shard</module>
+    <module>gateway</module>
     <module>server</module>
     <module>testkit</module>
     <module>bench</module>
@@ -100,6 +102,16 @@
       <dependency>
         <groupId>io.epochstream</groupId>
         <artifactId>epochstream-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

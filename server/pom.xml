@@ -8,24 +8,16 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>epochstream-server</artifactId>
-  <description>Node runtime, shards and HTTP gateway</description>
+  <description>Assembles a node: options, security and metrics</description>
 
   <dependencies>
     <dependency>
       <groupId>io.epochstream</groupId>
-      <artifactId>epochstream-core</artifactId>
+      <artifactId>epochstream-gateway</artifactId>
     </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>
       <artifactId>epochstream-controller</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.epochstream</groupId>
-      <artifactId>epochstream-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

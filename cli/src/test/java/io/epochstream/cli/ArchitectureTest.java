@@ -19,6 +19,8 @@ class ArchitectureTest {
           "storage",
           "replication",
           "controller",
+          "shard",
+          "gateway",
           "server",
           "testkit",
           "bench",
@@ -50,8 +52,7 @@ class ArchitectureTest {
   void replicatedCodeReadsNoSystemClockAndStartsNoThread() {
     noClasses()
         .that()
-        .resideInAnyPackage(
-            toPackages(List.of("core", "replication", "controller", "server.shard")))
+        .resideInAnyPackage(toPackages(List.of("core", "replication", "controller", "shard")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

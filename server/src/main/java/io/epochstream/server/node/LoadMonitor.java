@@ -6,7 +6,7 @@ import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.Cancellable;
-import io.epochstream.server.shard.ShardReplica;
+import io.epochstream.shard.ShardReplica;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochstream.gateway.http.HttpExchange;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
@@ -10,11 +11,10 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.server.http.HttpExchange;
 import io.epochstream.server.security.NodeSecurity;
-import io.epochstream.server.shard.ShardContext;
-import io.epochstream.server.shard.ShardCounters;
-import io.epochstream.server.shard.ShardService;
+import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.ShardCounters;
+import io.epochstream.shard.ShardService;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;

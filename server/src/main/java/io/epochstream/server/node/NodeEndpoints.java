@@ -1,13 +1,13 @@
 package io.epochstream.server.node;
 
+import io.epochstream.gateway.http.Access;
+import io.epochstream.gateway.http.HttpExchange;
+import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.server.http.Access;
-import io.epochstream.server.http.HttpExchange;
-import io.epochstream.server.http.HttpGateway;
-import io.epochstream.server.shard.ShardCounters;
 import io.epochstream.server.usage.JvmMemory;
 import io.epochstream.server.usage.ProcessUsage;
+import io.epochstream.shard.ShardCounters;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.file.Path;
 import java.util.List;

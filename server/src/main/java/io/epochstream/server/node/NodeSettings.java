@@ -2,7 +2,7 @@ package io.epochstream.server.node;
 
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.server.shard.ReplicaSettings;
+import io.epochstream.shard.ReplicaSettings;
 
 /** The settings of a {@link Node}. */
 public record NodeSettings(

@@ -12,7 +12,7 @@ import io.epochstream.controller.metadata.Version;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
-import io.epochstream.server.shard.ShardReplica;
+import io.epochstream.shard.ShardReplica;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

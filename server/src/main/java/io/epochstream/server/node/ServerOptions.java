@@ -5,7 +5,7 @@ import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.security.SecurityOptions;
-import io.epochstream.server.shard.ReplicaSettings;
+import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.nio.file.Path;

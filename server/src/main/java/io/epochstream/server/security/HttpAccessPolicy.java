@@ -1,11 +1,11 @@
 package io.epochstream.server.security;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.gateway.http.Access;
+import io.epochstream.gateway.http.HttpExchange;
+import io.epochstream.gateway.http.IncomingRequest;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
-import io.epochstream.server.http.Access;
-import io.epochstream.server.http.HttpExchange;
-import io.epochstream.server.http.IncomingRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.function.Function;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.nimbusds.jose.jwk.JWKSet;
+import io.epochstream.gateway.http.Access;
+import io.epochstream.gateway.session.Permissions;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.TransportSecurity;
-import io.epochstream.server.http.Access;
-import io.epochstream.server.session.Permissions;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

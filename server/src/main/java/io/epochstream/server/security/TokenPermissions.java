@@ -1,11 +1,11 @@
 package io.epochstream.server.security;
 
 import io.epochstream.client.token.Grant;
+import io.epochstream.gateway.http.Access;
+import io.epochstream.gateway.session.Permissions;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.server.http.Access;
-import io.epochstream.server.session.Permissions;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

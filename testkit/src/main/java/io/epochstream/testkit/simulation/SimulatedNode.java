@@ -2,6 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.JoinClient;
+import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Query;
@@ -13,8 +14,7 @@ import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
-import io.epochstream.server.session.SessionGroup;
-import io.epochstream.server.shard.ShardService;
+import io.epochstream.shard.ShardService;
 import io.epochstream.testkit.simulation.runtime.ProcessKilledException;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;

@@ -3,10 +3,10 @@ package io.epochstream.testkit.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.gateway.session.Permissions;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.server.session.Permissions;
 import org.junit.jupiter.api.Test;
 
 /** Handshakes whose token a node rejects. */

@@ -3,6 +3,8 @@ package io.epochstream.testkit.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.gateway.session.Permissions;
+import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
@@ -13,8 +15,6 @@ import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
-import io.epochstream.server.session.Permissions;
-import io.epochstream.server.session.SessionGroup;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -17,7 +17,7 @@ import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.server.shard.ReplicaSettings;
+import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;

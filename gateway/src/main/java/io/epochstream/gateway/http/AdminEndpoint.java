@@ -1,0 +1,168 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.io.BaseEncoding;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamHash;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the listings, and the stream operations that the Durable Streams protocol lacks. */
+final class AdminEndpoint {
+  private static final String CURSOR_VERSION = "1";
+  private static final int DEFAULT_PAGE_SIZE = 1000;
+
+  /**
+   * A page starts no query after this long. Its duration would otherwise grow with the number of
+   * shards, until it exceeded the client's timeout on every try.
+   */
+  private static final long PAGE_TIME_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final BaseEncoding CURSOR_ENCODING = BaseEncoding.base64Url().omitPadding();
+
+  private AdminEndpoint() {}
+
+  static void listAttempts(HttpExchange exchange) {
+    String state = exchange.getRequest().getChoiceParameter("state", "open", "prepared");
+    long minIdleMs = getMinIdleMs(exchange);
+    new Listing(
+            exchange,
+            "attempts",
+            (cursor, limit) ->
+                new Query.ListAttempts(
+                    cursor, !state.equals("prepared"), !state.equals("open"), minIdleMs, limit))
+        .start();
+  }
+
+  static void listStreams(HttpExchange exchange) {
+    String prefix = Strings.nullToEmpty(exchange.getRequest().getParameter("prefix"));
+    boolean includeClosed = exchange.getRequest().getChoiceParameter("state", "open").isEmpty();
+    long minIdleMs = getMinIdleMs(exchange);
+    new Listing(
+            exchange,
+            "streams",
+            (cursor, limit) ->
+                new Query.ListStreams(cursor, prefix, includeClosed, minIdleMs, limit))
+        .start();
+  }
+
+  static void describeStream(HttpExchange exchange) {
+    String name = exchange.getRequest().getParameter("stream");
+    sendDescription(
+        exchange,
+        new Query.Describe(TextValues.checkStreamName(name, exchange.getSettings().limits())));
+  }
+
+  static void trimStream(HttpExchange exchange) {
+    JsonFields fields =
+        JsonBody.parseObject(
+            exchange.getRequest().getBody(), List.of("stream", "offset", "incarnation"));
+    sendDescription(
+        exchange,
+        new Command.Trim(
+            fields.getString("stream"),
+            fields.getInteger("incarnation", 0),
+            fields.getInteger("offset")));
+  }
+
+  private static void sendDescription(HttpExchange exchange, Request request) {
+    exchange.forwardRequest(
+        request,
+        Response.Described.class,
+        described -> exchange.sendJson(200, JsonReplies.describeStream(described.stream())));
+  }
+
+  private static long getMinIdleMs(HttpExchange exchange) {
+    return exchange.getRequest().getIntegerParameter("minIdleMs", 0, 0, Epoch.MAX_COMPONENT);
+  }
+
+  private static String formatCursor(ScanCursor cursor) {
+    return CURSOR_VERSION
+        + "."
+        + cursor.hash()
+        + "."
+        + CURSOR_ENCODING.encode(cursor.position().getBytes(UTF_8));
+  }
+
+  private static ScanCursor parseCursor(String text) {
+    List<String> parts = Splitter.on('.').splitToList(text);
+    if (parts.size() != 3
+        || !parts.get(0).equals(CURSOR_VERSION)
+        || !CURSOR_ENCODING.canDecode(parts.get(2))) {
+      throw RefusalException.invalidRequest(
+          "cursor is \"%s\", expected the nextCursor of a page", text);
+    }
+    return new ScanCursor(
+        TextValues.parseInteger("the cursor's hash", parts.get(1), 0, StreamHash.END - 1),
+        new String(CURSOR_ENCODING.decode(parts.get(2)), UTF_8));
+  }
+
+  /** Fills one page from consecutive shards, so that a short listing takes one request. */
+  private static final class Listing {
+    private final HttpExchange exchange;
+    private final BiFunction<ScanCursor, Integer, Query> queryFactory;
+    private final ObjectNode reply = JsonReplies.createObject();
+    private final ArrayNode items;
+    private final int limit;
+    private final long startNanos;
+
+    Listing(
+        HttpExchange exchange,
+        String fieldName,
+        BiFunction<ScanCursor, Integer, Query> queryFactory) {
+      this.exchange = exchange;
+      this.queryFactory = queryFactory;
+      this.startNanos = exchange.getLoop().nanoTime();
+      this.items = reply.putArray(fieldName);
+      this.limit =
+          (int)
+              exchange
+                  .getRequest()
+                  .getIntegerParameter("limit", DEFAULT_PAGE_SIZE, 1, DEFAULT_PAGE_SIZE);
+    }
+
+    void start() {
+      String cursor = exchange.getRequest().getParameter("cursor");
+      sendQuery(cursor == null ? ScanCursor.START : parseCursor(cursor));
+    }
+
+    private void continueFrom(@Nullable ScanCursor cursor) {
+      if (cursor == null
+          || items.size() >= limit
+          || exchange.getLoop().nanoTime() - startNanos > PAGE_TIME_LIMIT_NANOS) {
+        exchange.sendJson(
+            200, reply.put("nextCursor", cursor == null ? null : formatCursor(cursor)));
+      } else {
+        sendQuery(cursor);
+      }
+    }
+
+    private void sendQuery(ScanCursor cursor) {
+      exchange.forwardRequest(queryFactory.apply(cursor, limit - items.size()), this::addPage);
+    }
+
+    private void addPage(Response response) {
+      if (response instanceof Response.AttemptPage page) {
+        items.addAll(JsonReplies.describeAttempts(page.attempts()));
+        continueFrom(page.next());
+      } else if (response instanceof Response.StreamPage page) {
+        page.streams().forEach(stream -> items.add(JsonReplies.describeStream(stream)));
+        continueFrom(page.next());
+      } else {
+        exchange.sendRefusal((Response.Refused) response);
+      }
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.RecordBatch;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+
+/** Converts the JSON form of an attempt operation to its command. */
+final class AttemptCommandParser {
+  static final List<String> OPERATION_NAMES =
+      List.of("open", "append", "prepare", "commit", "abort");
+
+  /**
+   * An operation ignores the fields of the others, so that a client can reuse one base object. The
+   * exceptions are in {@link #checkIgnoredFields}.
+   */
+  static final List<String> FIELD_NAMES =
+      List.of(
+          "op",
+          "stream",
+          "epoch",
+          "writer",
+          "sequence",
+          "records",
+          "producer",
+          "startedAtMs",
+          "concurrentTasks",
+          "timeoutMs",
+          "contentType",
+          "reference",
+          "recordCount",
+          "close",
+          "operations");
+
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private AttemptCommandParser() {}
+
+  /** Returns the command. An append's records are JSON text until {@link #decodeRecords}. */
+  static Command.AttemptCommand parseCommand(String operation, JsonFields fields) {
+    checkIgnoredFields(operation, fields);
+    AttemptId attempt =
+        new AttemptId(
+            fields.getString("stream"),
+            fields.getString("producer", AttemptId.DEFAULT_PRODUCER),
+            parseEpoch(fields),
+            fields.getString("writer"));
+    return switch (operation) {
+      case "open" ->
+          new Command.Open(
+              attempt,
+              fields.getInteger("startedAtMs"),
+              fields.hasField("concurrentTasks")
+                  ? fields.getIntegers("concurrentTasks")
+                  : List.of(),
+              fields.getInteger("timeoutMs", 0),
+              fields.getString("contentType", ContentKind.DEFAULT_CONTENT_TYPE),
+              fields.getString("reference", ""));
+      case "append" ->
+          new Command.Append(attempt, fields.getInteger("sequence"), fields.getRecords());
+      case "prepare" ->
+          new Command.Prepare(attempt, fields.getInteger("recordCount"), fields.getFlag("close"));
+      case "commit" -> new Command.Commit(attempt);
+      case "abort" -> new Command.Abort(attempt, fields.getInteger("startedAtMs", 0));
+      default ->
+          throw RefusalException.invalidRequest(
+              "op is \"%s\", expected one of %s", operation, OPERATION_NAMES);
+    };
+  }
+
+  /** Refuses a field that a success would appear to acknowledge, although it had no effect. */
+  private static void checkIgnoredFields(String operation, JsonFields fields) {
+    if (!operation.equals("append") && fields.hasRecords()) {
+      throw RefusalException.invalidRequest(
+          "records is valid only in append, but op is \"%s\"", operation);
+    }
+    if (!operation.equals("prepare") && fields.getFlag("close")) {
+      throw RefusalException.invalidRequest(
+          "close is valid only in prepare, but op is \"%s\"", operation);
+    }
+  }
+
+  private static Epoch parseEpoch(JsonFields fields) {
+    List<Long> components = fields.getIntegers("epoch");
+    if (components.size() != 3) {
+      throw RefusalException.invalidRequest(
+          "epoch must be [run, task, attempt], but is %s", components);
+    }
+    return new Epoch(components.get(0), components.get(1), components.get(2));
+  }
+
+  /** Replaces JSON strings by their UTF-8 in a text stream, and decodes base64 in a binary one. */
+  static Command.Append decodeRecords(Command.Append append, ContentKind kind) {
+    if (kind == ContentKind.JSON) {
+      return append;
+    }
+    RecordBatch.Builder records = new RecordBatch.Builder();
+    append
+        .records()
+        .forEachRecord(
+            (array, offset, length) -> {
+              String name = "records[" + records.getRecordCount() + "]";
+              try (JsonParser parser = FACTORY.createParser(array, offset, length)) {
+                if (parser.nextToken() != JsonToken.VALUE_STRING) {
+                  throw RefusalException.invalidRequest(
+                      "%s must be a string, because the stream's content is %s", name, kind);
+                }
+                byte[] record =
+                    kind == ContentKind.TEXT
+                        ? JsonFields.checkWellFormed(name, parser.getText()).getBytes(UTF_8)
+                        : Base64.getDecoder().decode(parser.getText());
+                records.addRecord(record, 0, record.length);
+              } catch (IOException | IllegalArgumentException e) {
+                throw RefusalException.invalidRequest(
+                    "%s is not valid %s: %s",
+                    name,
+                    kind == ContentKind.TEXT ? "text" : "base64",
+                    String.valueOf(e.getMessage()));
+              }
+            });
+    return new Command.Append(append.attempt(), append.sequence(), records.build());
+  }
+}

@@ -1,0 +1,184 @@
+package io.epochstream.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code POST /v1/attempts/*}. A single operation runs as a batch of one. */
+final class AttemptEndpoint {
+  private static final Response UNANSWERED =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "the operation has no response");
+
+  private final ContentKindCache kindCache;
+
+  AttemptEndpoint(ContentKindCache kindCache) {
+    this.kindCache = kindCache;
+  }
+
+  void executeOperation(HttpExchange exchange, String operation) {
+    JsonFields fields = parseBody(exchange);
+    Batch batch =
+        new Batch(
+            exchange,
+            results -> {
+              if (results.get(0) instanceof Response.Refused refusal) {
+                exchange.sendRefusal(refusal);
+              } else {
+                exchange.sendJson(200, JsonReplies.createAttemptReply(results.get(0)));
+              }
+            });
+    batch.addCommand(() -> AttemptCommandParser.parseCommand(operation, fields));
+    batch.start();
+  }
+
+  void executeBatch(HttpExchange exchange) {
+    Batch batch =
+        new Batch(
+            exchange,
+            results -> {
+              ObjectNode reply = JsonReplies.createObject();
+              ArrayNode array = reply.putArray("results");
+              for (Response result : results) {
+                ObjectNode node = JsonReplies.createAttemptReply(result);
+                array.add(result instanceof Response.Refused ? node : node.put("status", 200));
+              }
+              exchange.sendJson(200, reply);
+            });
+    for (JsonFields fields : parseBody(exchange).getOperations()) {
+      batch.addCommand(() -> AttemptCommandParser.parseCommand(fields.getString("op"), fields));
+    }
+    batch.start();
+  }
+
+  private static JsonFields parseBody(HttpExchange exchange) {
+    return JsonBody.parseObject(exchange.getRequest().getBody(), AttemptCommandParser.FIELD_NAMES);
+  }
+
+  /** A valid command, the index of its result, and its stream's content kind if that is known. */
+  private record Step(int index, Command.AttemptCommand command, @Nullable ContentKind kind) {}
+
+  /**
+   * Looks up all unknown content kinds first, so that the commands are then sent in their order.
+   */
+  private final class Batch {
+    private final HttpExchange exchange;
+    private final Consumer<List<Response>> onResults;
+    private final List<Step> steps = new ArrayList<>();
+    private final List<Response> results = new ArrayList<>();
+    private final Map<AttemptId, ContentKind> openedKinds = new HashMap<>();
+    private final Set<String> unknownStreams = new LinkedHashSet<>();
+    private final Map<String, Response> descriptions = new HashMap<>();
+    private int answeredStepCount;
+
+    Batch(HttpExchange exchange, Consumer<List<Response>> onResults) {
+      this.exchange = exchange;
+      this.onResults = onResults;
+    }
+
+    void addCommand(Supplier<Command.AttemptCommand> parser) {
+      try {
+        Command.AttemptCommand command = parser.get();
+        TextValues.checkStreamName(command.stream(), exchange.getSettings().limits());
+        exchange.checkAccess(Access.of(command));
+        steps.add(new Step(results.size(), command, findKind(command)));
+        results.add(UNANSWERED);
+      } catch (RefusalException e) {
+        results.add(e.getRefusal());
+      }
+    }
+
+    private @Nullable ContentKind findKind(Command.AttemptCommand command) {
+      ContentKind kind = null;
+      if (command instanceof Command.Open open) {
+        openedKinds.putIfAbsent(open.attempt(), ContentKind.of(open.contentType()));
+        kindCache.removeKind(open.attempt());
+      } else if (command instanceof Command.Append) {
+        kind = kindCache.findKind(command.attempt());
+        if (kind == null) {
+          unknownStreams.add(command.stream());
+        }
+      }
+      return kind;
+    }
+
+    void start() {
+      if (steps.isEmpty()) {
+        reportIfComplete();
+      } else if (unknownStreams.isEmpty()) {
+        steps.forEach(this::sendCommand);
+      }
+      for (String stream : unknownStreams) {
+        kindCache.describeStream(
+            stream,
+            response -> {
+              descriptions.put(stream, response);
+              if (descriptions.size() == unknownStreams.size()) {
+                exchange.runHandler(() -> steps.forEach(this::sendCommand));
+              }
+            });
+      }
+    }
+
+    private void sendCommand(Step step) {
+      try {
+        if (step.command() instanceof Command.Append append) {
+          ContentKind kind = step.kind() != null ? step.kind() : getDescribedKind(append.attempt());
+          exchange.forwardRequest(
+              AttemptCommandParser.decodeRecords(append, kind),
+              response -> setResult(step, kind, response));
+        } else {
+          exchange.forwardRequest(step.command(), response -> setResult(step, null, response));
+        }
+      } catch (RefusalException e) {
+        setResult(step, null, e.getRefusal());
+      }
+    }
+
+    private ContentKind getDescribedKind(AttemptId attempt) {
+      Response response = requireNonNull(descriptions.get(attempt.stream()));
+      // If the attempt is not open yet, its append succeeds only after this batch's open has.
+      ContentKind openedKind = openedKinds.get(attempt);
+      if (response instanceof Response.Refused refusal) {
+        if (openedKind == null || refusal.code() != ErrorCode.STREAM_NOT_FOUND) {
+          throw new RefusalException(refusal);
+        }
+        return openedKind;
+      }
+      StreamInfo stream = ((Response.Described) response).stream();
+      return openedKind != null && stream.undecidedAttemptCount() == 0
+          ? openedKind
+          : ContentKind.of(stream.contentType());
+    }
+
+    private void setResult(Step step, @Nullable ContentKind kind, Response response) {
+      if (kind != null && !(response instanceof Response.Refused)) {
+        kindCache.putKind(step.command().attempt(), kind);
+      }
+      results.set(step.index(), response);
+      answeredStepCount++;
+      reportIfComplete();
+    }
+
+    private void reportIfComplete() {
+      if (answeredStepCount == steps.size()) {
+        onResults.accept(results);
+      }
+    }
+  }
+}

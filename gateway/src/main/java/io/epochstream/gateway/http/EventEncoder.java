@@ -1,0 +1,151 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.runtime.EventLoop;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the {@code event} and {@code data} lines of {@code /v1/events}, once for all readers on a
+ * loop.
+ */
+final class EventEncoder {
+  private static final int MAX_RETAINED_BYTES = 256 << 10;
+  private static final int MIN_LARGE_ENCODING_BYTES = 4 << 10;
+  private static final int MANY_READERS = 16;
+
+  private static final byte[] PROVISIONAL_EVENT = encodeEventStart("provisional");
+  private static final byte[] RECORDS_EVENT = encodeEventStart("records");
+  private static final byte[] COMMIT_EVENT = encodeEventStart("commit");
+  private static final byte[] PRODUCER = encodeFieldStart("producer");
+  private static final byte[] EPOCH = encodeFieldStart("epoch");
+  private static final byte[] SEQUENCE = encodeFieldStart("sequence");
+  private static final byte[] OFFSET = encodeFieldStart("offset");
+  private static final byte[] RECORDS = encodeFieldStart("records");
+  private static final byte[] RECORD_COUNT = encodeFieldStart("recordCount");
+  private static final byte[] DEFAULT_PRODUCER = JsonReplies.serialize(AttemptId.DEFAULT_PRODUCER);
+
+  private final EventLoop loop;
+  private JsonOutput output = new JsonOutput(0);
+
+  /**
+   * Those made since the loop last ran its tasks. Readers that share a page each get all of its
+   * events in turn, so {@link #lastEvent} does not cover them.
+   */
+  private final IdentityHashMap<TailEvent, byte[]> largeEncodings = new IdentityHashMap<>();
+
+  private @Nullable TailEvent lastEvent;
+  private byte[] lastEncoding = {};
+  private int lastEventReaderCount;
+
+  EventEncoder(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /**
+   * Returns an array that the caller must not modify.
+   *
+   * @param quotedName the event's stream name as a JSON string
+   */
+  @SuppressWarnings("ReferenceEquality") // Cursors share an event by identity.
+  byte[] getEncoding(TailEvent event, byte[] quotedName, ContentKind kind) {
+    if (event != lastEvent) {
+      byte[] known = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
+      lastEncoding = known != null ? known : encodeEvent(event, quotedName, kind);
+      lastEvent = event;
+      lastEventReaderCount = 0;
+    }
+    lastEventReaderCount++;
+    return lastEncoding;
+  }
+
+  /** Returns whether the last encoded event has already gone to many other readers. */
+  boolean hasManyReaders() {
+    return lastEventReaderCount > MANY_READERS;
+  }
+
+  private byte[] encodeEvent(TailEvent event, byte[] quotedName, ContentKind kind) {
+    writeFields(event, quotedName, kind);
+    byte[] encoding = output.writeAscii('}').writeAscii('\n').removeBytes();
+    if (encoding.length > MAX_RETAINED_BYTES) {
+      output = new JsonOutput(0);
+    }
+    if (encoding.length >= MIN_LARGE_ENCODING_BYTES) {
+      if (largeEncodings.isEmpty()) {
+        loop.execute(this::releaseLargeEncodings);
+      }
+      largeEncodings.put(event, encoding);
+    }
+    return encoding;
+  }
+
+  private void releaseLargeEncodings() {
+    largeEncodings.clear();
+    lastEvent = null;
+    lastEncoding = new byte[0];
+  }
+
+  private void writeFields(TailEvent event, byte[] quotedName, ContentKind kind) {
+    if (event instanceof TailEvent.Provisional staged) {
+      output.writeRaw(PROVISIONAL_EVENT).writeRaw(quotedName);
+      writeAttempt(staged.producer(), staged.epoch());
+      writeNumber(SEQUENCE, staged.sequence());
+      writeRecords(staged.records(), kind);
+    } else if (event instanceof TailEvent.Records records) {
+      output.writeRaw(RECORDS_EVENT).writeRaw(quotedName);
+      writeNumber(OFFSET, records.offset());
+      writeAttempt(records.producer(), records.epoch());
+      writeRecords(records.records(), kind);
+    } else if (event instanceof TailEvent.Commit commit) {
+      output.writeRaw(COMMIT_EVENT).writeRaw(quotedName);
+      writeAttempt(commit.producer(), commit.epoch());
+      writeNumber(OFFSET, commit.offset());
+      writeNumber(RECORD_COUNT, commit.recordCount());
+    } else if (event instanceof TailEvent.Withdraw withdraw) {
+      output.writeRaw(encodeEventStart("withdraw")).writeRaw(quotedName);
+      writeAttempt(withdraw.producer(), withdraw.epoch());
+    } else if (event instanceof TailEvent.End end) {
+      output.writeRaw(encodeEventStart("end")).writeRaw(quotedName);
+      writeNumber(OFFSET, end.offset());
+      output.writeRaw(encodeFieldStart("reason")).writeString(end.reason());
+    } else if (event instanceof TailEvent.CaughtUp caughtUp) {
+      output.writeRaw(encodeEventStart("caught-up")).writeRaw(quotedName);
+      writeNumber(OFFSET, caughtUp.offset());
+    } else {
+      output.writeRaw(encodeEventStart("reset")).writeRaw(quotedName);
+    }
+  }
+
+  private void writeAttempt(String producer, Epoch epoch) {
+    output.writeRaw(PRODUCER);
+    if (producer.equals(AttemptId.DEFAULT_PRODUCER)) {
+      output.writeRaw(DEFAULT_PRODUCER);
+    } else {
+      output.writeString(producer);
+    }
+    output.writeRaw(EPOCH).writeAscii('[').writeNumber(epoch.run()).writeAscii(',');
+    output.writeNumber(epoch.task()).writeAscii(',').writeNumber(epoch.attempt()).writeAscii(']');
+  }
+
+  private void writeNumber(byte[] fieldStart, long value) {
+    output.writeRaw(fieldStart).writeNumber(value);
+  }
+
+  private void writeRecords(RecordBatch records, ContentKind kind) {
+    RecordFormats.writeSingleLineArray(output.writeRaw(RECORDS), records, kind);
+  }
+
+  private static byte[] encodeEventStart(String name) {
+    return ("event: " + name + "\ndata: {\"stream\":").getBytes(UTF_8);
+  }
+
+  private static byte[] encodeFieldStart(String name) {
+    return (",\"" + name + "\":").getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,213 @@
+package io.epochstream.gateway.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import io.epochstream.client.tail.TailCursor;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailHub;
+import io.epochstream.client.tail.TailListener;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One response of {@code GET /v1/events}. Its headers wait until every stream's start position is
+ * checked and resolved, so that a bad one gets its HTTP status and the first id is complete.
+ */
+final class EventsResponse {
+  private static final int RECONNECT_DELAY_MS = 250;
+
+  private final HttpExchange exchange;
+  private final SseWriter writer;
+  private final EventEncoder encoder;
+  private final List<String> streams;
+  private final EventId eventId;
+  private final TailView view;
+  private final boolean reportsCaughtUp;
+  private final List<TailCursor> cursors = new ArrayList<>(1);
+  private @Nullable String lastEventId;
+  private int readyCount;
+  private int endedCount;
+
+  EventsResponse(HttpExchange exchange, SseContext sseContext, EventEncoder encoder) {
+    IncomingRequest request = exchange.getRequest();
+    this.exchange = exchange;
+    this.writer = new SseWriter(exchange, sseContext);
+    this.encoder = encoder;
+    this.streams = parseStreams(exchange);
+    this.eventId = new EventId(streams);
+    this.view =
+        request.getChoiceParameter("view", "committed", "provisional").equals("provisional")
+            ? TailView.PROVISIONAL
+            : TailView.COMMITTED;
+    this.reportsCaughtUp = request.getChoiceParameter("caughtUp", "true", "false").equals("true");
+  }
+
+  private static List<String> parseStreams(HttpExchange exchange) {
+    Limits limits = exchange.getSettings().limits();
+    List<String> streams =
+        exchange.getRequest().getParameters("stream").stream().distinct().sorted().toList();
+    if (streams.isEmpty()) {
+      throw RefusalException.invalidRequest("at least one stream parameter is required");
+    }
+    if (streams.size() > limits.maxStreamsPerEventsConnection()) {
+      throw RefusalException.limitExceeded(
+          "the request names %d streams, the limit is %d",
+          streams.size(), limits.maxStreamsPerEventsConnection());
+    }
+    streams.forEach(
+        stream ->
+            exchange.checkAccess(
+                new Access(Access.Action.READ, TextValues.checkStreamName(stream, limits))));
+    return streams;
+  }
+
+  void start(TailHub hub) {
+    IncomingRequest request = exchange.getRequest();
+    var initialEntry =
+        new EventId.Entry(TextValues.parseOffset(request.getParameter("offset")), false);
+    String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
+    lastEventId =
+        header != null ? header : Strings.emptyToNull(request.getParameter("lastEventId"));
+    List<EventId.Entry> entries =
+        lastEventId == null
+            ? Collections.nCopies(streams.size(), initialEntry)
+            : eventId.parseEntries(lastEventId);
+    for (int index = 0; index < streams.size(); index++) {
+      EventId.Entry entry = entries.get(index);
+      if (entry.ended()) {
+        eventId.setEntry(index, entry.position(), true);
+        continue;
+      }
+      StreamListener listener = new StreamListener(index, cursors.size());
+      TailCursor cursor =
+          lastEventId == null
+              ? hub.openCursor(streams.get(index), view, entry.position(), listener)
+              : hub.resumeCursor(streams.get(index), view, entry.position(), listener);
+      cursor.pause();
+      cursors.add(cursor);
+      exchange.cancelOnFinish(cursor);
+    }
+    if (cursors.isEmpty()) {
+      exchange.sendEmpty(204);
+    } else {
+      exchange.setAbortHandler(refusal -> sendFailure(null, refusal));
+      exchange.admitAsTail();
+    }
+  }
+
+  private void onStreamReady() {
+    if (++readyCount == cursors.size()) {
+      startBody(cursors);
+      writeId();
+    }
+  }
+
+  private void startBody(List<TailCursor> readyCursors) {
+    writer.start(readyCursors);
+    writer.writeText("retry: " + RECONNECT_DELAY_MS + "\n");
+  }
+
+  private void writeId() {
+    writer.writeBytes(eventId.getEncodedField());
+  }
+
+  private void sendFailure(@Nullable String stream, Response.Refused refusal) {
+    if (readyCount < cursors.size()) {
+      // An EventSource stops for good at any status but 200, so it gets a transient failure as an
+      // event.
+      if (!refusal.code().isRetryable()
+          || !"text/event-stream".equals(exchange.getRequest().getHeader("Accept"))) {
+        exchange.sendRefusal(refusal);
+        return;
+      }
+      startBody(List.of());
+    }
+    ObjectNode problem =
+        JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal).put("stream", stream);
+    writer.writeText("event: failure\ndata: ");
+    writer.writeBytes(JsonReplies.serialize(problem));
+    writer.writeText("\n");
+    if (readyCount == cursors.size()) {
+      writeId();
+    } else {
+      // Without an id, the first event of a response resets the reader's position.
+      writer.writeText(lastEventId == null ? "\n" : "id: " + lastEventId + "\n\n");
+    }
+    writer.finish();
+  }
+
+  private final class StreamListener implements TailListener {
+    private final int streamIndex;
+    private final int cursorIndex;
+    private final byte[] quotedName;
+    private final TextEventAligner textAligner = new TextEventAligner();
+    private ContentKind kind = ContentKind.JSON;
+
+    StreamListener(int streamIndex, int cursorIndex) {
+      this.streamIndex = streamIndex;
+      this.cursorIndex = cursorIndex;
+      this.quotedName = JsonReplies.serialize(streams.get(streamIndex));
+    }
+
+    @Override
+    public void onStart(@Nullable StreamInfo stream) {
+      TailPosition position = cursors.get(cursorIndex).getPosition();
+      if (stream == null) {
+        eventId.setEntry(streamIndex, position, false);
+        onStreamReady();
+        return;
+      }
+      onCreated(stream);
+      exchange.runHandler(
+          () ->
+              textAligner
+                  .getCommittedAligner()
+                  .seekToOffset(
+                      exchange, stream, position.offset(), EventsResponse.this::onStreamReady));
+    }
+
+    @Override
+    public void onCreated(StreamInfo stream) {
+      kind = ContentKind.of(stream.contentType());
+      eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), false);
+      TtlRenewer.start(exchange, stream);
+    }
+
+    @Override
+    public void onEvent(TailEvent event) {
+      if (event instanceof TailEvent.CaughtUp && !reportsCaughtUp) {
+        return;
+      }
+      writer.writeBytes(
+          encoder.getEncoding(
+              kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event, quotedName, kind));
+      if (event instanceof TailEvent.Provisional) {
+        writeId();
+        writer.requestCoalescedFlush(
+            encoder.hasManyReaders() ? FlushPriority.BULK : FlushPriority.PROVISIONAL);
+        return;
+      }
+      boolean ended = event instanceof TailEvent.End;
+      eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), ended);
+      writeId();
+      writer.requestFlush(encoder.hasManyReaders() ? FlushPriority.BULK : FlushPriority.URGENT);
+      if (ended && ++endedCount == cursors.size()) {
+        writer.finish();
+      }
+    }
+
+    @Override
+    public void onFailure(Response.Refused refusal) {
+      sendFailure(streams.get(streamIndex), refusal);
+    }
+  }
+}

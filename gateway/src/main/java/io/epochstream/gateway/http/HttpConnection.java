@@ -1,0 +1,218 @@
+package io.epochstream.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.netty.ReceiveReservation;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the requests of one connection one at a time, so that pipelined requests take effect and are
+ * answered in order. It reads from the socket only while the next request can be held.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  private final HttpGateway gateway;
+  private final RequestAssembler assembler;
+
+  /** Holds at most the requests of one socket read, since reading stops while it is not empty. */
+  private final ArrayDeque<IncomingRequest> queuedRequests = new ArrayDeque<>(1);
+
+  private @Nullable ChannelHandlerContext context;
+  private @Nullable HttpExchange exchange;
+
+  /** Covers the oldest unanswered request, if it is large. Later requests wait unread. */
+  private @Nullable ReceiveReservation reservation;
+
+  private Cancellable timeoutTimer = () -> {};
+  private long idleSinceNanos;
+  private boolean dispatching;
+  private boolean closing;
+
+  HttpConnection(HttpGateway gateway) {
+    this.gateway = gateway;
+    assembler = new RequestAssembler(gateway, this::enqueueRequest);
+  }
+
+  ChannelHandlerContext getContext() {
+    return requireNonNull(context);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+    restartTimeout();
+    checkTimeout();
+    gateway.addConnection(this);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    closing = true;
+    timeoutTimer.cancel();
+    gateway.removeConnection(this);
+    releaseReservation();
+    if (exchange != null) {
+      exchange.markFinished();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (closing) {
+      return;
+    }
+    if (message instanceof HttpRequest && !hasUnansweredRequest()) {
+      releaseReservation(); // It covered the request line.
+    }
+    assembler.addMessage(message);
+    dispatchRequests();
+  }
+
+  private void enqueueRequest(IncomingRequest request) {
+    if (reservation != null && reservation.isGranted()) {
+      reservation.markReceived();
+    } else {
+      releaseReservation();
+    }
+    queuedRequests.add(request);
+  }
+
+  private void dispatchRequests() {
+    if (dispatching) {
+      return;
+    }
+    dispatching = true;
+    while (exchange == null
+        && !closing
+        && !queuedRequests.isEmpty()
+        && getContext().channel().isWritable()) {
+      IncomingRequest request = queuedRequests.remove();
+      if (request.getMethod().equals(HttpMethod.GET)) {
+        releaseBody(request); // A tail would hold it indefinitely.
+      }
+      exchange = new HttpExchange(gateway, this, request);
+      exchange.start();
+    }
+    dispatching = false;
+    if (!hasUnansweredRequest() && assembler.pollContinueExpected()) {
+      getContext()
+          .writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** Follows each socket read of {@code byteCount} bytes, once its messages have been handled. */
+  void onBytesDecoded(int byteCount, int undecodedBytes) {
+    assembler.setPartialLineBytes(undecodedBytes);
+    if (reservation != null) {
+      reservation.recordProgress(byteCount);
+    }
+    updateReading();
+  }
+
+  /** Pauses reads behind a queued request, and while a large one lacks a reservation. */
+  private void updateReading() {
+    int requiredBytes = assembler.getRequiredReservationBytes();
+    boolean mayRead =
+        queuedRequests.isEmpty() && (requiredBytes == 0 || (exchange == null && !closing));
+    if (mayRead && requiredBytes > 0) {
+      if (reservation == null) {
+        reservation =
+            new ReceiveReservation(
+                gateway.getReceiveBudget(),
+                requiredBytes,
+                getContext().channel(),
+                this::updateReading);
+      }
+      mayRead = reservation.isGranted();
+    }
+    getContext().channel().config().setAutoRead(mayRead);
+  }
+
+  private boolean hasUnansweredRequest() {
+    return exchange != null || !queuedRequests.isEmpty();
+  }
+
+  /** Writes the last part of the current response, and starts the next request. */
+  void finishResponse(IncomingRequest request, LastHttpContent lastPart) {
+    releaseBody(request);
+    closing |= !HttpUtil.isKeepAlive(request.getHead());
+    if (closing) {
+      getContext().writeAndFlush(lastPart).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      getContext().writeAndFlush(lastPart, getContext().voidPromise());
+    }
+    exchange = null;
+
+    dispatchRequests();
+    updateReading();
+  }
+
+  void shutDown() {
+    closing = true;
+    if (exchange != null) {
+      exchange.abort(IsolationGuard.STOPPING);
+    }
+    getContext().close();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    dispatchRequests();
+    updateReading();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+    }
+    context.close();
+  }
+
+  private void releaseBody(IncomingRequest request) {
+    request.discardBody();
+    releaseReservation();
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.release();
+      reservation = null;
+    }
+  }
+
+  void restartTimeout() {
+    idleSinceNanos = gateway.getLoop().nanoTime();
+  }
+
+  private void checkTimeout() {
+    long idleNanos =
+        exchange == null || exchange.isFinished()
+            ? gateway.getLoop().nanoTime() - idleSinceNanos
+            : 0;
+    long remainingNanos = gateway.getSettings().requestTimeout().toNanos() - idleNanos;
+    if (remainingNanos > 0) {
+      timeoutTimer = gateway.getLoop().schedule(remainingNanos, this::checkTimeout);
+    } else {
+      getContext().close();
+    }
+  }
+}

@@ -1,0 +1,280 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request and its response. All calls are on the gateway's loop. A response to a client that
+ * has disconnected is dropped.
+ */
+public final class HttpExchange {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
+
+  private final HttpGateway gateway;
+  private final HttpConnection connection;
+  private final IncomingRequest request;
+  private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
+  private final List<Cancellable> resources = new ArrayList<>(0);
+
+  private Consumer<Response.Refused> abortHandler = this::sendRefusal;
+  private boolean finished;
+  private boolean hasDeadline;
+
+  HttpExchange(HttpGateway gateway, HttpConnection connection, IncomingRequest request) {
+    this.gateway = gateway;
+    this.connection = connection;
+    this.request = request;
+    responseHeaders
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .set("x-content-type-options", "nosniff")
+        .set("cross-origin-resource-policy", "same-origin");
+  }
+
+  public IncomingRequest getRequest() {
+    return request;
+  }
+
+  /** Returns the headers to send, which may be changed until then. */
+  public HttpHeaders getResponseHeaders() {
+    return responseHeaders;
+  }
+
+  /** Returns the loop on which a handler that used another thread must respond. */
+  public EventLoop getLoop() {
+    return gateway.getLoop();
+  }
+
+  /** Responds with {@code value}, serialized by Jackson. */
+  public void sendJson(int status, Object value) {
+    sendBytes(status, "application/json", JsonReplies.serialize(value));
+  }
+
+  public void sendBytes(int status, String contentType, byte[] body) {
+    responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    sendResponse(status, Unpooled.wrappedBuffer(body));
+  }
+
+  public void sendEmpty(int status) {
+    sendResponse(status, Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Responds with {@code application/problem+json}. */
+  public void sendRefusal(Response.Refused refusal) {
+    sendRefusal(refusal.code().getHttpStatus(), refusal);
+  }
+
+  void sendRefusal(int status, Response.Refused refusal) {
+    if (status == 401) {
+      responseHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    if (refusal.code().isRetryable()) {
+      responseHeaders.set(HttpHeaderNames.RETRY_AFTER, "1");
+    }
+    sendBytes(
+        status,
+        "application/problem+json",
+        JsonReplies.serialize(JsonReplies.createProblem(status, refusal)));
+  }
+
+  private void sendResponse(int status, ByteBuf body) {
+    boolean isHead = request.getMethod().equals(HttpMethod.HEAD);
+    if (!isHead && status != 204 && status != 304) {
+      responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    }
+    setConnectionHeader();
+    finishResponse(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            isHead ? Unpooled.EMPTY_BUFFER : body,
+            responseHeaders,
+            EmptyHttpHeaders.INSTANCE));
+  }
+
+  /**
+   * Writes the headers of a 200 response of unknown length, without a flush, and frees them and the
+   * request's head.
+   *
+   * @return whether the caller must frame the body in chunks
+   */
+  boolean beginStreamingResponse() {
+    // nginx proxies with HTTP/1.0 by default, where only a close can end such a body.
+    boolean chunked = !request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0);
+    if (chunked) {
+      responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    } else {
+      HttpUtil.setKeepAlive(request.getHead(), false);
+    }
+    setConnectionHeader();
+    getContext()
+        .write(
+            new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders));
+    responseHeaders.clear();
+    request.discardHead();
+    return chunked;
+  }
+
+  /** Ends a streaming response after {@link #markFinished}, once its body has been written. */
+  void endStreamingResponse() {
+    connection.finishResponse(request, LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  private void setConnectionHeader() {
+    if (!HttpUtil.isKeepAlive(request.getHead())) {
+      responseHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!request.getHead().protocolVersion().isKeepAliveDefault()) {
+      responseHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+  }
+
+  void finishResponse(LastHttpContent lastPart) {
+    if (!finished) {
+      markFinished();
+      connection.finishResponse(request, lastPart);
+    }
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  /**
+   * Releases the resources, and starts the timeout within which the client must read the response.
+   */
+  void markFinished() {
+    finished = true;
+    connection.restartTimeout();
+    resources.forEach(Cancellable::cancel);
+    resources.clear();
+  }
+
+  /** Cancels {@code resource} when the response ends or the client disconnects. */
+  void cancelOnFinish(Cancellable resource) {
+    resources.add(resource);
+  }
+
+  /**
+   * Ends the response with {@code refusal} if it is unfinished at {@code deadlineMs}. Only the
+   * first call counts.
+   */
+  public void setDeadline(long deadlineMs, Response.Refused refusal) {
+    if (!hasDeadline) {
+      hasDeadline = true;
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(deadlineMs - getLoop().currentTimeMillis());
+      cancelOnFinish(getLoop().schedule(delayNanos, () -> runHandler(() -> abort(refusal))));
+    }
+  }
+
+  void start() {
+    Response.Refused originRefusal = gateway.getAccessPolicy().checkOrigin(this);
+    Response.Refused refusal = originRefusal != null ? originRefusal : request.getRefusal();
+    if (refusal != null) {
+      sendRefusal(refusal);
+    } else {
+      runHandler(() -> gateway.routeRequest(this));
+    }
+  }
+
+  /** The one point where the access policy sees a request's action and stream. */
+  void checkAccess(Access access) {
+    Response.Refused refusal = gateway.getAccessPolicy().findRefusal(this, access);
+    if (refusal != null) {
+      throw new RefusalException(refusal);
+    }
+  }
+
+  /** Marks this exchange as a tail, which an isolated node refuses or aborts. */
+  void admitAsTail() {
+    gateway.getIsolationGuard().admitTail(this);
+  }
+
+  /** Checks access, and passes the cluster's response or refusal to {@code callback}. */
+  void forwardRequest(Request clusterRequest, Consumer<Response> callback) {
+    checkAccess(Access.of(clusterRequest));
+    gateway
+        .getChannel()
+        .send(clusterRequest, response -> runHandler(() -> callback.accept(response)));
+  }
+
+  /** Like {@link #forwardRequest(Request, Consumer)}, but sends a refusal to the client. */
+  <T extends Response> void forwardRequest(
+      Request clusterRequest, Class<T> type, Consumer<T> onSuccess) {
+    forwardRequest(
+        clusterRequest,
+        response -> {
+          if (response instanceof Response.Refused refusal) {
+            sendRefusal(refusal);
+          } else {
+            onSuccess.accept(type.cast(response));
+          }
+        });
+  }
+
+  /** Restarts the TTL, if any, of a stream that this request was allowed to read. */
+  void renewTtl(StreamInfo stream) {
+    if (stream.expiry().ttlMs() != Expiry.UNSET) {
+      gateway.getChannel().send(new Command.RenewTtl(stream.name()), response -> {});
+    }
+  }
+
+  /** Runs a step of an unfinished request, so that its failure affects no other connection. */
+  void runHandler(Runnable step) {
+    if (finished) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (RefusalException e) {
+      abort(e.getRefusal());
+    } catch (RuntimeException e) {
+      LOG.error("An HTTP {} request failed", request.getMethod(), e);
+      abort(
+          new Response.Refused(
+              ErrorCode.UNAVAILABLE, "internal error; the node's log has the cause"));
+    }
+  }
+
+  void abort(Response.Refused refusal) {
+    abortHandler.accept(refusal);
+  }
+
+  /** Replaces the problem response, for use once the headers are sent. */
+  void setAbortHandler(Consumer<Response.Refused> handler) {
+    abortHandler = handler;
+  }
+
+  ChannelHandlerContext getContext() {
+    return connection.getContext();
+  }
+
+  HttpSettings getSettings() {
+    return gateway.getSettings();
+  }
+}

@@ -1,0 +1,208 @@
+package io.epochstream.gateway.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Joiner;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.tail.TailHub;
+import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.netty.ReceiveBudget;
+import io.epochstream.shard.overload.SaturationMonitor;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Serves the HTTP API on the connections of one I/O loop, as a user of a {@link ClusterChannel}.
+ * Routes and the access policy are set before the first connection. All other calls are on the
+ * loop.
+ */
+public final class HttpGateway {
+  private final EventLoop loop;
+  private final ClusterChannel channel;
+  private final HttpSettings settings;
+  private final IsolationGuard isolationGuard;
+  private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
+  private final Set<HttpConnection> connections = new LinkedHashSet<>();
+  private Access.Policy accessPolicy = (exchange, access) -> null;
+  private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
+  private boolean closed;
+
+  public HttpGateway(
+      EventLoop loop,
+      FlushScheduler flushScheduler,
+      SaturationMonitor saturation,
+      ClusterChannel channel,
+      HttpSettings settings) {
+    this.loop = loop;
+    this.channel = channel;
+    this.settings = settings;
+    this.isolationGuard = new IsolationGuard(loop);
+    TailHub hub = new TailHub(loop, channel);
+    SseContext sseContext = new SseContext(loop, flushScheduler, saturation);
+    EventEncoder encoder = new EventEncoder(loop);
+
+    AttemptEndpoint attempts = new AttemptEndpoint(new ContentKindCache(loop, channel));
+    for (String operation : AttemptCommandParser.OPERATION_NAMES) {
+      putRoute(
+          HttpMethod.POST,
+          "/v1/attempts/" + operation,
+          exchange -> attempts.executeOperation(exchange, operation));
+    }
+    putRoute(HttpMethod.POST, "/v1/attempts/batch", attempts::executeBatch);
+    putRoute(HttpMethod.GET, "/v1/attempts", AdminEndpoint::listAttempts);
+    putRoute(HttpMethod.GET, "/v1/streams", AdminEndpoint::listStreams);
+    putRoute(HttpMethod.GET, "/v1/streams/describe", AdminEndpoint::describeStream);
+    putRoute(HttpMethod.POST, "/v1/streams/trim", AdminEndpoint::trimStream);
+    putRoute(
+        HttpMethod.GET,
+        "/v1/events",
+        exchange -> new EventsResponse(exchange, sseContext, encoder).start(hub));
+
+    String streamPath = StreamHeaders.PATH_PREFIX;
+    putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(hub, sseContext)::readStream);
+    putRoute(HttpMethod.HEAD, streamPath, StreamReadEndpoint::describeStream);
+    putRoute(HttpMethod.PUT, streamPath, StreamWriteEndpoint::createStream);
+    putRoute(HttpMethod.POST, streamPath, StreamWriteEndpoint::appendRecords);
+    putRoute(HttpMethod.DELETE, streamPath, StreamWriteEndpoint::deleteStream);
+    PageEndpoint.addRoutes(this);
+  }
+
+  /** Serves {@code path} with {@code handler}, which must respond on the loop, at once or later. */
+  public void addRoute(
+      HttpMethod method, String path, Access.Action action, Consumer<HttpExchange> handler) {
+    putRoute(
+        method,
+        path,
+        exchange -> {
+          exchange.checkAccess(new Access(action, null));
+          handler.accept(exchange);
+        });
+  }
+
+  /** Replaces the default policy, which allows everything. */
+  public void setAccessPolicy(Access.Policy accessPolicy) {
+    this.accessPolicy = accessPolicy;
+  }
+
+  /** Bounds the memory of requests by {@code budget}, which several gateways may share. */
+  public void setReceiveBudget(ReceiveBudget budget) {
+    receiveBudget = budget;
+  }
+
+  /** Refuses and ends tails while {@code check}, which is polled on the loop, returns true. */
+  public void setIsolationCheck(BooleanSupplier check) {
+    isolationGuard.setIsolationCheck(check);
+  }
+
+  /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
+  public void installHandlers(ChannelPipeline pipeline) {
+    HttpConnection connection = new HttpConnection(this);
+    pipeline.addLast(
+        new RequestDecoder(settings, connection), new HttpResponseEncoder(), connection);
+  }
+
+  /** Refuses new tails and gradually ends the others, then runs {@code callback}. */
+  public void drainTails(Runnable callback) {
+    isolationGuard.drainTails(callback);
+  }
+
+  public boolean isDraining() {
+    return isolationGuard.isDraining();
+  }
+
+  /** Ends all tails and closes all connections, so that readers move to another node. */
+  public void close() {
+    closed = true;
+    List.copyOf(connections).forEach(HttpConnection::shutDown);
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  ClusterChannel getChannel() {
+    return channel;
+  }
+
+  HttpSettings getSettings() {
+    return settings;
+  }
+
+  Access.Policy getAccessPolicy() {
+    return accessPolicy;
+  }
+
+  void addConnection(HttpConnection connection) {
+    connections.add(connection);
+    if (closed) {
+      connection.shutDown();
+    }
+  }
+
+  void removeConnection(HttpConnection connection) {
+    connections.remove(connection);
+  }
+
+  IsolationGuard getIsolationGuard() {
+    return isolationGuard;
+  }
+
+  ReceiveBudget getReceiveBudget() {
+    return receiveBudget;
+  }
+
+  void routeRequest(HttpExchange exchange) {
+    String path = exchange.getRequest().getPath();
+    HttpMethod method = exchange.getRequest().getMethod();
+    var handlers =
+        routes.get(path.startsWith(StreamHeaders.PATH_PREFIX) ? StreamHeaders.PATH_PREFIX : path);
+    if (handlers == null) {
+      String detail =
+          "no endpoint has the path %s; the paths are %s"
+              .formatted(path, Joiner.on(" ").join(new TreeSet<>(routes.keySet())));
+      exchange.sendRefusal(404, new Response.Refused(ErrorCode.INVALID_REQUEST, detail));
+      return;
+    }
+    Consumer<HttpExchange> handler = handlers.get(method);
+    if (handler != null) {
+      handler.accept(exchange);
+      return;
+    }
+    String allowedMethods = Joiner.on(", ").join(handlers.keySet());
+    exchange.getResponseHeaders().set("Allow", allowedMethods);
+    if (method.equals(HttpMethod.OPTIONS)) {
+      // Without Access-Control-Allow-Origin, these grant nothing to another origin.
+      exchange
+          .getResponseHeaders()
+          .set("Access-Control-Allow-Methods", allowedMethods)
+          .set("Access-Control-Allow-Headers", "*, Authorization");
+      exchange.sendEmpty(204);
+    } else {
+      String detail = "method %s is not one of %s".formatted(method, allowedMethods);
+      exchange.sendRefusal(405, new Response.Refused(ErrorCode.INVALID_REQUEST, detail));
+    }
+  }
+
+  private void putRoute(HttpMethod method, String path, Consumer<HttpExchange> handler) {
+    var previous =
+        routes.computeIfAbsent(path, unused -> new LinkedHashMap<>()).putIfAbsent(method, handler);
+    checkArgument(previous == null, "route %s %s is already defined", method, path);
+  }
+}

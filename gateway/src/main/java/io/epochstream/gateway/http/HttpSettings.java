@@ -1,0 +1,29 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.protocol.Limits;
+import java.time.Duration;
+
+/**
+ * The settings of an {@link HttpGateway}.
+ *
+ * @param requestTimeout how long a connection may take to read a response and send its next request
+ * @param longPollTimeout how long {@code live=long-poll} waits for a record
+ * @param keepAliveInterval the longest silence on an event stream
+ */
+public record HttpSettings(
+    Limits limits, Duration requestTimeout, Duration longPollTimeout, Duration keepAliveInterval) {
+  public static HttpSettings withLimits(Limits limits) {
+    return new HttpSettings(
+        limits, Duration.ofSeconds(75), Duration.ofSeconds(4), Duration.ofSeconds(15));
+  }
+
+  /** Returns a size that fits the most streams with the longest names, fully percent-encoded. */
+  int getMaxRequestLineBytes() {
+    return 8192 + limits.maxStreamsPerEventsConnection() * (3 * limits.maxNameBytes() + 8);
+  }
+
+  /** Returns a size that fits ordinary headers and the longest event id. */
+  int getMaxHeaderBytes() {
+    return 16_384 + limits.maxStreamsPerEventsConnection() * 32;
+  }
+}

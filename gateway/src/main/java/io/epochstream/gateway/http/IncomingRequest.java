@@ -1,0 +1,153 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import io.epochstream.protocol.Response;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request of an {@link HttpExchange}. A getter that meets malformed input refuses the request.
+ */
+public final class IncomingRequest {
+  private static final QueryStringDecoder DISCARDED_TARGET = new QueryStringDecoder("/");
+
+  private final HttpRequest head;
+  private QueryStringDecoder target;
+  private final ByteBuf body = Unpooled.buffer(0);
+  private Response.@Nullable Refused refusal;
+
+  IncomingRequest(HttpRequest head) {
+    this.head = head;
+    this.target =
+        new QueryStringDecoder(escapeNonAscii(head.uri()), UTF_8, true, Integer.MAX_VALUE, true);
+  }
+
+  /** Percent-encodes the raw UTF-8 that curl sends, which Netty presents as one char per byte. */
+  private static String escapeNonAscii(String uri) {
+    if (CharMatcher.ascii().matchesAllOf(uri)) {
+      return uri;
+    }
+    StringBuilder escaped = new StringBuilder();
+    uri.chars()
+        .forEach(
+            c ->
+                escaped.append(
+                    c < 0x80 ? Character.toString(c) : "%" + Integer.toHexString(c & 0xFF)));
+    return escaped.toString();
+  }
+
+  public HttpMethod getMethod() {
+    return head.method();
+  }
+
+  /** Returns the decoded path. */
+  public String getPath() {
+    return checkUtf8(decodeTarget(target::path));
+  }
+
+  public @Nullable String getHeader(String name) {
+    return head.headers().get(name);
+  }
+
+  public List<String> getParameters(String name) {
+    List<String> values = decodeTarget(target::parameters).getOrDefault(name, List.of());
+    values.forEach(this::checkUtf8);
+    return values;
+  }
+
+  /** Returns a query parameter that may appear at most once. */
+  public @Nullable String getParameter(String name) {
+    List<String> values = getParameters(name);
+    if (values.size() > 1) {
+      throw RefusalException.invalidRequest(
+          "parameter %s appears %d times, expected once", name, values.size());
+    }
+    return values.isEmpty() ? null : values.get(0);
+  }
+
+  long getIntegerParameter(String name, long defaultValue, long min, long max) {
+    String value = getParameter(name);
+    return value == null ? defaultValue : TextValues.parseInteger(name, value, min, max);
+  }
+
+  /** Returns the parameter, which must be one of {@code choices}, or "" if it is absent. */
+  String getChoiceParameter(String name, String... choices) {
+    String value = getParameter(name);
+    if (value != null && !List.of(choices).contains(value)) {
+      throw RefusalException.invalidRequest(
+          "%s is \"%s\", expected one of %s", name, value, List.of(choices));
+    }
+    return value == null ? "" : value;
+  }
+
+  public byte[] getBody() {
+    return ByteBufUtil.getBytes(body);
+  }
+
+  HttpRequest getHead() {
+    return head;
+  }
+
+  String getRawPath() {
+    return target.rawPath();
+  }
+
+  int getBodySize() {
+    return body.readableBytes();
+  }
+
+  void appendBody(ByteBuf content) {
+    body.writeBytes(content);
+  }
+
+  /** Drops the URL and all headers but the one that decides whether the connection stays open. */
+  void discardHead() {
+    target = DISCARDED_TARGET;
+    boolean keepAlive = HttpUtil.isKeepAlive(head);
+    head.setUri("/").headers().clear();
+    HttpUtil.setKeepAlive(head, keepAlive);
+  }
+
+  void discardBody() {
+    body.clear().capacity(0);
+  }
+
+  /** Returns why the request was refused while it was being received, or null. */
+  Response.@Nullable Refused getRefusal() {
+    return refusal;
+  }
+
+  void setRefusal(Response.Refused refusal) {
+    this.refusal = refusal;
+  }
+
+  private static <T> T decodeTarget(Supplier<T> decoder) {
+    try {
+      return decoder.get();
+    } catch (IllegalArgumentException e) {
+      throw RefusalException.invalidRequest(
+          "the URL is malformed: %s", String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Refuses replaced bytes, which would make different URLs name one stream. */
+  private String checkUtf8(String decoded) {
+    if (decoded.indexOf(0xFFFD) >= 0
+        && !target.uri().toUpperCase(Locale.ROOT).contains("%EF%BF%BD")) {
+      throw RefusalException.invalidRequest(
+          "the URL is not percent-encoded UTF-8: %s", target.uri());
+    }
+    return decoded;
+  }
+}

@@ -1,0 +1,127 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Sends the readers of one loop to other nodes while this node is isolated or stopping. New tails
+ * are refused at once. Established ones end gradually, so that a short interruption ends none and
+ * the other nodes get no burst of connections.
+ */
+final class IsolationGuard {
+  private static final Response.Refused ISOLATED =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "this node cannot reach a majority of its peers");
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A tail of this age may still be waiting for its first read, and ends at the first poll. */
+  private static final long NEW_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  /**
+   * Established tails end between 2 s and 4 s of isolation. A shorter silence is usually a stall of
+   * the peers, during which no other node could serve the readers either.
+   */
+  private static final int GRACE_POLL_COUNT = 40;
+
+  private static final int LAST_POLL_COUNT = 80;
+
+  static final Response.Refused STOPPING =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down");
+
+  /** A peer whose JVM has just started accepts this many per poll without delaying its readers. */
+  private static final int MIN_DRAINED_TAILS_PER_POLL = 35;
+
+  private static final int MAX_DRAIN_POLL_COUNT = 160;
+
+  private final EventLoop loop;
+  private final Map<HttpExchange, Long> startNanosByTail = new LinkedHashMap<>();
+  private BooleanSupplier isolationCheck = () -> false;
+  private boolean pollScheduled;
+  private int isolatedPollCount;
+  private boolean draining;
+
+  IsolationGuard(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void setIsolationCheck(BooleanSupplier check) {
+    isolationCheck = check;
+  }
+
+  /** Tracks {@code tail} until it finishes, or throws a {@link RefusalException}. */
+  void admitTail(HttpExchange tail) {
+    if (draining) {
+      throw new RefusalException(STOPPING);
+    }
+    if (isolationCheck.getAsBoolean()) {
+      throw new RefusalException(ISOLATED);
+    }
+    startNanosByTail.put(tail, loop.nanoTime());
+    tail.cancelOnFinish(() -> startNanosByTail.remove(tail));
+    schedulePoll();
+  }
+
+  /** Ends all tails within 8 s, then runs {@code callback}. */
+  void drainTails(Runnable callback) {
+    draining = true;
+    endOldestTails(
+        Math.max(MIN_DRAINED_TAILS_PER_POLL, startNanosByTail.size() / MAX_DRAIN_POLL_COUNT + 1),
+        callback);
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  private void endOldestTails(int countPerPoll, Runnable callback) {
+    for (HttpExchange tail : startNanosByTail.keySet().stream().limit(countPerPoll).toList()) {
+      startNanosByTail.remove(tail);
+      tail.runHandler(() -> tail.abort(STOPPING));
+    }
+    if (startNanosByTail.isEmpty()) {
+      callback.run();
+    } else {
+      loop.schedule(POLL_INTERVAL_NANOS, () -> endOldestTails(countPerPoll, callback));
+    }
+  }
+
+  private void schedulePoll() {
+    if (!pollScheduled) {
+      pollScheduled = true;
+      loop.schedule(POLL_INTERVAL_NANOS, this::pollIsolation);
+    }
+  }
+
+  private void pollIsolation() {
+    pollScheduled = false;
+    if (startNanosByTail.isEmpty()) {
+      isolatedPollCount = 0;
+      return;
+    }
+    isolatedPollCount = isolationCheck.getAsBoolean() ? isolatedPollCount + 1 : 0;
+    selectTailsToEnd().forEach(tail -> tail.runHandler(() -> tail.abort(ISOLATED)));
+    schedulePoll();
+  }
+
+  private List<HttpExchange> selectTailsToEnd() {
+    if (isolatedPollCount == 1) {
+      long nowNanos = loop.nanoTime();
+      return startNanosByTail.entrySet().stream()
+          .filter(entry -> nowNanos - entry.getValue() < NEW_TAIL_NANOS)
+          .map(Map.Entry::getKey)
+          .toList();
+    }
+    if (isolatedPollCount <= GRACE_POLL_COUNT) {
+      return List.of();
+    }
+    int remainingPollCount = Math.max(1, LAST_POLL_COUNT - isolatedPollCount + 1);
+    return startNanosByTail.keySet().stream()
+        .limit(1L + startNanosByTail.size() / remainingPollCount)
+        .toList();
+  }
+}

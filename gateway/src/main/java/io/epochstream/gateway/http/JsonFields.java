@@ -1,0 +1,113 @@
+package io.epochstream.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Utf8;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.RecordBatch;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a request object. A getter refuses the request if its field has the wrong type, or
+ * is missing and has no default. A null field counts as missing.
+ */
+final class JsonFields {
+  private final Map<String, JsonNode> values;
+  private final @Nullable RecordBatch records;
+  private final @Nullable List<JsonFields> operations;
+
+  JsonFields(
+      Map<String, JsonNode> values,
+      @Nullable RecordBatch records,
+      @Nullable List<JsonFields> operations) {
+    this.values = values;
+    this.records = records;
+    this.operations = operations;
+  }
+
+  String getString(String name) {
+    return checkWellFormed(name, getValue(name, "a string", JsonNode::isTextual).textValue());
+  }
+
+  String getString(String name, String defaultValue) {
+    return hasField(name) ? getString(name) : defaultValue;
+  }
+
+  long getInteger(String name) {
+    return getValue(name, "an integer from 0 to 2^53-1", JsonFields::isSafeInteger).longValue();
+  }
+
+  long getInteger(String name, long defaultValue) {
+    return hasField(name) ? getInteger(name) : defaultValue;
+  }
+
+  boolean getFlag(String name) {
+    return hasField(name) && getValue(name, "true or false", JsonNode::isBoolean).booleanValue();
+  }
+
+  List<Long> getIntegers(String name) {
+    return getValue(
+            name,
+            "an array of integers from 0 to 2^53-1",
+            value -> value.isArray() && value.valueStream().allMatch(JsonFields::isSafeInteger))
+        .valueStream()
+        .map(JsonNode::longValue)
+        .toList();
+  }
+
+  boolean hasRecords() {
+    return records != null;
+  }
+
+  /** Returns the JSON text of each element of {@code records}. */
+  RecordBatch getRecords() {
+    if (records == null) {
+      throw createTypeRefusal("records", "an array");
+    }
+    return records;
+  }
+
+  List<JsonFields> getOperations() {
+    if (operations == null) {
+      throw createTypeRefusal("operations", "an array of objects");
+    }
+    return operations;
+  }
+
+  boolean hasField(String name) {
+    JsonNode value = values.get(name);
+    return value != null && !value.isNull();
+  }
+
+  /** Refuses an unpaired surrogate, which UTF-8 would store as a question mark. */
+  static String checkWellFormed(String name, String text) {
+    try {
+      int unused = Utf8.encodedLength(text);
+      return text;
+    } catch (IllegalArgumentException e) {
+      throw RefusalException.invalidRequest(
+          "%s is not valid Unicode: %s", name, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private JsonNode getValue(String name, String expected, Predicate<JsonNode> isValid) {
+    JsonNode value = values.get(name);
+    if (value == null || !isValid.test(value)) {
+      throw createTypeRefusal(name, expected);
+    }
+    return value;
+  }
+
+  private RefusalException createTypeRefusal(String name, String expected) {
+    JsonNode value = values.get(name);
+    String actual =
+        value == null ? "missing" : value.isMissingNode() ? "an object" : value.toString();
+    return RefusalException.invalidRequest("%s must be %s, but is %s", name, expected, actual);
+  }
+
+  private static boolean isSafeInteger(JsonNode value) {
+    return value.isLong() && value.longValue() >= 0 && value.longValue() <= Epoch.MAX_COMPONENT;
+  }
+}

@@ -1,0 +1,106 @@
+package io.epochstream.gateway.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The JSON form of the cluster's responses. */
+final class JsonReplies {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int MAX_DETAIL_LENGTH = 4096;
+
+  private JsonReplies() {}
+
+  static ObjectNode createObject() {
+    return MAPPER.createObjectNode();
+  }
+
+  static byte[] serialize(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static ObjectNode createProblem(int status, Response.Refused refusal) {
+    ObjectNode problem =
+        createObject()
+            .put("status", status)
+            .put("title", HttpResponseStatus.valueOf(status).reasonPhrase())
+            .put("code", refusal.code().name())
+            .put("detail", Ascii.truncate(refusal.detail(), MAX_DETAIL_LENGTH, "..."));
+    if (refusal.code() == ErrorCode.IN_DOUBT) {
+      problem.set("prepared", describeAttempts(refusal.prepared()));
+    }
+    StreamInfo stream = refusal.stream();
+    if (stream != null) {
+      problem.put("stream", stream.name());
+      putOffsets(problem, stream);
+    }
+    return problem;
+  }
+
+  /** Returns the reply to an attempt operation, or its problem. */
+  static ObjectNode createAttemptReply(Response response) {
+    if (response instanceof Response.Refused refusal) {
+      return createProblem(refusal.code().getHttpStatus(), refusal);
+    }
+    ObjectNode reply = createObject();
+    if (response instanceof Response.Opened opened) {
+      reply.set("prepared", describeAttempts(opened.prepared()));
+    } else if (response instanceof Response.Appended appended) {
+      reply.put("nextSequence", appended.nextSequence());
+    } else if (response instanceof Response.Committed committed) {
+      reply.put("offset", committed.offset()).put("recordCount", committed.recordCount());
+    }
+    return reply;
+  }
+
+  static ArrayNode describeAttempts(List<AttemptInfo> attempts) {
+    ArrayNode array = MAPPER.createArrayNode();
+    for (AttemptInfo attempt : attempts) {
+      AttemptId id = attempt.id();
+      ObjectNode node = array.addObject().put("stream", id.stream()).put("producer", id.producer());
+      node.putArray("epoch").add(id.epoch().run()).add(id.epoch().task()).add(id.epoch().attempt());
+      node.put("writer", id.writer())
+          .put("reference", attempt.reference())
+          .put("state", attempt.prepared() ? "prepared" : "open")
+          .put("startedAtMs", attempt.startedAtMs())
+          .put("recordCount", attempt.recordCount())
+          .put("idleMs", attempt.idleMs());
+    }
+    return array;
+  }
+
+  static ObjectNode describeStream(StreamInfo stream) {
+    ObjectNode node =
+        createObject()
+            .put("stream", stream.name())
+            .put("incarnation", stream.incarnation())
+            .put("contentType", stream.contentType())
+            .put("closed", stream.closed())
+            .put("endReason", stream.endReason())
+            .put("reference", stream.reference())
+            .put("undecidedAttemptCount", stream.undecidedAttemptCount())
+            .put("idleMs", stream.idleMs());
+    putOffsets(node, stream);
+    return node;
+  }
+
+  private static void putOffsets(ObjectNode node, StreamInfo stream) {
+    node.put("firstOffset", stream.firstOffset())
+        .put("nextOffset", stream.nextOffset())
+        .put("earliestOffset", TextValues.formatOffset(stream.incarnation(), stream.firstOffset()));
+  }
+}

@@ -1,0 +1,162 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.netty.ReceiveBudget;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the decoded parts of one connection's requests. It passes a request on when it is
+ * complete, or as soon as it is refused.
+ *
+ * <p>Netty's aggregator is not used, because it writes its refusals ahead of earlier responses and
+ * has no bound across connections.
+ */
+final class RequestAssembler {
+  private final HttpGateway gateway;
+  private final Consumer<IncomingRequest> listener;
+  private @Nullable IncomingRequest partialRequest;
+  private int partialLineBytes;
+  private boolean continueExpected;
+
+  RequestAssembler(HttpGateway gateway, Consumer<IncomingRequest> listener) {
+    this.gateway = gateway;
+    this.listener = listener;
+  }
+
+  void addMessage(HttpObject message) {
+    if (message instanceof HttpRequest head) {
+      partialRequest = new IncomingRequest(head);
+      partialLineBytes = 0;
+    }
+    IncomingRequest request = partialRequest;
+    if (request == null) {
+      return; // The remaining body of a refused request.
+    }
+    Throwable failure = message.decoderResult().cause();
+    if (failure != null) {
+      HttpUtil.setKeepAlive(request.getHead(), false);
+      refuseRequest(
+          request,
+          failure instanceof TooLongFrameException
+              ? ErrorCode.LIMIT_EXCEEDED
+              : ErrorCode.INVALID_REQUEST,
+          "the HTTP request cannot be decoded: " + failure.getMessage());
+    } else if (message instanceof HttpContent content) {
+      receiveContent(request, content);
+    } else {
+      continueExpected = HttpUtil.is100ContinueExpected(request.getHead());
+      checkBodySize(request, HttpUtil.getContentLength(request.getHead(), 0L));
+    }
+  }
+
+  /** Sets the number of bytes that the decoder holds back. */
+  void setPartialLineBytes(int byteCount) {
+    partialLineBytes = byteCount;
+  }
+
+  /** Returns true once for a request whose client waits for {@code 100 Continue}. */
+  boolean pollContinueExpected() {
+    boolean expected = continueExpected;
+    continueExpected = false;
+    return expected;
+  }
+
+  /** Returns the size that the incomplete line or body can reach, or 0 while it is small. */
+  int getRequiredReservationBytes() {
+    HttpSettings settings = gateway.getSettings();
+    int bodyBytes = partialRequest == null ? 0 : partialRequest.getBodySize();
+    if (partialLineBytes + bodyBytes <= ReceiveBudget.UNRESERVED_BYTES) {
+      return 0;
+    }
+    return partialRequest == null
+        ? settings.getMaxRequestLineBytes()
+        : HttpUtil.getContentLength(partialRequest.getHead(), settings.limits().maxRequestBytes());
+  }
+
+  private void receiveContent(IncomingRequest request, HttpContent content) {
+    continueExpected = false;
+    int size = content.content().readableBytes();
+    if (size > 0
+        && request.getBodySize() == 0
+        && !(checkAuthentication(request) && checkEncoding(request))) {
+      return;
+    }
+    if (!checkBodySize(request, (long) request.getBodySize() + size)) {
+      return;
+    }
+
+    request.appendBody(content.content());
+    if (content instanceof LastHttpContent) {
+      finishRequest(request);
+    }
+  }
+
+  /** Keeps requests without a valid token from using the body budget that all writers share. */
+  private boolean checkAuthentication(IncomingRequest request) {
+    Response.Refused failure;
+    try {
+      failure =
+          gateway
+              .getAccessPolicy()
+              .findAuthenticationFailure(request, gateway.getLoop().currentTimeMillis());
+    } catch (RefusalException e) {
+      failure = e.getRefusal();
+    }
+    if (failure != null) {
+      refuseRequest(request, failure.code(), failure.detail());
+    }
+    return failure == null;
+  }
+
+  /** Netty removes only the chunking, so any other coding would end up in the records. */
+  private boolean checkEncoding(IncomingRequest request) {
+    for (String name : List.of("Content-Encoding", "Transfer-Encoding")) {
+      for (String coding : request.getHead().headers().getAll(name)) {
+        if (!coding.equalsIgnoreCase("identity") && !coding.equalsIgnoreCase("chunked")) {
+          refuseRequest(
+              request,
+              ErrorCode.INVALID_REQUEST,
+              "%s is \"%s\", expected an uncompressed body".formatted(name, coding));
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean checkBodySize(IncomingRequest request, long size) {
+    int limit = gateway.getSettings().limits().maxRequestBytes();
+    if (size > limit) {
+      refuseRequest(
+          request,
+          ErrorCode.LIMIT_EXCEEDED,
+          "the request body has at least %d bytes, the limit is %d".formatted(size, limit));
+    }
+    return size <= limit;
+  }
+
+  private void refuseRequest(IncomingRequest request, ErrorCode code, String detail) {
+    if (continueExpected) {
+      // The client may or may not send the body, so the next request's start is unknown.
+      HttpUtil.setKeepAlive(request.getHead(), false);
+      continueExpected = false;
+    }
+    request.discardBody();
+    request.setRefusal(new Response.Refused(code, detail));
+    finishRequest(request);
+  }
+
+  private void finishRequest(IncomingRequest request) {
+    partialRequest = null;
+    listener.accept(request);
+  }
+}

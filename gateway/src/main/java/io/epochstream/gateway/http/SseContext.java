@@ -1,0 +1,35 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.runtime.CoarseTimers;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.shard.overload.SaturationMonitor;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+
+/** What the event streams of one loop share. */
+final class SseContext {
+  /** The most content bytes of one socket write. */
+  static final int MAX_WRITE_BYTES = 64 << 10;
+
+  static final long KEEP_ALIVE_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
+
+  private static final int CHUNK_FRAMING_BYTES = 16;
+
+  final FlushScheduler flushScheduler;
+  final ProvisionalDelay provisionalDelay;
+  final CoarseTimers keepAliveTimers;
+  private final ByteBuffer writeBuffer =
+      ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
+
+  SseContext(EventLoop loop, FlushScheduler flushScheduler, SaturationMonitor saturation) {
+    this.flushScheduler = flushScheduler;
+    this.provisionalDelay = new ProvisionalDelay(saturation, loop.nanoTime());
+    this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);
+  }
+
+  /** Returns the loop's empty buffer for one socket write. */
+  ByteBuffer getWriteBuffer() {
+    return writeBuffer.clear();
+  }
+}

@@ -1,0 +1,212 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.client.tail.TailCursor;
+import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.gateway.flush.FlushTarget;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.netty.DirectSocket;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.unix.Socket;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of one {@code text/event-stream} response: its unsent bytes, backpressure and keep-alive
+ * comments.
+ *
+ * <p>At most one write is in progress in the channel, and the cursors pause meanwhile. Otherwise
+ * the channel holds no output, so a chunk can use {@link DirectSocket}.
+ */
+final class SseWriter extends FlushTarget {
+  /** The cursors also pause while this much waits for the {@link FlushScheduler}. */
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+
+  private static final byte[] KEEP_ALIVE = ": keep-alive\n\n".getBytes(UTF_8);
+  private static final short CRLF = ('\r' << Byte.SIZE) | '\n';
+
+  private enum State {
+    OPEN,
+    FINISHING,
+    FINISHED
+  }
+
+  private final ByteQueue output = new ByteQueue();
+  private final HttpExchange exchange;
+  private final EventLoop loop;
+  private final SseContext shared;
+
+  /** Writes bypass the HTTP encoder, because they are already framed. */
+  private final ChannelHandlerContext context;
+
+  /** Null with TLS, or without epoll. */
+  private final @Nullable Socket socket;
+
+  private final long keepAliveNanos;
+  private List<TailCursor> cursors = List.of();
+  private Cancellable keepAliveTimer = () -> {};
+  private State state = State.OPEN;
+
+  private long lastFlushNanos;
+  private long lastProvisionalNanos;
+  private boolean chunked;
+  private boolean headersFlushed;
+  private boolean writeInProgress;
+  private boolean cursorsPaused = true;
+
+  SseWriter(HttpExchange exchange, SseContext shared) {
+    this.exchange = exchange;
+    this.loop = exchange.getLoop();
+    this.shared = shared;
+    this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
+    this.socket = DirectSocket.findSocket(context.channel());
+    long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
+    this.keepAliveNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            exchange
+                .getRequest()
+                .getIntegerParameter("keepAliveMs", defaultIntervalMs, 100, 300_000));
+  }
+
+  /** Sends the headers, and from now on runs {@code pausedCursors} while the socket keeps up. */
+  void start(List<TailCursor> pausedCursors) {
+    exchange
+        .getResponseHeaders()
+        .set("Content-Type", "text/event-stream")
+        .set("Cache-Control", "no-cache, no-store, no-transform")
+        .set("X-Accel-Buffering", "no");
+    chunked = exchange.beginStreamingResponse();
+    cursors = pausedCursors;
+    lastFlushNanos = loop.nanoTime();
+    checkKeepAlive();
+    exchange.cancelOnFinish(() -> keepAliveTimer.cancel());
+    requestFlush(FlushPriority.URGENT);
+  }
+
+  /** Appends {@code bytes}, which must never change. The caller then requests a flush. */
+  void writeBytes(byte[] bytes) {
+    output.addBytes(bytes);
+  }
+
+  void writeText(String text) {
+    writeBytes(text.getBytes(UTF_8));
+  }
+
+  /** Ends an event that must not be held back. */
+  void requestFlush(FlushPriority priority) {
+    updateBackpressure();
+    shared.flushScheduler.scheduleFlush(this, priority);
+  }
+
+  /** Ends a provisional event. */
+  void requestCoalescedFlush(FlushPriority priority) {
+    long nowNanos = loop.nanoTime();
+    boolean held = isFlushDelayed();
+    long delayNanos =
+        shared.provisionalDelay.computeDelayNanos(nowNanos, nowNanos - lastProvisionalNanos, held);
+    lastProvisionalNanos = nowNanos;
+    // A held event has used most of its latency limit, so it must not also wait behind a backlog.
+    FlushPriority heldPriority =
+        priority == FlushPriority.PROVISIONAL ? FlushPriority.ACKNOWLEDGEMENT : priority;
+    if (delayNanos == 0 || output.getSizeBytes() >= SseContext.MAX_WRITE_BYTES) {
+      requestFlush(held ? heldPriority : priority);
+    } else {
+      shared.flushScheduler.scheduleFlushAt(this, heldPriority, nowNanos + delayNanos);
+    }
+  }
+
+  /** Stops the cursors at once, and ends the response after the unsent bytes. */
+  void finish() {
+    if (state == State.OPEN) {
+      state = State.FINISHING;
+      exchange.markFinished();
+      flushOutput(loop.nanoTime());
+    }
+  }
+
+  @Override
+  protected void flushOutput(long nowNanos) {
+    if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed)) {
+      lastFlushNanos = nowNanos;
+      sendChunk(removeChunk());
+    }
+    updateBackpressure();
+    if (writeInProgress) {
+      return;
+    }
+    if (output.getSizeBytes() > 0) {
+      requestFlush(FlushPriority.BULK);
+    } else if (state == State.FINISHING) {
+      state = State.FINISHED;
+      exchange.endStreamingResponse();
+    }
+  }
+
+  private ByteBuffer removeChunk() {
+    ByteBuffer chunk = shared.getWriteBuffer();
+    int size = (int) Math.min(output.getSizeBytes(), SseContext.MAX_WRITE_BYTES);
+    if (chunked && size > 0) {
+      for (int shift = (31 - Integer.numberOfLeadingZeros(size)) & ~3; shift >= 0; shift -= 4) {
+        chunk.put((byte) Character.forDigit((size >> shift) & 15, 16));
+      }
+      output.moveBytes(chunk.putShort(CRLF), size);
+      chunk.putShort(CRLF);
+    } else {
+      output.moveBytes(chunk, size);
+    }
+    return chunk.flip();
+  }
+
+  private void sendChunk(ByteBuffer chunk) {
+    if (socket != null && headersFlushed) {
+      chunk.position(DirectSocket.trySend(socket, chunk));
+      if (!chunk.hasRemaining()) {
+        return;
+      }
+    }
+    headersFlushed = true;
+    ChannelFuture write =
+        context.writeAndFlush(context.alloc().ioBuffer(chunk.remaining()).writeBytes(chunk));
+    // After a failure this stays set, which stops all further writes.
+    writeInProgress = !write.isSuccess();
+    if (writeInProgress) {
+      write.addListener(
+          result -> {
+            if (result.isSuccess()) {
+              writeInProgress = false;
+              requestFlush(FlushPriority.BULK);
+            } else {
+              context.close();
+            }
+          });
+    }
+  }
+
+  private void updateBackpressure() {
+    boolean congested = writeInProgress || output.getSizeBytes() >= MAX_QUEUED_BYTES;
+    if (congested != cursorsPaused) {
+      cursorsPaused = congested;
+      cursors.forEach(congested ? TailCursor::pause : TailCursor::resume);
+    }
+  }
+
+  private void checkKeepAlive() {
+    long nowNanos = loop.nanoTime();
+    if (lastFlushNanos + keepAliveNanos - nowNanos <= 2 * SseContext.KEEP_ALIVE_SLOT_NANOS) {
+      lastFlushNanos = nowNanos;
+      if (output.getSizeBytes() == 0) {
+        writeBytes(KEEP_ALIVE);
+        requestFlush(FlushPriority.PROVISIONAL);
+      }
+    }
+    keepAliveTimer =
+        shared.keepAliveTimers.scheduleAt(lastFlushNanos + keepAliveNanos, this::checkKeepAlive);
+  }
+}

@@ -1,0 +1,242 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailHub;
+import io.epochstream.client.tail.TailListener;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Serves GET and HEAD of the Durable Streams protocol, over the committed view. */
+final class StreamReadEndpoint {
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final long MAX_LONG_POLL_TIMEOUT_MS = 300_000;
+
+  private final TailHub hub;
+  private final SseContext sseContext;
+
+  StreamReadEndpoint(TailHub hub, SseContext sseContext) {
+    this.hub = hub;
+    this.sseContext = sseContext;
+  }
+
+  static void describeStream(HttpExchange exchange) {
+    exchange.forwardRequest(
+        new Query.Describe(StreamHeaders.getStreamName(exchange)),
+        Response.Described.class,
+        described -> {
+          StreamInfo stream = described.stream();
+          HttpHeaders headers =
+              exchange.getResponseHeaders().set("Content-Type", stream.contentType());
+          StreamHeaders.setPosition(headers, stream, stream.nextOffset(), stream.hasEnded());
+          if (stream.expiry().ttlMs() != Expiry.UNSET) {
+            headers.set(StreamHeaders.TTL, stream.expiry().ttlMs() / 1000);
+          }
+          if (stream.expiry().expiresAtMs() != Expiry.UNSET) {
+            headers.set(
+                StreamHeaders.EXPIRES_AT,
+                Instant.ofEpochMilli(stream.expiry().expiresAtMs()).toString());
+          }
+          exchange.sendEmpty(200);
+        });
+  }
+
+  void readStream(HttpExchange exchange) {
+    IncomingRequest request = exchange.getRequest();
+    String name = StreamHeaders.getStreamName(exchange);
+    String mode = request.getChoiceParameter("live", "long-poll", "sse");
+    String offset = request.getParameter("offset");
+    if (offset == null && !mode.isEmpty()) {
+      throw RefusalException.invalidRequest("live=%s needs an offset parameter", mode);
+    }
+    TailPosition start = TextValues.parseOffset(offset);
+    if (mode.equals("sse")) {
+      new StreamSseResponse(exchange, sseContext).start(hub, name, start);
+      return;
+    }
+    long timeoutMs =
+        request.getIntegerParameter(
+            "timeoutMs",
+            exchange.getSettings().longPollTimeout().toMillis(),
+            0,
+            MAX_LONG_POLL_TIMEOUT_MS);
+    if (!mode.isEmpty()) {
+      exchange.checkAccess(new Access(Access.Action.READ, name));
+      exchange.admitAsTail();
+    }
+    readPage(
+        exchange,
+        name,
+        start,
+        page -> {
+          exchange.renewTtl(page.stream());
+          if (mode.isEmpty()) {
+            sendPage(exchange, page, !start.equals(TailPosition.NOW));
+          } else if (page.records().getRecordCount() > 0 || page.stream().hasEnded()) {
+            sendLongPollPage(exchange, page);
+          } else {
+            new LongPoll(exchange, page.stream()).start(timeoutMs);
+          }
+        });
+  }
+
+  private record Page(StreamInfo stream, long offset, RecordBatch records) {
+    long getNextOffset() {
+      return offset + records.getRecordCount();
+    }
+
+    boolean isUpToDate() {
+      return getNextOffset() == stream.nextOffset();
+    }
+
+    boolean isLast() {
+      return isUpToDate() && stream.hasEnded();
+    }
+
+    String getEntityTag() {
+      String suffix = isLast() ? ":end" : isUpToDate() ? ":tail" : "";
+      return "\"%s:%s:%s%s\"".formatted(stream.incarnation(), offset, getNextOffset(), suffix);
+    }
+  }
+
+  private static void readPage(
+      HttpExchange exchange, String name, TailPosition start, Consumer<Page> onPage) {
+    if (start.equals(TailPosition.NOW)) {
+      exchange.forwardRequest(
+          new Query.Describe(name),
+          Response.Described.class,
+          described ->
+              onPage.accept(
+                  new Page(
+                      described.stream(), described.stream().nextOffset(), RecordBatch.EMPTY)));
+      return;
+    }
+    exchange.forwardRequest(
+        new Query.Read(name, start.incarnation(), start.offset(), PAGE_BYTES),
+        response -> {
+          if (response instanceof Response.Records records) {
+            Response.Refused refusal = start.findRefusal(records.stream());
+            if (refusal != null) {
+              throw new RefusalException(refusal);
+            }
+            List<RecordBatch> batches =
+                records.ranges().stream().map(CommittedRecords::records).toList();
+            onPage.accept(new Page(records.stream(), start.offset(), RecordBatch.concat(batches)));
+            return;
+          }
+          Response.Refused refusal = (Response.Refused) response;
+          StreamInfo stream = refusal.stream();
+          if (refusal.code() == ErrorCode.OFFSET_TRIMMED
+              && stream != null
+              && start.equals(TailPosition.START)) {
+            readPage(
+                exchange,
+                name,
+                new TailPosition(stream.incarnation(), stream.firstOffset()),
+                onPage);
+          } else {
+            exchange.sendRefusal(refusal);
+          }
+        });
+  }
+
+  private static void sendLongPollPage(HttpExchange exchange, Page page) {
+    if (!page.isLast()) {
+      exchange
+          .getResponseHeaders()
+          .set(StreamHeaders.CURSOR, StreamHeaders.createCacheCursor(exchange));
+    }
+    if (page.records().getRecordCount() > 0) {
+      sendPage(exchange, page, false);
+    } else {
+      setPosition(exchange, page);
+      exchange.sendEmpty(204);
+    }
+  }
+
+  private static void sendPage(HttpExchange exchange, Page page, boolean cacheable) {
+    setPosition(exchange, page);
+    // A text/html stream must not run scripts in this origin when a browser opens it.
+    HttpHeaders headers =
+        exchange.getResponseHeaders().set("Content-Security-Policy", "sandbox; default-src 'none'");
+    if (cacheable) {
+      String entityTag = page.getEntityTag();
+      headers.set("ETag", entityTag).set("Cache-Control", "private, no-cache");
+      String knownTags = exchange.getRequest().getHeader("If-None-Match");
+      if (knownTags != null && knownTags.contains(entityTag)) {
+        exchange.sendEmpty(304);
+        return;
+      }
+    }
+    String contentType = page.stream().contentType();
+    exchange.sendBytes(
+        200,
+        contentType,
+        ContentKind.of(contentType) == ContentKind.JSON
+            ? RecordFormats.joinAsJsonArray(page.records())
+            : RecordFormats.concatenate(page.records()));
+  }
+
+  private static void setPosition(HttpExchange exchange, Page page) {
+    StreamHeaders.setPosition(
+        exchange.getResponseHeaders(), page.stream(), page.getNextOffset(), page.isLast());
+    if (page.isUpToDate()) {
+      exchange.getResponseHeaders().set(StreamHeaders.UP_TO_DATE, "true");
+    }
+  }
+
+  /**
+   * Waits at the tail for a change or the timeout. It then reads again, so "up to date" is
+   * linearizable.
+   */
+  private final class LongPoll implements TailListener {
+    private final HttpExchange exchange;
+    private final String name;
+    private final TailPosition tail;
+    private boolean reading;
+
+    LongPoll(HttpExchange exchange, StreamInfo stream) {
+      this.exchange = exchange;
+      this.name = stream.name();
+      this.tail = new TailPosition(stream.incarnation(), stream.nextOffset());
+    }
+
+    void start(long timeoutMs) {
+      exchange.cancelOnFinish(hub.openCursor(name, TailView.COMMITTED, tail, this));
+      exchange.cancelOnFinish(
+          exchange.getLoop().schedule(TimeUnit.MILLISECONDS.toNanos(timeoutMs), this::readAgain));
+    }
+
+    @Override
+    public void onEvent(TailEvent event) {
+      if (!(event instanceof TailEvent.CaughtUp)) {
+        readAgain();
+      }
+    }
+
+    @Override
+    public void onFailure(Response.Refused refusal) {
+      exchange.sendRefusal(refusal);
+    }
+
+    private void readAgain() {
+      if (!reading) {
+        reading = true;
+        exchange.runHandler(
+            () -> readPage(exchange, name, tail, page -> sendLongPollPage(exchange, page)));
+      }
+    }
+  }
+}

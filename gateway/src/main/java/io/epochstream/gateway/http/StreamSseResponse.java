@@ -1,0 +1,132 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import io.epochstream.client.tail.TailCursor;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailHub;
+import io.epochstream.client.tail.TailListener;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code live=sse} response of the Durable Streams protocol. A data event and its control event
+ * are flushed together, because a client that gets only the first delivers that data again on
+ * resume.
+ */
+final class StreamSseResponse implements TailListener {
+  private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n|\r|\n");
+
+  private final HttpExchange exchange;
+  private final SseWriter writer;
+  private final String cacheCursor;
+  private final Utf8Aligner aligner = new Utf8Aligner();
+  private @Nullable TailCursor cursor;
+  private ContentKind kind = ContentKind.JSON;
+  private boolean upToDateSent;
+
+  StreamSseResponse(HttpExchange exchange, SseContext sseContext) {
+    this.exchange = exchange;
+    this.writer = new SseWriter(exchange, sseContext);
+    this.cacheCursor = StreamHeaders.createCacheCursor(exchange);
+  }
+
+  void start(TailHub hub, String name, TailPosition start) {
+    exchange.checkAccess(new Access(Access.Action.READ, name));
+    exchange.admitAsTail();
+    cursor = hub.openCursor(name, TailView.COMMITTED, start, this);
+    cursor.pause();
+    exchange.cancelOnFinish(cursor);
+  }
+
+  @Override
+  public void onStart(@Nullable StreamInfo stream) {
+    if (stream == null) {
+      String detail = "stream '" + StreamHeaders.getStreamName(exchange) + "' does not exist";
+      exchange.sendRefusal(new Response.Refused(ErrorCode.STREAM_NOT_FOUND, detail));
+      return;
+    }
+    kind = ContentKind.of(stream.contentType());
+    TtlRenewer.start(exchange, stream);
+    exchange.runHandler(
+        () ->
+            aligner.seekToOffset(
+                exchange, stream, getCursor().getPosition().offset(), this::sendHeaders));
+  }
+
+  private void sendHeaders() {
+    if (kind == ContentKind.BINARY) {
+      exchange.getResponseHeaders().set("Stream-SSE-Data-Encoding", "base64");
+    }
+    // The protocol has no error event: the client reconnects, and then gets the status.
+    exchange.setAbortHandler(refusal -> writer.finish());
+    writer.start(List.of(getCursor()));
+  }
+
+  @Override
+  public void onEvent(TailEvent event) {
+    if (event instanceof TailEvent.Records records) {
+      writeData(records.records());
+    } else if (event instanceof TailEvent.CaughtUp && upToDateSent) {
+      return;
+    }
+    TailPosition position = getCursor().getPosition();
+    boolean ended = getCursor().isAtEnd();
+    upToDateSent = getCursor().isAtTail();
+    writer.writeText(
+        "event: control\ndata:{\"streamNextOffset\":\""
+            + TextValues.formatOffset(position.incarnation(), position.offset())
+            + (ended ? "\",\"streamClosed\":true" : "\",\"streamCursor\":\"" + cacheCursor + "\"")
+            + (upToDateSent ? ",\"upToDate\":true}\n\n" : "}\n\n"));
+    if (ended) {
+      writer.finish();
+    } else {
+      writer.requestFlush(FlushPriority.URGENT);
+    }
+  }
+
+  @Override
+  public void onFailure(Response.Refused refusal) {
+    exchange.abort(refusal);
+  }
+
+  private void writeData(RecordBatch records) {
+    writer.writeText("event: data\ndata:");
+    switch (kind) {
+      case JSON -> {
+        JsonOutput array = new JsonOutput(records.getSizeBytes() + 2);
+        RecordFormats.writeSingleLineArray(array, records, kind);
+        writer.writeBytes(array.removeBytes());
+      }
+      case TEXT -> writeLines(RecordFormats.concatenate(aligner.alignRecords(records)));
+      case BINARY ->
+          writer.writeBytes(Base64.getEncoder().encode(RecordFormats.concatenate(records)));
+    }
+    writer.writeText("\n\n");
+  }
+
+  /** Gives each line its own data field. A parser drops one leading space, so that is doubled. */
+  private void writeLines(byte[] text) {
+    writer.writeText(
+        LINE_SPLITTER
+            .splitToStream(new String(text, UTF_8))
+            .map(line -> line.startsWith(" ") ? " " + line : line)
+            .collect(Collectors.joining("\ndata:")));
+  }
+
+  private TailCursor getCursor() {
+    return requireNonNull(cursor);
+  }
+}

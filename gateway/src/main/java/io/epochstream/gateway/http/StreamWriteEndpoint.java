@@ -1,0 +1,209 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.ssl.SslHandler;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves PUT, POST and DELETE of the Durable Streams protocol. */
+final class StreamWriteEndpoint {
+  private StreamWriteEndpoint() {}
+
+  static void createStream(HttpExchange exchange) {
+    IncomingRequest request = exchange.getRequest();
+    if (request.getHeader(StreamHeaders.FORKED_FROM) != null) {
+      throw RefusalException.invalidRequest(
+          "%s is set, but forks are not supported", StreamHeaders.FORKED_FROM);
+    }
+    String contentType =
+        getContentType(request).isEmpty() ? "application/octet-stream" : getContentType(request);
+    var create =
+        new Command.Create(
+            StreamHeaders.getStreamName(exchange),
+            contentType,
+            parseExpiry(request),
+            parseRecords(request, contentType),
+            requestsClose(request));
+    exchange.forwardRequest(
+        create,
+        Response.Written.class,
+        written -> {
+          HttpHeaders headers =
+              exchange.getResponseHeaders().set("Content-Type", written.stream().contentType());
+          setTail(exchange, written.stream());
+          if (!written.duplicate()) {
+            headers.set("Location", getLocation(exchange));
+          }
+          exchange.sendEmpty(written.duplicate() ? 200 : 201);
+        });
+  }
+
+  static void appendRecords(HttpExchange exchange) {
+    IncomingRequest request = exchange.getRequest();
+    String contentType = getContentType(request);
+    var append =
+        new Command.PlainAppend(
+            StreamHeaders.getStreamName(exchange),
+            contentType,
+            parseRecords(request, contentType),
+            requestsClose(request),
+            request.getHeader(StreamHeaders.SEQUENCE),
+            parseProducer(request));
+    boolean hasRecords = append.records().getRecordCount() > 0;
+    String reason = request.getHeader(StreamHeaders.CLOSE_REASON);
+    if (reason != null) {
+      if (hasRecords || !append.close() || append.producer() != null) {
+        throw RefusalException.invalidRequest(
+            "%s needs %s: true, no body and no producer",
+            StreamHeaders.CLOSE_REASON, StreamHeaders.CLOSED);
+      }
+      closeStream(
+          exchange,
+          new Command.Close(append.stream(), 0, new String(reason.getBytes(ISO_8859_1), UTF_8)));
+      return;
+    }
+    exchange.forwardRequest(
+        append,
+        response -> {
+          if (response instanceof Response.Written written) {
+            setTail(exchange, written.stream());
+            PlainProducer producer = written.producer();
+            if (producer != null) {
+              exchange
+                  .getResponseHeaders()
+                  .set(StreamHeaders.PRODUCER_EPOCH, producer.epoch())
+                  .set(StreamHeaders.PRODUCER_SEQUENCE, producer.sequence());
+            }
+            exchange.sendEmpty(producer != null && hasRecords && !written.duplicate() ? 200 : 204);
+          } else {
+            sendAppendRefusal(exchange, append.producer(), (Response.Refused) response);
+          }
+        });
+  }
+
+  static void deleteStream(HttpExchange exchange) {
+    exchange.forwardRequest(
+        new Command.Delete(StreamHeaders.getStreamName(exchange), 0),
+        Response.Done.class,
+        done -> exchange.sendEmpty(204));
+  }
+
+  private static void closeStream(HttpExchange exchange, Command.Close close) {
+    exchange.forwardRequest(
+        close,
+        Response.Described.class,
+        described -> {
+          setTail(exchange, described.stream());
+          exchange.sendEmpty(204);
+        });
+  }
+
+  private static void sendAppendRefusal(
+      HttpExchange exchange, @Nullable PlainProducer sent, Response.Refused refusal) {
+    StreamInfo stream = refusal.stream();
+    if (stream != null) {
+      setTail(exchange, stream);
+    }
+    int status = refusal.code().getHttpStatus();
+    PlainProducer accepted = refusal.producer();
+    if (accepted != null && refusal.code() == ErrorCode.FENCED) {
+      exchange.getResponseHeaders().set(StreamHeaders.PRODUCER_EPOCH, accepted.epoch());
+      status = 403;
+    } else if (accepted != null && sent != null) {
+      exchange
+          .getResponseHeaders()
+          .set("Producer-Expected-Seq", accepted.sequence() + 1)
+          .set("Producer-Received-Seq", sent.sequence());
+    }
+    exchange.sendRefusal(status, refusal);
+  }
+
+  private static void setTail(HttpExchange exchange, StreamInfo stream) {
+    StreamHeaders.setPosition(
+        exchange.getResponseHeaders(), stream, stream.nextOffset(), stream.closed());
+  }
+
+  private static String getLocation(HttpExchange exchange) {
+    IncomingRequest request = exchange.getRequest();
+    String host = request.getHeader("Host");
+    boolean usesTls = exchange.getContext().pipeline().get(SslHandler.class) != null;
+    String scheme =
+        usesTls || "https".equals(request.getHeader("X-Forwarded-Proto")) ? "https://" : "http://";
+    return (host == null ? "" : scheme + host) + request.getRawPath();
+  }
+
+  private static String getContentType(IncomingRequest request) {
+    return Strings.nullToEmpty(request.getHeader("Content-Type"));
+  }
+
+  private static boolean requestsClose(IncomingRequest request) {
+    return Boolean.parseBoolean(request.getHeader(StreamHeaders.CLOSED));
+  }
+
+  private static RecordBatch parseRecords(IncomingRequest request, String contentType) {
+    byte[] body = request.getBody();
+    if (body.length == 0) {
+      return RecordBatch.EMPTY;
+    }
+    return ContentKind.of(contentType) == ContentKind.JSON
+        ? JsonBody.parseRecords(body)
+        : RecordBatch.of(List.of(body));
+  }
+
+  private static Expiry parseExpiry(IncomingRequest request) {
+    String ttl = request.getHeader(StreamHeaders.TTL);
+    String expiresAt = request.getHeader(StreamHeaders.EXPIRES_AT);
+    if (ttl != null && expiresAt != null) {
+      throw RefusalException.invalidRequest(
+          "%s and %s exclude each other", StreamHeaders.TTL, StreamHeaders.EXPIRES_AT);
+    }
+    if (ttl != null) {
+      return new Expiry(
+          1000 * TextValues.parseInteger(StreamHeaders.TTL, ttl, 0, Epoch.MAX_COMPONENT / 1000),
+          Expiry.UNSET);
+    }
+    if (expiresAt == null) {
+      return Expiry.NEVER;
+    }
+    try {
+      return new Expiry(
+          Expiry.UNSET, Math.max(0, OffsetDateTime.parse(expiresAt).toInstant().toEpochMilli()));
+    } catch (DateTimeException | ArithmeticException e) {
+      throw RefusalException.invalidRequest(
+          "%s is \"%s\", expected an RFC 3339 timestamp", StreamHeaders.EXPIRES_AT, expiresAt);
+    }
+  }
+
+  private static @Nullable PlainProducer parseProducer(IncomingRequest request) {
+    String id = request.getHeader(StreamHeaders.PRODUCER_ID);
+    String epoch = request.getHeader(StreamHeaders.PRODUCER_EPOCH);
+    String sequence = request.getHeader(StreamHeaders.PRODUCER_SEQUENCE);
+    if (id == null && epoch == null && sequence == null) {
+      return null;
+    }
+    if (id == null || id.isEmpty() || epoch == null || sequence == null) {
+      throw RefusalException.invalidRequest(
+          "%s, %s and %s must be set together, and not be empty",
+          StreamHeaders.PRODUCER_ID, StreamHeaders.PRODUCER_EPOCH, StreamHeaders.PRODUCER_SEQUENCE);
+    }
+    return new PlainProducer(
+        id,
+        TextValues.parseInteger(StreamHeaders.PRODUCER_EPOCH, epoch, 0, Epoch.MAX_COMPONENT),
+        TextValues.parseInteger(StreamHeaders.PRODUCER_SEQUENCE, sequence, 0, Epoch.MAX_COMPONENT));
+  }
+}

@@ -1,0 +1,60 @@
+package io.epochstream.gateway.http;
+
+import com.google.common.base.Strings;
+import com.google.common.base.Utf8;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.protocol.Limits;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and formats the values that appear in URLs and headers. */
+final class TextValues {
+  private static final Pattern INTEGER = Pattern.compile("0|[1-9][0-9]{0,17}");
+  private static final Pattern OFFSET_TOKEN = Pattern.compile("([0-9]{16})_([0-9]{16})");
+
+  private TextValues() {}
+
+  static long parseInteger(String name, String text, long min, long max) {
+    long value = INTEGER.matcher(text).matches() ? Long.parseLong(text) : -1;
+    if (value < min || value > max) {
+      throw RefusalException.invalidRequest(
+          "%s is \"%s\", expected a decimal integer from %d to %d", name, text, min, max);
+    }
+    return value;
+  }
+
+  /** Parses an offset token, {@code -1} or {@code now}. No text means the start. */
+  static TailPosition parseOffset(@Nullable String text) {
+    if (text == null || text.equals("-1")) {
+      return TailPosition.START;
+    }
+    if (text.equals("now")) {
+      return TailPosition.NOW;
+    }
+    Matcher token = OFFSET_TOKEN.matcher(text);
+    if (!token.matches()) {
+      throw RefusalException.invalidRequest(
+          "offset is \"%s\", expected -1, now or <16 digits>_<16 digits>", text);
+    }
+    return new TailPosition(Long.parseLong(token.group(1)), Long.parseLong(token.group(2)));
+  }
+
+  static String formatOffset(long incarnation, long offset) {
+    return Strings.padStart(Long.toString(incarnation), 16, '0')
+        + '_'
+        + Strings.padStart(Long.toString(offset), 16, '0');
+  }
+
+  static String checkStreamName(@Nullable String name, Limits limits) {
+    if (name == null || name.isEmpty()) {
+      throw RefusalException.invalidRequest("the stream name is missing or empty");
+    }
+    int size = Utf8.encodedLength(name);
+    if (size > limits.maxNameBytes()) {
+      throw RefusalException.limitExceeded(
+          "the stream name has %d bytes, the limit is %d", size, limits.maxNameBytes());
+    }
+    return name;
+  }
+}

@@ -1,0 +1,161 @@
+package io.epochstream.gateway.session;
+
+import com.google.common.primitives.Longs;
+import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.runtime.DelayBudget;
+import io.epochstream.shard.overload.SaturationMonitor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Adapts the {@link BatchingAdvice} of one I/O loop to its load. A frame and its reply cost as much
+ * CPU as 30 appends within a frame, so the controlled quantity is frames per second.
+ *
+ * <p>The linger grows first, because it delays only provisional records. The frame interval also
+ * delays outcomes. It grows only while they alone cause too many frames, and never beyond the time
+ * that a request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
+ *
+ * <p>A {@link SaturationMonitor} may lengthen the advised linger and merge window further, but no
+ * delay that an outcome waits for.
+ */
+final class BatchingAdvisor {
+  /** Above this multiple of the target frame rate, the linger may reach its busy bound. */
+  private static final double BUSY_TARGET_FACTOR = 8;
+
+  /** Up to this multiple of the target frame rate, the linger keeps to its light bound. */
+  private static final double LIGHT_TARGET_FACTOR = 3;
+
+  private static final int LINGER_STEP_MS = 3;
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A delay shrinks below this share of the target rate. */
+  private static final double HYSTERESIS = 0.7;
+
+  /** The frame interval has a higher target than the linger: about a sixth of a core by default. */
+  private static final double URGENT_TARGET_FACTOR = 2.5;
+
+  /** On a saturated node the frame interval may exceed the linger. */
+  private static final int FRAMES_PER_MERGE_WINDOW = 4;
+
+  private static final int SATURATED_STEP_MS = 10;
+
+  /** The linger grows above this rate. */
+  private int targetFramesPerSecond = 2000;
+
+  final MergeWindow mergeWindow = new MergeWindow();
+
+  private final SaturationMonitor saturation;
+
+  /** The advice that the rates alone call for. */
+  private BatchingAdvice baseAdvice = BatchingAdvice.NONE;
+
+  private BatchingAdvice advice = BatchingAdvice.NONE;
+  private long windowStartNanos;
+  private long frameCount;
+  private long urgentFrameCount;
+  private long responseCount;
+  private long totalResponseNanos;
+  private long responseMs;
+
+  BatchingAdvisor(SaturationMonitor saturation, long nowNanos) {
+    this.saturation = saturation;
+    windowStartNanos = nowNanos;
+  }
+
+  void setTargetFrameRate(int framesPerSecond) {
+    targetFramesPerSecond = framesPerSecond;
+  }
+
+  BatchingAdvice getAdvice() {
+    return advice;
+  }
+
+  /**
+   * Returns the advice without the effect of saturation, from which the loop's own delays follow.
+   */
+  BatchingAdvice getBaseAdvice() {
+    return baseAdvice;
+  }
+
+  int getAckDelayMs(int acceptedDelayMs) {
+    return DelayBudget.computeAckDelayMs(baseAdvice.lingerMs(), responseMs, acceptedDelayMs);
+  }
+
+  /** Counts a received frame. It is {@code urgent} if it has a command that does not linger. */
+  void countFrame(boolean urgent) {
+    frameCount++;
+    urgentFrameCount += urgent ? 1 : 0;
+  }
+
+  void recordResponseTime(long nanos) {
+    responseCount++;
+    totalResponseNanos += nanos;
+  }
+
+  /** Returns whether the base advice has changed. */
+  boolean updateAdvice(long nowNanos) {
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos < WINDOW_NANOS) {
+      return false;
+    }
+    long lingerMs =
+        Longs.constrainToRange(
+            baseAdvice.lingerMs()
+                + LINGER_STEP_MS * computeSteps((double) frameCount, elapsedNanos),
+            0,
+            computeMaxLingerMs(elapsedNanos));
+    responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
+    int mergeWindowMs =
+        mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);
+    long intervalMs = computeFrameIntervalMs(lingerMs, mergeWindowMs, elapsedNanos);
+    BatchingAdvice previousAdvice = baseAdvice;
+    baseAdvice = new BatchingAdvice((int) lingerMs, (int) intervalMs, mergeWindowMs);
+    advice = lengthenAdvice(saturation.getAppendDelayShare(nowNanos));
+    windowStartNanos = nowNanos;
+    frameCount = 0;
+    urgentFrameCount = 0;
+    responseCount = 0;
+    totalResponseNanos = 0;
+    return !baseAdvice.equals(previousAdvice);
+  }
+
+  private BatchingAdvice lengthenAdvice(double share) {
+    return new BatchingAdvice(
+        Math.max(baseAdvice.lingerMs(), (int) (share * DelayBudget.SATURATED_LINGER_MS)),
+        baseAdvice.frameIntervalMs(),
+        Math.max(baseAdvice.mergeWindowMs(), (int) (share * DelayBudget.MERGE_WINDOW_MS)));
+  }
+
+  private int computeMaxLingerMs(long elapsedNanos) {
+    if (computeSteps(frameCount / BUSY_TARGET_FACTOR, elapsedNanos) > 0) {
+      return DelayBudget.BUSY_LINGER_MS;
+    }
+    return computeSteps(frameCount / LIGHT_TARGET_FACTOR, elapsedNanos) > 0
+        ? DelayBudget.LINGER_MS
+        : DelayBudget.LIGHT_LINGER_MS;
+  }
+
+  private long computeFrameIntervalMs(long lingerMs, long mergeWindowMs, long elapsedNanos) {
+    long saturatedMaxMs =
+        Longs.constrainToRange(
+            responseMs,
+            mergeWindowMs / (2 * FRAMES_PER_MERGE_WINDOW),
+            mergeWindowMs / FRAMES_PER_MERGE_WINDOW);
+    long stepMs =
+        mergeWindowMs > DelayBudget.LINGER_MS
+            ? SATURATED_STEP_MS * computeSteps((double) urgentFrameCount, elapsedNanos)
+            : computeSteps(urgentFrameCount / URGENT_TARGET_FACTOR, elapsedNanos);
+    return Longs.constrainToRange(
+        baseAdvice.frameIntervalMs() + stepMs,
+        0,
+        Math.max(Math.min(lingerMs, responseMs), saturatedMaxMs));
+  }
+
+  /** Returns one step up at a high rate, and one step down for each window at a low rate. */
+  private long computeSteps(double count, long elapsedNanos) {
+    double framesPerSecond = count * 1e9 / elapsedNanos;
+    if (framesPerSecond < HYSTERESIS * targetFramesPerSecond) {
+      return -elapsedNanos / WINDOW_NANOS;
+    }
+    return framesPerSecond > targetFramesPerSecond ? 1 : 0;
+  }
+}

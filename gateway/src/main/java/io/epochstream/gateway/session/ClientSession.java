@@ -1,0 +1,269 @@
+package io.epochstream.gateway.session;
+
+import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.wire.ClientMessageDecoder;
+import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.ServerMessageEncoder;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.DelayBudget;
+import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The server's end of one client connection. Owned by the I/O loop. */
+final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
+
+  /** A client that leaves this much unread is disconnected. It then resends and resubscribes. */
+  static final long MAX_PENDING_OUTPUT_BYTES = 64L << 20;
+
+  private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
+  private static final long HELLO_TIMEOUT_MS = 30_000;
+  private static final int MAX_SUBSCRIPTIONS = 1 << 18;
+
+  private static final Permissions UNAUTHENTICATED =
+      request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
+
+  static final Response NOT_LEADER = new Response.NotLeader(false);
+
+  private final SessionGroup group;
+  private final Connection connection;
+  private final ClientMessageDecoder decoder;
+  private final SessionOutput output;
+  private final Map<Long, SessionSubscription> subscriptions = new HashMap<>();
+  private final Function<String, Permissions> authenticator;
+  private final BitSet requestedRegions = new BitSet(0);
+  private SessionRequests requests;
+  private Cancellable closeTimer = () -> {};
+  private @Nullable RoutingTable pushedTable;
+  private long frameReceivedNanos;
+  private boolean frameUrgent;
+  private boolean welcomed;
+  private boolean closed;
+
+  ClientSession(
+      SessionGroup group, Connection connection, Function<String, Permissions> authenticator) {
+    this.authenticator = authenticator;
+    this.group = group;
+    this.connection = connection;
+    this.decoder = new ClientMessageDecoder(this, group.limits.maxNameBytes());
+    this.output =
+        new SessionOutput(group, new FrameWriter(connection::allocateFrame, this::sendFrame));
+    this.requests = new SessionRequests(group, output, UNAUTHENTICATED);
+  }
+
+  /**
+   * Bounds the memory and the time that the connection may use before its credential is accepted.
+   */
+  void limitHandshake() {
+    connection.setMaxFrameBytes(MAX_HELLO_FRAME_BYTES);
+    closeTimer = scheduleClose(HELLO_TIMEOUT_MS);
+  }
+
+  private Cancellable scheduleClose(long delayMs) {
+    return group.ioLoop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), connection::close);
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    if (closed) {
+      return;
+    }
+    frameReceivedNanos = group.ioLoop.nanoTime();
+    frameUrgent = false;
+    group.adaptToLoad(frameReceivedNanos);
+    try {
+      decoder.decodeFrame(frame);
+      if (output.acceptsDelay()) {
+        group.advisor.countFrame(frameUrgent);
+      }
+    } catch (MalformedDataException e) {
+      rejectConnection("malformed frame: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void onClose() {
+    closed = true;
+    closeTimer.cancel();
+    requests.close();
+    group.removeSession(this);
+    subscriptions.values().forEach(SessionSubscription::cancel);
+    subscriptions.clear();
+  }
+
+  @Override
+  public void onHello(Hello hello) {
+    Permissions granted = authenticator.apply(hello.credential());
+    long nowMs = group.ioLoop.currentTimeMillis();
+    Response.Refused failure = granted.findAuthenticationFailure(nowMs);
+    if (failure != null) {
+      // Not logged: the detail may quote parts of the token.
+      output.sendReject(failure);
+      closed = true;
+      connection.close();
+      return;
+    }
+    requests = new SessionRequests(group, output, granted);
+    connection.setMaxFrameBytes(WireProtocol.getMaxFrameBytes(group.limits));
+    closeTimer.cancel();
+    if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {
+      // Without a rejection, so that a client with a newer token reconnects and resends.
+      closeTimer = scheduleClose(granted.getExpiresAtMs() - nowMs);
+    }
+    output.setMaxDelayMs(hello.maxDelayMs());
+    group.addSession(this);
+  }
+
+  @Override
+  public void onUnsupportedVersion(int version) {
+    rejectConnection(
+        "the client speaks protocol version "
+            + version
+            + ", but the server supports only version "
+            + WireProtocol.VERSION);
+  }
+
+  private void rejectConnection(String detail) {
+    output.sendReject(new Response.Refused(ErrorCode.INVALID_REQUEST, detail));
+    closeConnection(detail);
+  }
+
+  @Override
+  public void onBind(int handle, AttemptId attempt) {
+    requests.bindAttempt(handle, attempt);
+  }
+
+  @Override
+  public void onRequest(long requestId, Request request, int handle, boolean relayed) {
+    if (request instanceof Command.Append append) {
+      group.advisor.mergeWindow.countAppend(append.records().getRecordCount());
+    } else {
+      frameUrgent |= request instanceof Command;
+    }
+    requests.submitRequest(requestId, request, handle, relayed, frameReceivedNanos);
+  }
+
+  @Override
+  public void onSubscribe(long subscriptionId, String stream, boolean provisional) {
+    if (subscriptions.containsKey(subscriptionId)) {
+      throw new MalformedDataException("subscription id " + subscriptionId + " is in use");
+    }
+    Response.Refused refusal =
+        subscriptions.size() < MAX_SUBSCRIPTIONS
+            ? group.validator.validateStreamName(stream)
+            : new Response.Refused(
+                ErrorCode.OVERLOADED,
+                "the connection already has " + MAX_SUBSCRIPTIONS + " subscriptions");
+    if (refusal == null) {
+      refusal = requests.getPermissions().findRefusal(new Query.Describe(stream));
+    }
+    if (refusal != null) {
+      endSubscription(subscriptionId, refusal);
+      return;
+    }
+    SessionSubscription subscription = new SessionSubscription(group, this, subscriptionId);
+    subscriptions.put(subscriptionId, subscription);
+    subscription.start(stream, provisional);
+  }
+
+  @Override
+  public void onUnsubscribe(long subscriptionId) {
+    SessionSubscription subscription = subscriptions.remove(subscriptionId);
+    if (subscription != null) {
+      subscription.cancel();
+    }
+  }
+
+  @Override
+  public void onPing() {
+    output.getUrgentEncoder().writePong();
+  }
+
+  @Override
+  public void onRouteRequest(int region) {
+    if (welcomed && !requestedRegions.get(region)) {
+      requestedRegions.set(region);
+      group.fetchRoutes(
+          region,
+          table -> {
+            requestedRegions.clear(region);
+            if (!closed) {
+              output.getUrgentEncoder().writeRoutingTable(table);
+            }
+          });
+    }
+  }
+
+  void pushChange(long subscriptionId, StreamChange change) {
+    if (closed) {
+      return;
+    }
+    // Provisional records wait for a part of the linger, whatever the client's own requests accept.
+    ServerMessageEncoder encoder =
+        change instanceof StreamChange.Staged
+            ? output.getEncoder(
+                FlushPriority.PROVISIONAL,
+                DelayBudget.computePushDelayMs(group.advisor.getBaseAdvice().lingerMs()))
+            : output.getUrgentEncoder();
+    encoder.writeChange(subscriptionId, change);
+  }
+
+  void endSubscription(long subscriptionId, Response cause) {
+    subscriptions.remove(subscriptionId);
+    output.getUrgentEncoder().writeSubscriptionEnd(subscriptionId, cause);
+  }
+
+  /** Sends {@code leaders}, after the welcome and {@code table} if the client lacks those. */
+  void pushRoutes(RoutingTable table, Collection<ShardLeader> leaders) {
+    if (!welcomed) {
+      welcomed = true;
+      output.getUrgentEncoder().writeMessageLimit(WireProtocol.getMaxMessageBytes(group.limits));
+      output.getUrgentEncoder().writeWelcome(table.clusterId());
+    }
+    if (!table.equals(pushedTable)) {
+      pushedTable = table;
+      output.getUrgentEncoder().writeRoutingTable(table);
+    }
+    leaders.forEach(output.getUrgentEncoder()::writeLeader);
+  }
+
+  private void sendFrame(ByteBuf frame) {
+    long pendingBytes = connection.getPendingBytes();
+    if (closed || pendingBytes > MAX_PENDING_OUTPUT_BYTES) {
+      frame.release();
+      closeConnection("the client has left " + pendingBytes + " bytes unread");
+    } else {
+      connection.send(frame);
+    }
+  }
+
+  private void closeConnection(String reason) {
+    if (!closed) {
+      LOG.warn("Closing a client connection: {}", reason);
+      closed = true;
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.epochstream.gateway.session;
+
+import java.util.concurrent.Semaphore;
+
+/** Bounds the memory of one I/O loop's unanswered requests. Owned by that loop. */
+final class RequestBudget {
+  private static final long MAX_COST_BYTES = 256L << 20;
+  private static final int MAX_SMALL_PAYLOAD_BYTES = 16 << 10;
+
+  /** Serves small payloads first: large ones cannot starve them, and no other thread contends. */
+  private static final int RESERVE_BYTES = 8 << 20;
+
+  private Semaphore sharedPayloadBytes = new Semaphore(Integer.MAX_VALUE);
+  private long costBytes;
+
+  /** The part above {@link #RESERVE_BYTES} holds shared permits. */
+  private long smallPayloadBytes;
+
+  void setSharedPayloadBudget(Semaphore budget) {
+    sharedPayloadBytes = budget;
+  }
+
+  boolean isFull() {
+    return costBytes >= MAX_COST_BYTES;
+  }
+
+  /** Accounts for a request, or returns false if its payload does not fit. */
+  boolean tryAcquireBytes(int requestCostBytes, int payloadBytes) {
+    boolean small = payloadBytes <= MAX_SMALL_PAYLOAD_BYTES;
+    int permits =
+        small ? countSharedBytes(smallPayloadBytes + payloadBytes, payloadBytes) : payloadBytes;
+    if (permits > 0 && !sharedPayloadBytes.tryAcquire(permits)) {
+      return false;
+    }
+    smallPayloadBytes += small ? payloadBytes : 0;
+    costBytes += requestCostBytes;
+    return true;
+  }
+
+  void releaseBytes(int requestCostBytes, int payloadBytes) {
+    boolean small = payloadBytes <= MAX_SMALL_PAYLOAD_BYTES;
+    int permits = small ? countSharedBytes(smallPayloadBytes, payloadBytes) : payloadBytes;
+    if (permits > 0) {
+      sharedPayloadBytes.release(permits);
+    }
+    smallPayloadBytes -= small ? payloadBytes : 0;
+    costBytes -= requestCostBytes;
+  }
+
+  /** Returns how many of the last {@code payloadBytes} of {@code totalBytes} exceed the reserve. */
+  private static int countSharedBytes(long totalBytes, int payloadBytes) {
+    return (int) Math.max(0, Math.min(payloadBytes, totalBytes - RESERVE_BYTES));
+  }
+}

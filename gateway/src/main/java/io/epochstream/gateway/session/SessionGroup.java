@@ -1,0 +1,222 @@
+package io.epochstream.gateway.session;
+
+import com.google.common.net.HostAndPort;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.core.RequestValidator;
+import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.DelayBudget;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
+import io.epochstream.shard.ShardService;
+import io.epochstream.shard.overload.AttemptRateLimiter;
+import io.epochstream.shard.overload.LoopDelayProbe;
+import io.epochstream.shard.overload.SaturationMonitor;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the binary client protocol on the connections of one I/O loop.
+ *
+ * <p>Decoding, validation and encoding happen on the I/O loop. The shard loop only runs the calls
+ * to {@link ShardService}. Responses, changes and leader pushes return through one ordered queue,
+ * so a client never sees a node's {@code NotLeader} after the push that supersedes it.
+ */
+public final class SessionGroup {
+  /** The one-record appends that a shard loop sustains with slack, from all I/O loops together. */
+  public static final int NODE_APPENDS_PER_SECOND = 70_000;
+
+  /** A relay has a short timeout, because its client then resends to the leader. */
+  private static final ChannelOptions RELAY_OPTIONS =
+      ChannelOptions.DEFAULT
+          .withLinger(Duration.ofMillis(3))
+          .withRequestTimeout(Duration.ofMillis(500))
+          .withOverloadTimeout(Duration.ZERO)
+          // A relay never uses another relay.
+          .withSoftConnectionLimit(Integer.MAX_VALUE);
+
+  final EventLoop ioLoop;
+  final ShardDirectory directory;
+  final Limits limits;
+  final RequestValidator validator;
+  final FlushScheduler flushScheduler;
+  final BatchingAdvisor advisor;
+  final RequestBudget budget = new RequestBudget();
+  final BatchingExecutor toShardLoop;
+  final Executor toIoLoop;
+
+  // Owned by the I/O loop.
+  @Nullable ClusterChannel relayChannel;
+  private final Set<ClientSession> sessions = new LinkedHashSet<>();
+  private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+  private final SaturationMonitor saturation;
+  private final LoopDelayProbe loopDelayProbe;
+  private final AttemptRateLimiter rateLimiter;
+  private @Nullable RoutingTable table;
+
+  /** May be called on any thread. The group lives as long as its loops. */
+  public SessionGroup(
+      EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits) {
+    this.ioLoop = ioLoop;
+    this.loopDelayProbe = new LoopDelayProbe(ioLoop);
+    this.rateLimiter = new AttemptRateLimiter(ioLoop.nanoTime());
+    this.directory = directory;
+    this.limits = limits;
+    this.validator = new RequestValidator(limits);
+    this.flushScheduler = new FlushScheduler(ioLoop);
+    this.saturation = new SaturationMonitor(List.of(ioLoop, shardLoop), ioLoop.nanoTime());
+    this.advisor = new BatchingAdvisor(saturation, ioLoop.nanoTime());
+    this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, new PrefetchingRunner());
+    this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop);
+    shardLoop.execute(this::followDirectory);
+  }
+
+  /** Returns the I/O loop's scheduler, which its other connections must share. */
+  public FlushScheduler getFlushScheduler() {
+    return flushScheduler;
+  }
+
+  /** Returns the I/O loop's monitor, which its event streams must share. */
+  public SaturationMonitor getSaturationMonitor() {
+    return saturation;
+  }
+
+  /** Returns the handler for a trusted connection. Must be called on the I/O loop. */
+  public ConnectionHandler acceptConnection(Connection connection) {
+    return new ClientSession(this, connection, credential -> Permissions.UNRESTRICTED);
+  }
+
+  /**
+   * Like {@link #acceptConnection(Connection)}, with the permissions that {@code authenticator}
+   * gives the handshake's credential.
+   */
+  public ConnectionHandler acceptConnection(
+      Connection connection, Function<String, Permissions> authenticator) {
+    ClientSession session = new ClientSession(this, connection, authenticator);
+    session.limitHandshake();
+    return session;
+  }
+
+  /** Starts the pushes to {@code session}. They begin once the node belongs to a cluster. */
+  void addSession(ClientSession session) {
+    sessions.add(session);
+    if (table != null) {
+      session.pushRoutes(table, leaders.values());
+    }
+  }
+
+  /** Passes the routes of {@code region} to {@code callback} on the I/O loop. */
+  void fetchRoutes(int region, Consumer<RoutingTable> callback) {
+    toShardLoop.execute(
+        () -> {
+          RoutingTable routes = directory.findRoutes(region);
+          toIoLoop.execute(() -> callback.accept(routes));
+        });
+  }
+
+  /** Returns whether the I/O loop has time for one more attempt. */
+  boolean tryAdmitAttempt(long nowNanos) {
+    return rateLimiter.tryAdmit(loopDelayProbe.isCongested(nowNanos), nowNanos);
+  }
+
+  /** Updates the advice, and paces the I/O loop in proportion to the linger. */
+  void adaptToLoad(long nowNanos) {
+    if (advisor.updateAdvice(nowNanos)) {
+      BatchingAdvice advice = advisor.getBaseAdvice();
+      ioLoop.setMinPollInterval(DelayBudget.computePollIntervalNanos(advice.lingerMs()));
+      toShardLoop.setMaxDelay(DelayBudget.computeHandOffNanos(advice.lingerMs()));
+      toShardLoop.setCollectionTime(DelayBudget.computeCollectionNanos(advice.mergeWindowMs()));
+    }
+  }
+
+  void removeSession(ClientSession session) {
+    sessions.remove(session);
+  }
+
+  /**
+   * Bounds the record bytes of unanswered requests, with one permit per byte. The groups of a node
+   * share {@code budget}. Must be called before the first connection is accepted.
+   */
+  public void setSharedPayloadBudget(Semaphore budget) {
+    this.budget.setSharedPayloadBudget(budget);
+  }
+
+  /**
+   * Sets the frame rate above which clients are advised to batch. Must be called on the I/O loop.
+   */
+  public void setTargetFrameRate(int framesPerSecond) {
+    advisor.setTargetFrameRate(framesPerSecond);
+  }
+
+  /**
+   * Sets the append rate above which clients are advised to merge. Must be called on the I/O loop.
+   */
+  public void setTargetAppendRate(int appendsPerSecond) {
+    advisor.mergeWindow.setTargetAppendRate(appendsPerSecond);
+  }
+
+  /**
+   * Lets clients relay requests through this node. Must be called before the first connection is
+   * accepted.
+   */
+  public void enableRelay(Network network, HostAndPort ownAddress) {
+    relayChannel = new RoutingChannel(ioLoop, network, List.of(ownAddress), RELAY_OPTIONS);
+  }
+
+  private void followDirectory() {
+    DirectoryListener listener = new DirectoryListener();
+    directory.addListener(listener);
+    RoutingTable current = directory.getRoutingTable();
+    if (current != null) {
+      listener.onRoutingTableChanged(current);
+    }
+  }
+
+  /** Copies the directory to the I/O loop, so that a handshake never waits for the shard loop. */
+  private final class DirectoryListener implements ShardDirectory.Listener {
+    @Override
+    public void onRoutingTableChanged(RoutingTable update) {
+      List<ShardLeader> currentLeaders = List.copyOf(directory.getLeaders());
+      toIoLoop.execute(
+          () -> {
+            table = update;
+            leaders.clear();
+            currentLeaders.forEach(leader -> leaders.put(leader.shardId(), leader));
+            sessions.forEach(session -> session.pushRoutes(update, currentLeaders));
+          });
+    }
+
+    @Override
+    public void onLeaderChanged(ShardLeader leader) {
+      toIoLoop.execute(
+          () -> {
+            ShardLeader previous = leaders.put(leader.shardId(), leader);
+            RoutingTable current = table;
+            if (current != null && leader.nodeId() != 0) {
+              // The interruption of a term tells clients that a partition may have ended.
+              List<ShardLeader> update =
+                  previous != null && previous.nodeId() == 0 && previous.term() == leader.term()
+                      ? List.of(previous, leader)
+                      : List.of(leader);
+              sessions.forEach(session -> session.pushRoutes(current, update));
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.epochstream.gateway.session;
+
+import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.gateway.flush.FlushTarget;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.ServerMessageEncoder;
+import java.util.concurrent.TimeUnit;
+
+/** The messages that a session has yet to send, and their deadline. Owned by the I/O loop. */
+final class SessionOutput extends FlushTarget {
+  private final SessionGroup group;
+  private final ServerMessageEncoder encoder;
+  private int maxDelayMs;
+  private BatchingAdvice sentAdvice = BatchingAdvice.NONE;
+
+  SessionOutput(SessionGroup group, FrameWriter frames) {
+    this.group = group;
+    this.encoder = new ServerMessageEncoder(frames);
+  }
+
+  /** Sets the longest delay that the client accepts for its requests and their responses. */
+  void setMaxDelayMs(int maxDelayMs) {
+    this.maxDelayMs = maxDelayMs;
+  }
+
+  boolean acceptsDelay() {
+    return maxDelayMs > 0;
+  }
+
+  int getAckDelayMs() {
+    return group.advisor.getAckDelayMs(maxDelayMs);
+  }
+
+  BatchingAdvice getAdvice() {
+    return group.advisor.getAdvice().limitDelay(maxDelayMs);
+  }
+
+  /** Returns the encoder, for a message that is sent after the loop's current tasks. */
+  ServerMessageEncoder getUrgentEncoder() {
+    return getEncoder(FlushPriority.URGENT, 0);
+  }
+
+  /** Returns the encoder, for a message that may wait {@code delayMs} to share a frame. */
+  ServerMessageEncoder getEncoder(FlushPriority priority, int delayMs) {
+    if (delayMs == 0) {
+      group.flushScheduler.scheduleFlush(this, priority);
+    } else {
+      group.flushScheduler.scheduleFlushAt(
+          this, priority, group.ioLoop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs));
+    }
+    return encoder;
+  }
+
+  /** Sends {@code refusal} at once, because the connection is about to close. */
+  void sendReject(Response.Refused refusal) {
+    encoder.writeReject(refusal);
+    encoder.flush();
+  }
+
+  /** Changed advice joins the frame, so that it never costs a packet of its own. */
+  @Override
+  protected void flushOutput(long nowNanos) {
+    BatchingAdvice advice = getAdvice();
+    if (!advice.equals(sentAdvice)) {
+      encoder.writeBatchingAdvice(advice);
+    }
+    sentAdvice = advice;
+    encoder.flush();
+  }
+}

@@ -1,0 +1,37 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.testsupport.ManualLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A cluster channel that a test answers, and a loop whose tasks and clock that test advances. */
+final class ScriptedCluster extends ManualLoop implements ClusterChannel {
+  final ArrayDeque<Consumer<Response>> callbacks = new ArrayDeque<>();
+  final List<Subscriber> subscribers = new ArrayList<>();
+
+  void sendResponse(Response response) {
+    callbacks.remove().accept(response);
+  }
+
+  @Override
+  public void send(Request request, Consumer<Response> callback) {
+    callbacks.add(callback);
+  }
+
+  @Override
+  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    subscribers.add(subscriber);
+    return () -> subscribers.remove(subscriber);
+  }
+
+  @Override
+  public void close() {
+    subscribers.clear();
+  }
+}

@@ -1,0 +1,44 @@
+package io.epochstream.gateway.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.testsupport.ManualLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchingAdvisorTest {
+  private static final int WINDOWS_PER_SECOND = 10;
+
+  @Test
+  void saturationDelaysAppendsButNoOutcome() {
+    ManualLoop loop = new ManualLoop();
+    var advisor = new BatchingAdvisor(new SaturationMonitor(List.of(loop), 0), 0);
+    for (int window = 0; window < 2 * WINDOWS_PER_SECOND; window++) {
+      loop.simulateLoad(TimeUnit.SECONDS.toNanos(1) / WINDOWS_PER_SECOND, 1);
+      advisor.updateAdvice(loop.nanoTime());
+    }
+
+    assertThat(advisor.getAdvice()).isEqualTo(new BatchingAdvice(150, 0, 200));
+    assertThat(advisor.getBaseAdvice()).isEqualTo(BatchingAdvice.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "4000, 12", "8000, 25", "20000, 30"})
+  void lingerGrowsWithTheFramesThatItCanSave(int framesPerSecond, int expectedLingerMs) {
+    var advisor = new BatchingAdvisor(new SaturationMonitor(List.of(), 0), 0);
+    for (int window = 1; window <= 2 * WINDOWS_PER_SECOND; window++) {
+      for (int i = 0; i < framesPerSecond / WINDOWS_PER_SECOND; i++) {
+        advisor.countFrame(false);
+      }
+
+      advisor.updateAdvice(TimeUnit.SECONDS.toNanos(window) / WINDOWS_PER_SECOND);
+    }
+
+    assertThat(advisor.getAdvice().lingerMs()).isEqualTo(expectedLingerMs);
+  }
+}

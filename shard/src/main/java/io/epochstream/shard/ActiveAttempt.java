@@ -1,0 +1,27 @@
+package io.epochstream.shard;
+
+import io.epochstream.core.Attempt;
+import io.epochstream.core.StreamState;
+
+/**
+ * An undecided attempt of a loaded stream, with direct references to all that an append changes.
+ */
+final class ActiveAttempt extends AttemptBuffer {
+  final CachedStream stream;
+  final StreamState streamState;
+  private final Attempt attempt;
+
+  /** The size of the stored records that stay in memory for a subscriber. */
+  long retainedBytes;
+
+  ActiveAttempt(CachedStream stream, Attempt attempt) {
+    super(attempt.getNumber(), attempt.getRecordCount());
+    this.stream = stream;
+    this.streamState = stream.getState();
+    this.attempt = attempt;
+  }
+
+  Attempt getAttempt() {
+    return attempt;
+  }
+}

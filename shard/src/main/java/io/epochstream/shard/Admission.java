@@ -1,0 +1,166 @@
+package io.epochstream.shard;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.Pressure;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.shard.overload.AttemptRateLimiter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses work that a leader or its followers have no time, memory or disk for. New attempts are
+ * refused first, then records. Requests that finish work, and so free resources, are refused last.
+ */
+public final class Admission {
+  /** The heap that a request in progress takes besides its records. */
+  private static final int REQUEST_OVERHEAD_BYTES = 384;
+
+  /**
+   * The budget for one leader's requests in progress. It keeps one stalled shard from taking the
+   * node's whole budget.
+   */
+  private static final long LEADER_BUDGET_BYTES = 48L << 20;
+
+  /** A large node gives a leader more, so that a saturated shard can queue through a collection. */
+  private static final int LEADER_BUDGETS_PER_NODE = 8;
+
+  /**
+   * The requests of one leader that the node's budget does not limit. Without it, a small or nearly
+   * used budget would leave a few requests per commit round, whose duration does not shrink.
+   */
+  private static final long MIN_WINDOW_BYTES = 32 << 10;
+
+  private static final int OPEN_LIMIT_PERCENT = 60;
+  private static final int RECORD_LIMIT_PERCENT = 80;
+  private static final int OTHER_LIMIT_PERCENT = 150;
+
+  /** Longer than a round trip between continents and an fsync. */
+  private static final long CONGESTED_DELAY_NANOS = 300_000_000;
+
+  private final ShardContext context;
+  private final ReplicaGroup group;
+  private final AttemptRateLimiter rateLimiter;
+  private final long leaderBudgetBytes;
+  private long admittedCount;
+
+  // The requests that were admitted by markNanos. Their age is the leader's queueing delay.
+  private long markedCount;
+  private long markNanos;
+
+  Admission(ShardContext context, ReplicaGroup group) {
+    this.context = context;
+    this.group = group;
+    leaderBudgetBytes =
+        Math.max(
+            LEADER_BUDGET_BYTES, context.settings.memoryBudgetBytes() / LEADER_BUDGETS_PER_NODE);
+    markNanos = context.loop.nanoTime();
+    rateLimiter = new AttemptRateLimiter(markNanos);
+  }
+
+  /** Returns what a node reports to the leaders of the shards that it follows. */
+  public static Pressure getNodePressure(ShardContext context) {
+    if (context.isDiskFull()) {
+      return Pressure.DISK_FULL;
+    }
+    return context.loopDelayProbe.isCongested(context.loop.nanoTime())
+            || checkNodeMemory(context, /* exemptBytes= */ 0, OPEN_LIMIT_PERCENT) != null
+        ? Pressure.BUSY
+        : Pressure.NONE;
+  }
+
+  static long estimateBytes(@Nullable Request request) {
+    RecordBatch records = findRecords(request);
+    if (records != null) {
+      // The records exist in the command and in its log entry.
+      return REQUEST_OVERHEAD_BYTES + 2L * records.getSizeBytes();
+    }
+    return request instanceof Command.Open open
+        ? REQUEST_OVERHEAD_BYTES + 32L * open.concurrentTasks().size()
+        : REQUEST_OVERHEAD_BYTES;
+  }
+
+  /**
+   * Returns null if {@code request} may proceed.
+   *
+   * @param leaderBytes the size of the leader's requests in progress
+   * @param requestCount their number
+   */
+  Response.@Nullable Refused checkRequest(Request request, long leaderBytes, int requestCount) {
+    boolean startsWork = AttemptRateLimiter.startsWork(request);
+    Response.Refused refusal = checkSpace(request, startsWork, leaderBytes, requestCount);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (startsWork) {
+      long nowNanos = context.loop.nanoTime();
+      if (!rateLimiter.tryAdmit(isCongested(requestCount, nowNanos), nowNanos)) {
+        return AttemptRateLimiter.REFUSAL;
+      }
+    }
+    admittedCount++;
+    return null;
+  }
+
+  private boolean isCongested(int requestCount, long nowNanos) {
+    if (admittedCount - requestCount >= markedCount) {
+      markedCount = admittedCount;
+      markNanos = nowNanos;
+    }
+    return context.loopDelayProbe.isCongested(nowNanos)
+        || nowNanos - markNanos > CONGESTED_DELAY_NANOS
+        || group.getFollowerPressure() == Pressure.BUSY;
+  }
+
+  private Response.@Nullable Refused checkSpace(
+      Request request, boolean startsWork, long leaderBytes, int requestCount) {
+    RecordBatch records = findRecords(request);
+
+    if (!startsWork && (records == null || records.getRecordCount() == 0)) {
+      // Only the count applies, so that no amount of payload can lock out an outcome.
+      return checkLimit(
+          (long) requestCount * REQUEST_OVERHEAD_BYTES, LEADER_BUDGET_BYTES, OTHER_LIMIT_PERCENT);
+    }
+    if (context.isDiskFull() || group.getFollowerPressure() == Pressure.DISK_FULL) {
+      return new Response.Refused(
+          ErrorCode.STORAGE_FULL,
+          "the disk of %s is nearly full"
+              .formatted(context.isDiskFull() ? "the shard's leader" : "a follower of the shard"));
+    }
+    int percent = startsWork ? OPEN_LIMIT_PERCENT : RECORD_LIMIT_PERCENT;
+    Response.Refused refusal = checkLimit(leaderBytes, leaderBudgetBytes, percent);
+    return refusal != null
+        ? refusal
+        : checkNodeMemory(context, Math.min(leaderBytes, MIN_WINDOW_BYTES), percent);
+  }
+
+  private static Response.@Nullable Refused checkNodeMemory(
+      ShardContext context, long exemptBytes, int percent) {
+    return checkLimit(
+        context.getPendingBytes() - exemptBytes, context.settings.memoryBudgetBytes(), percent);
+  }
+
+  private static Response.@Nullable Refused checkLimit(long bytes, long budgetBytes, int percent) {
+    long limitBytes = budgetBytes / 100 * percent;
+    return bytes <= limitBytes
+        ? null
+        : new Response.Refused(
+            ErrorCode.OVERLOADED,
+            "the leader has "
+                + bytes
+                + " bytes of pending work; the limit for this request is "
+                + limitBytes);
+  }
+
+  private static @Nullable RecordBatch findRecords(@Nullable Request request) {
+    if (request instanceof Command.Append append) {
+      return append.records();
+    }
+    if (request instanceof Command.PlainAppend append) {
+      return append.records();
+    }
+    return request instanceof Command.Create create ? create.records() : null;
+  }
+}

@@ -1,0 +1,54 @@
+package io.epochstream.shard;
+
+import io.epochstream.core.ShardState;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.shard.store.ShardRow;
+import java.util.function.Consumer;
+
+/**
+ * The parts that hold one replica's state. A snapshot or a split replaces all of them at once, and
+ * closing the old ones drops the results of their reads and writes.
+ */
+final class AppliedState {
+  final ShardContext context;
+  final ShardRoute route;
+  final ShardClock clock;
+  final ShardState shard;
+  final Subscriptions subscriptions;
+  final StreamCache cache;
+  final StoreWriter writer;
+  final Applier applier;
+  private final ScopedExecutor readExecutor;
+
+  AppliedState(
+      ShardContext context, ShardClock clock, ShardRow row, Consumer<CachedStream> loadListener) {
+    this.context = context;
+    route = row.route();
+    this.clock = clock;
+    shard = row.state();
+    clock.advanceTo(shard.getTimeMs());
+    readExecutor = new ScopedExecutor(context.readExecutor);
+    cache = new StreamCache(context, readExecutor, loadListener);
+    subscriptions = new Subscriptions(cache);
+    writer = new StoreWriter(context, row, cache, subscriptions);
+    applier = new Applier(context, shard, clock, cache, writer, subscriptions);
+  }
+
+  /** Starts to use the store, whose rows must match the shard row given to the constructor. */
+  void start() {
+    writer.start();
+    applier.start();
+  }
+
+  /** Runs {@code callback} once all entries added so far are applied and in the store. */
+  void whenWritten(Runnable callback) {
+    applier.whenApplied(() -> writer.writeAppliedState(callback));
+  }
+
+  void close() {
+    applier.close();
+    readExecutor.close();
+    writer.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,207 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.shard.store.BufferedRecords;
+import io.epochstream.shard.store.PackedRecords;
+import io.epochstream.shard.store.RecordRun;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest records of one attempt, in memory. All earlier ones are in the store. The records form
+ * a list of immutable runs, followed by an open run that grows in a {@link FragmentTable}.
+ */
+sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits ActiveAttempt {
+  /** A run ends at this size, so that a read of a large attempt gathers only what it needs. */
+  static final int RUN_BYTES = 64 << 10;
+
+  /** The table of the write batch that will capture this buffer, or null. */
+  private @Nullable FragmentTable fragments;
+
+  private int lastFragment = FragmentTable.NO_FRAGMENT;
+  private int openRunBytes;
+  private int openRunRecordCount;
+
+  /** Replaced on each change. Most attempts never have more than one run. */
+  private ImmutableList<RecordRun> runs = ImmutableList.of();
+
+  private long runBytes;
+  private long firstSequence;
+
+  /** The size of all records that were ever added, as a reader gets them. */
+  private long unpackedBytes;
+
+  /** The number of leading runs that a write batch has captured, and their end sequence. */
+  private int capturedCount;
+
+  private long capturedEndSequence;
+
+  record OpenRun(int lastFragment, int sizeBytes, int recordCount) {}
+
+  AttemptBuffer(long attemptNumber, long firstSequence) {
+    super(attemptNumber);
+    this.firstSequence = firstSequence;
+    this.capturedEndSequence = firstSequence;
+  }
+
+  long getAttemptNumber() {
+    return key;
+  }
+
+  /** Returns whether the write batch that owns {@code table} will capture this buffer. */
+  boolean isAttachedTo(FragmentTable table) {
+    return fragments == table;
+  }
+
+  boolean isAttached() {
+    return fragments != null;
+  }
+
+  /**
+   * Makes {@code table} hold the next records. Any earlier write batch must have captured its own.
+   */
+  void attachTo(FragmentTable table) {
+    checkState(
+        fragments == null, "a sealed batch has yet to capture attempt %s", getAttemptNumber());
+    fragments = table;
+  }
+
+  /**
+   * Records that fill most of a large log entry stay there, because a copy would delay the loop.
+   */
+  void addRecords(PackedRecords records) {
+    unpackedBytes += records.unpackedBytes();
+    if (records.sizeBytes() >= Math.max(RUN_BYTES, records.array().length / 4 * 3)) {
+      closeRun();
+      addRun(RecordRun.of(records.unpack()));
+      requireNonNull(fragments).addExternalBytes(records.array().length);
+      return;
+    }
+    lastFragment = requireNonNull(fragments).addFragment(records, lastFragment);
+    openRunBytes += records.sizeBytes();
+    openRunRecordCount += records.recordCount();
+    if (openRunBytes >= RUN_BYTES) {
+      closeRun();
+    }
+  }
+
+  private void addRun(RecordRun run) {
+    runs = appendRun(runs, run);
+    runBytes += run.getSizeBytes();
+  }
+
+  /** For a {@link CachePrefetcher}: reads the part of the table that a commit copies. */
+  int readLastFragment() {
+    return fragments == null || lastFragment == FragmentTable.NO_FRAGMENT
+        ? 0
+        : fragments.getLength(lastFragment);
+  }
+
+  boolean hasClosedRuns() {
+    return runBytes > 0;
+  }
+
+  /** Leaves only the closed runs in this buffer. */
+  OpenRun removeOpenRun() {
+    OpenRun run = new OpenRun(lastFragment, openRunBytes, openRunRecordCount);
+    lastFragment = FragmentTable.NO_FRAGMENT;
+    openRunBytes = 0;
+    openRunRecordCount = 0;
+    return run;
+  }
+
+  long getSizeBytes() {
+    return runBytes + openRunBytes;
+  }
+
+  /** Returns whether the store has, or is about to get, chunks of this attempt. */
+  boolean hasChunks() {
+    return capturedEndSequence > 0;
+  }
+
+  /** Returns whether the buffer holds the whole attempt, and is small enough for a notification. */
+  boolean fitsNotification() {
+    return firstSequence == 0 && unpackedBytes <= Subscriptions.MAX_NOTIFICATION_BYTES;
+  }
+
+  BufferedRecords copyRecords() {
+    return new BufferedRecords(
+        firstSequence, openRunRecordCount == 0 ? runs : appendRun(runs, createOpenRun()));
+  }
+
+  /** Returns all buffered records in one array. */
+  RecordBatch gatherRecords() {
+    return gatherRuns(copyRecords().runs());
+  }
+
+  /** Returns the records that no write batch has captured yet. */
+  BufferedRecords captureRecords() {
+    closeRun();
+    fragments = null;
+    BufferedRecords records =
+        new BufferedRecords(capturedEndSequence, runs.subList(capturedCount, runs.size()));
+    for (; capturedCount < runs.size(); capturedCount++) {
+      capturedEndSequence += runs.get(capturedCount).recordCount();
+    }
+    return records;
+  }
+
+  /** Drops the captured records, which must be readable from the store. */
+  void releaseCapturedRecords() {
+    runBytes -= sumCapturedBytes();
+    runs = ImmutableList.copyOf(runs.subList(capturedCount, runs.size()));
+    capturedCount = 0;
+    firstSequence = capturedEndSequence;
+  }
+
+  /** Copies the captured records out of their table, and returns their size. */
+  long retainCapturedRecords() {
+    RecordBatch captured = gatherRuns(runs.subList(0, capturedCount));
+    runBytes += captured.getSizeBytes() - sumCapturedBytes();
+    runs =
+        ImmutableList.<RecordRun>builder()
+            .add(RecordRun.of(captured))
+            .addAll(runs.subList(capturedCount, runs.size()))
+            .build();
+    capturedCount = 1;
+    return captured.getSizeBytes();
+  }
+
+  private long sumCapturedBytes() {
+    long bytes = 0;
+    for (int i = 0; i < capturedCount; i++) {
+      bytes += runs.get(i).getSizeBytes();
+    }
+    return bytes;
+  }
+
+  private void closeRun() {
+    if (openRunRecordCount > 0) {
+      addRun(createOpenRun());
+      removeOpenRun();
+    }
+  }
+
+  private RecordRun createOpenRun() {
+    return new RecordRun(
+        requireNonNull(fragments).createChain(lastFragment, openRunBytes), openRunRecordCount);
+  }
+
+  private static ImmutableList<RecordRun> appendRun(ImmutableList<RecordRun> list, RecordRun run) {
+    return list.isEmpty()
+        ? ImmutableList.of(run)
+        : ImmutableList.<RecordRun>builderWithExpectedSize(list.size() + 1)
+            .addAll(list)
+            .add(run)
+            .build();
+  }
+
+  private static RecordBatch gatherRuns(List<RecordRun> list) {
+    return RecordBatch.concat(List.copyOf(Lists.transform(list, RecordRun::toBatch)));
+  }
+}

@@ -1,0 +1,227 @@
+package io.epochstream.shard;
+
+import static io.epochstream.core.StatePrefetcher.readReference;
+
+import io.epochstream.core.StatePrefetcher;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Request;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Extends {@link StatePrefetcher} to the objects of a {@link StreamCache}, and follows its rules.
+ * Owned by the shard loop.
+ */
+public final class CachePrefetcher {
+  /** The most requests or operations that one load may cover. */
+  public static final int BATCH_SIZE = StatePrefetcher.BATCH_SIZE;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_ENTRY_BYTES = 256 << 10;
+
+  private final StatePrefetcher states = new StatePrefetcher();
+
+  // Parallel arrays.
+  private final AttemptHandle[] handles = new AttemptHandle[BATCH_SIZE];
+  private final Request[] requests = new Request[BATCH_SIZE];
+  private int handleCount;
+
+  private final ActiveAttempt[] attempts = new ActiveAttempt[BATCH_SIZE];
+  private final StreamChanges[] changes = new StreamChanges[BATCH_SIZE];
+
+  /** Streams of which only the object itself is needed. */
+  private final StreamBatch pinnedStreams = new StreamBatch();
+
+  /** Streams that a command finds by name. */
+  private final StreamBatch namedStreams = new StreamBatch();
+
+  /** Streams that are needed with their state, and those that also need the outcome history. */
+  private final StreamBatch changingStreams = new StreamBatch();
+
+  private final StreamBatch committingStreams = new StreamBatch();
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
+  private long checksum;
+
+  void addRequest(StreamCache cache, Request request, long hash, @Nullable AttemptHandle handle) {
+    if (handle == null || request instanceof Command.Open) {
+      namedStreams.addStream(cache.guessStream(hash));
+    } else if (handleCount < BATCH_SIZE) {
+      requests[handleCount] = request;
+      handles[handleCount++] = handle;
+    }
+  }
+
+  /** Loads the state of the requests that {@link ShardService#addToPrefetcher} has added. */
+  public void loadRequestState() {
+    long sum = 0;
+    for (int i = 0; i < handleCount; i++) {
+      sum += handles[i].deadlineMs + readReference(handles[i].stream);
+    }
+    sum += namedStreams.loadStreams();
+    for (int i = 0; i < handleCount; i++) {
+      AttemptHandle handle = handles[i];
+      pinnedStreams.addStream(handle.stream);
+      if (handle.stream != null && requests[i] instanceof Command.Append) {
+        states.addAppend(handle.getView(), handle.getAttempt());
+      } else if (handle.stream != null) {
+        states.addStream(handle.getView(), requests[i] instanceof Command.Commit);
+      }
+    }
+    Arrays.fill(handles, 0, handleCount, null);
+    Arrays.fill(requests, 0, handleCount, null);
+    handleCount = 0;
+    namedStreams.addStates(/* needsHistory= */ true);
+    checksum = sum + finishLoads();
+  }
+
+  /** Loads the applied state that {@code operations} will change. */
+  void loadOperationState(StreamCache cache, List<Operation> operations) {
+    int attemptCount = 0;
+    for (Operation operation : operations) {
+      if (operation instanceof AttemptOperation numbered) {
+        ActiveAttempt active = cache.guessAttempt(numbered.attemptNumber);
+        if (active != null) {
+          attempts[attemptCount++] = active;
+        }
+      } else {
+        namedStreams.addStream(cache.guessStream(((StreamOperation) operation).streamHash));
+      }
+    }
+    long sum = loadAttempts(attemptCount) + namedStreams.loadStreams();
+    int commitCount = 0;
+    for (Operation operation : operations) {
+      if (operation instanceof AttemptOperation numbered) {
+        ActiveAttempt active = cache.findAttempt(numbered.attemptNumber);
+        if (active != null && numbered.isCommit()) {
+          committingStreams.addStream(active.stream);
+          attempts[commitCount++] = active;
+        } else if (active != null && numbered.isAppend() && active.isAttached()) {
+          states.addAppend(active.streamState, active.getAttempt());
+          pinnedStreams.addStream(operation.pinnedStream);
+        } else if (active != null) {
+          changingStreams.addStream(active.stream);
+        }
+      }
+    }
+    sum += changingStreams.loadStreams() + committingStreams.loadStreams();
+    for (int i = 0; i < commitCount; i++) {
+      sum += attempts[i].readLastFragment();
+    }
+    Arrays.fill(attempts, 0, attemptCount, null);
+    namedStreams.addStates(/* needsHistory= */ false);
+    changingStreams.addStates(/* needsHistory= */ false);
+    committingStreams.addStates(/* needsHistory= */ true);
+    sum += namedStreams.loadOpenChanges() + changingStreams.loadOpenChanges();
+    checksum = sum + committingStreams.loadCommitRows(/* sealed= */ false) + finishLoads();
+  }
+
+  /** Decoding skips from one operation to the next, and would wait for memory at each. */
+  void loadEntryBytes(byte[] entry) {
+    long sum = 0;
+    for (int i = 0; i < Math.min(entry.length, MAX_ENTRY_BYTES); i += CACHE_LINE_BYTES) {
+      sum += entry[i];
+    }
+    checksum = sum;
+  }
+
+  /** Loads the state of {@code cachedStreams}, and any sealed changes. */
+  void loadCachedStreams(List<CachedStream> cachedStreams) {
+    cachedStreams.forEach(namedStreams::addStream);
+    long sum = namedStreams.loadStreams();
+    namedStreams.addStates(/* needsHistory= */ true);
+    checksum = sum + namedStreams.loadCommitRows(/* sealed= */ true) + finishLoads();
+  }
+
+  private long loadAttempts(int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      ActiveAttempt active = attempts[i];
+      sum += active.key + active.getSizeBytes() + readReference(active.getAttempt());
+    }
+    return sum;
+  }
+
+  private long finishLoads() {
+    long sum = pinnedStreams.loadStreams() + namedStreams.loadNames() + states.loadState();
+    pinnedStreams.clear();
+    namedStreams.clear();
+    changingStreams.clear();
+    committingStreams.clear();
+    return sum;
+  }
+
+  /** Up to {@link #BATCH_SIZE} streams. {@link #loadStreams} must precede the other loads. */
+  private final class StreamBatch {
+    private final CachedStream[] streams = new CachedStream[BATCH_SIZE];
+    private int count;
+
+    void addStream(@Nullable CachedStream stream) {
+      if (stream != null && count < BATCH_SIZE) {
+        streams[count++] = stream;
+      }
+    }
+
+    long loadStreams() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        CachedStream stream = streams[i];
+        sum += stream.key + readReference(stream.name) + readReference(stream.subscriptions);
+      }
+      return sum;
+    }
+
+    long loadNames() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += streams[i].name.length();
+      }
+      return sum;
+    }
+
+    void addStates(boolean needsHistory) {
+      for (int i = 0; i < count; i++) {
+        StreamState state = streams[i].state;
+        if (state != null) {
+          states.addStream(state, needsHistory);
+        }
+      }
+    }
+
+    long loadOpenChanges() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        StreamChanges openChanges = streams[i].openChanges;
+        sum += openChanges == null ? 0 : readReference(openChanges.lastCommits);
+      }
+      return sum;
+    }
+
+    long loadCommitRows(boolean sealed) {
+      int changeCount = 0;
+      for (int i = 0; i < count; i++) {
+        StreamChanges streamChanges = sealed ? streams[i].sealedChanges : streams[i].openChanges;
+        if (streamChanges != null) {
+          changes[changeCount++] = streamChanges;
+        }
+      }
+      long sum = 0;
+      for (int i = 0; i < changeCount; i++) {
+        sum += readReference(changes[i].lastCommits);
+      }
+      for (int i = 0; i < changeCount; i++) {
+        UnwrittenCommits row = changes[i].lastCommits;
+        sum += row == null ? 0 : row.endOffset;
+      }
+      Arrays.fill(changes, 0, changeCount, null);
+      return sum;
+    }
+
+    void clear() {
+      Arrays.fill(streams, 0, count, null);
+      count = 0;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.epochstream.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.shard.store.StreamId;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A stream name in memory: its applied state, and what the store lacks of it. */
+final class CachedStream extends ChainedTable.Entry<CachedStream> {
+  final String name;
+
+  /** Null until the stream's rows are loaded. */
+  @Nullable StreamState state;
+
+  /**
+   * The leader's view of {@link #state}, or null. An {@link AttemptHandle} is valid only for it.
+   */
+  @Nullable StreamState speculativeState;
+
+  /** The changes since the latest write batch was sealed, or null if there is none. */
+  @Nullable StreamChanges openChanges;
+
+  /** The changes in the write batch that is on its way to the store, or null. */
+  @Nullable StreamChanges sealedChanges;
+
+  /** Whether the sealed write batch has yet to encode this stream, which must not change first. */
+  boolean awaitsCapture;
+
+  /** The stream's deadline row and active producer rows, as of its latest capture. */
+  long indexedDeadlineMs = StreamState.NO_DEADLINE;
+
+  private boolean hasActiveOwnerRow;
+  private @Nullable Set<String> otherActiveProducerRows;
+
+  /** The number of unapplied operations in committed entries. */
+  int applierPinCount;
+
+  /** The number of the leader's requests and proposed operations. */
+  int leaderPinCount;
+
+  /** The leader's requests that wait for a row, or behind one that does; otherwise null. */
+  @Nullable ArrayDeque<Leader.BlockedRequest> blockedRequests;
+
+  /** The cached result of {@link Subscriptions#getSubscriptions}, or null if it is unknown. */
+  @Nullable List<Subscriptions.Subscription> subscriptions;
+
+  long lastUseMs;
+  long accountedBytes;
+
+  /** Whether a producer row was loaded since eviction last considered the stream. */
+  boolean hasLoadedProducer;
+
+  /** Rises when a producer row that is being read may have become stale. */
+  int producerGeneration;
+
+  CachedStream(String name, long hash) {
+    super(hash);
+    this.name = name;
+  }
+
+  long getHash() {
+    return key;
+  }
+
+  StreamState getState() {
+    return requireNonNull(state, "the stream is not loaded");
+  }
+
+  /** Returns the state that includes the leader's operations in flight. */
+  StreamState getSpeculativeState() {
+    if (speculativeState == null) {
+      speculativeState = getState().getSpeculative();
+    }
+    return speculativeState;
+  }
+
+  void discardSpeculativeState() {
+    if (speculativeState != null) {
+      speculativeState = null;
+      getState().discardSpeculative();
+    }
+  }
+
+  StreamId getId() {
+    return new StreamId(getHash(), getState().getIncarnation());
+  }
+
+  void addActiveProducerRow(String producer) {
+    if (producer.equals(AttemptId.DEFAULT_PRODUCER)) {
+      hasActiveOwnerRow = true;
+      return;
+    }
+    if (otherActiveProducerRows == null) {
+      otherActiveProducerRows = new ObjectOpenHashSet<>(1);
+    }
+    otherActiveProducerRows.add(producer);
+  }
+
+  /** Returns whether {@code producer} had an active row. */
+  boolean removeActiveProducerRow(String producer) {
+    if (hasActiveOwnerRow && producer.equals(AttemptId.DEFAULT_PRODUCER)) {
+      hasActiveOwnerRow = false;
+      return true;
+    }
+    return otherActiveProducerRows != null && otherActiveProducerRows.remove(producer);
+  }
+
+  /** Removes all active producer rows, and passes the name of each to {@code action}. */
+  void drainActiveProducerRows(Consumer<String> action) {
+    if (removeActiveProducerRow(AttemptId.DEFAULT_PRODUCER)) {
+      action.accept(AttemptId.DEFAULT_PRODUCER);
+    }
+    if (otherActiveProducerRows != null) {
+      otherActiveProducerRows.forEach(action);
+      otherActiveProducerRows = null;
+    }
+  }
+
+  /** Returns the changes that the store may lack, oldest first. */
+  List<StreamChanges> listUnwrittenChanges() {
+    List<StreamChanges> changes = new ArrayList<>(2);
+    if (sealedChanges != null) {
+      changes.add(sealedChanges);
+    }
+    if (openChanges != null) {
+      changes.add(openChanges);
+    }
+    return changes;
+  }
+
+  boolean isEvictable() {
+    return state != null
+        && applierPinCount == 0
+        && leaderPinCount == 0
+        && openChanges == null
+        && sealedChanges == null;
+  }
+}

@@ -1,0 +1,273 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.core.Attempt;
+import io.epochstream.core.ProducerState;
+import io.epochstream.core.ShardState;
+import io.epochstream.core.StreamEffects;
+import io.epochstream.core.StreamState;
+import io.epochstream.core.StreamStateMachine;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.shard.Subscriptions.Subscription;
+import io.epochstream.shard.store.CommitRow;
+import io.epochstream.shard.store.Garbage;
+import io.epochstream.shard.store.PackedRecords;
+import io.epochstream.shard.store.StreamId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs committed operations, and turns their effects into unwritten changes and notifications. */
+final class ChangeRecorder implements StreamEffects {
+  /** The heap that a commit row or a changed producer takes until it is written. */
+  private static final int COMMIT_ROW_BYTES = 256;
+
+  private static final int PRODUCER_BYTES = 512;
+
+  private final ShardState shard;
+  private final StreamCache cache;
+  private final StoreWriter writer;
+  private final Subscriptions subscriptions;
+  private final ShardCounters counters;
+  private final StreamStateMachine machine;
+
+  /** The stream of the running operation, unless that is an append. */
+  private @Nullable CachedStream currentStream;
+
+  ChangeRecorder(
+      ShardState shard,
+      StreamCache cache,
+      StoreWriter writer,
+      Subscriptions subscriptions,
+      ShardCounters counters) {
+    this.shard = shard;
+    this.cache = cache;
+    this.writer = writer;
+    this.subscriptions = subscriptions;
+    this.counters = counters;
+    this.machine = new StreamStateMachine(shard, this);
+  }
+
+  void applyOperation(AttemptOperation operation, ActiveAttempt active) {
+    if (operation.isAppend()) {
+      applyAppend(operation, active);
+    } else {
+      writer.captureStream(active.stream);
+      applyCommand(
+          operation,
+          active.stream,
+          operation.toCommand(active.getAttempt().getId(active.stream.name)));
+    }
+  }
+
+  /** Buffers the records itself, because {@link #onRecordsStaged} would have to find the buffer. */
+  private void applyAppend(AttemptOperation append, ActiveAttempt active) {
+    if (!active.isAttachedTo(writer.getFragments())) {
+      addToOpenBatch(active);
+    }
+    Attempt attempt = active.getAttempt();
+    checkState(
+        machine.tryAppend(
+            active.streamState,
+            attempt,
+            append.sequence,
+            append.records.recordCount(),
+            append.records.unpackedBytes(),
+            shard.getTimeMs()),
+        "attempt %s differs from the leader's: it refused the logged sequence %s",
+        append.attemptNumber,
+        append.sequence);
+    active.addRecords(append.records);
+    if (append.callback != null) {
+      append.response = new Response.Appended(attempt.getRecordCount());
+    }
+    if (subscriptions.hasSubscriber(active.stream, /* provisional= */ true)) {
+      notifyProvisional(
+          active.stream,
+          new StreamChange.Staged(
+              attempt.getProducer(),
+              attempt.getEpoch(),
+              append.sequence,
+              append.records.unpack().compact()));
+      subscriptions.deliverChanges();
+    }
+  }
+
+  private void addToOpenBatch(ActiveAttempt active) {
+    writer.captureStream(active.stream);
+    writer.markChanged(active.stream);
+    active.attachTo(writer.getFragments());
+
+    markProducerChanged(active.stream, active.streamState.getProducer(active.getAttempt()));
+  }
+
+  /**
+   * Runs {@code command}, or maintenance if that is null. The stream must be captured, and its rows
+   * loaded.
+   */
+  void applyCommand(Operation operation, CachedStream stream, @Nullable Command command) {
+    currentStream = stream;
+    StreamState state = stream.getState();
+    long changeCount = state.getChangeCount();
+    if (command != null) {
+      operation.response = machine.execute(command, state, shard.getTimeMs());
+    } else {
+      machine.runMaintenance(state, shard.getTimeMs());
+    }
+    checkState(
+        state.getChangeCount() != changeCount,
+        "stream %s differs from the leader's: a logged operation changed nothing",
+        stream.name);
+    writer.markChanged(stream);
+    subscriptions.deliverChanges();
+  }
+
+  @Override
+  public void onCreated(StreamState state) {
+    for (Subscription subscription : getSubscriptions()) {
+      subscription.queueChange(
+          new StreamChange.Snapshot(state.getInfo(shard.getTimeMs()), List.of()));
+    }
+  }
+
+  @Override
+  public void onAttemptOpened(StreamState state, Attempt attempt) {
+    cache.addAttempt(getStream(), attempt).attachTo(writer.getFragments());
+  }
+
+  @Override
+  public void onAttemptHidden(StreamState state, Attempt attempt) {
+    notifyProvisional(
+        getStream(), new StreamChange.Withdrawn(attempt.getProducer(), attempt.getEpoch()));
+  }
+
+  @Override
+  public void onAttemptWithdrawn(StreamState state, Attempt attempt) {
+    counters.addCount(ShardCounters.Counter.WITHDRAWN_ATTEMPTS, 1);
+    AttemptBuffer buffer = cache.removeAttempt(attempt);
+    if (buffer.hasChunks()) {
+      writer.addGarbage(
+          new Garbage(getStream().getId(), Garbage.Type.ATTEMPT, attempt.getNumber(), 0));
+    }
+
+    if (!attempt.isHidden()) {
+      onAttemptHidden(state, attempt);
+    }
+  }
+
+  @Override
+  public void onAttemptCommitted(StreamState state, Attempt attempt, long offset) {
+    counters.addCount(ShardCounters.Counter.COMMITTED_ATTEMPTS, 1);
+    recordCommit(
+        new CommitRow(
+            offset,
+            attempt.getRecordCount(),
+            attempt.getNumber(),
+            attempt.getProducer(),
+            attempt.getEpoch()),
+        cache.removeAttempt(attempt),
+        /* stagedVisibly= */ !attempt.isHidden());
+  }
+
+  @Override
+  public void onPlainRecordsCommitted(
+      StreamState state, long attemptNumber, long offset, RecordBatch records) {
+    AttemptBuffer buffer = new AttemptBuffer(attemptNumber, 0);
+    buffer.attachTo(writer.getFragments());
+    buffer.addRecords(PackedRecords.of(records));
+    recordCommit(
+        new CommitRow(offset, records.getRecordCount(), attemptNumber, "", new Epoch(0, 0, 0)),
+        buffer,
+        /* stagedVisibly= */ false);
+  }
+
+  @Override
+  public void onProducerChanged(StreamState state, ProducerState producer) {
+    markProducerChanged(getStream(), producer);
+  }
+
+  @Override
+  public void onTrimmed(StreamState state, long fromOffset, long toOffset) {
+    writer.addGarbage(new Garbage(getStream().getId(), Garbage.Type.OFFSETS, fromOffset, toOffset));
+  }
+
+  @Override
+  public void onEnded(StreamState state, long offset, String reason) {
+    discardProducers(getStream().getId(), Garbage.Type.PRODUCERS);
+    for (Subscription subscription : getSubscriptions()) {
+      subscription.queueChange(new StreamChange.Ended(offset, reason));
+    }
+  }
+
+  @Override
+  public void onDeleted(StreamState state, long incarnation) {
+    CachedStream stream = getStream();
+    discardProducers(new StreamId(stream.getHash(), incarnation), Garbage.Type.INCARNATION);
+    stream.listUnwrittenChanges().forEach(StreamChanges::discardRecords);
+    for (Subscription subscription : getSubscriptions()) {
+      subscription.queueChange(new StreamChange.Snapshot(null, List.of()));
+    }
+  }
+
+  /** Active producer rows are deleted at once, because the attempt listing reads them. */
+  private void discardProducers(StreamId id, Garbage.Type garbageType) {
+    CachedStream stream = getStream();
+    stream.listUnwrittenChanges().forEach(StreamChanges::discardProducers);
+    stream.drainActiveProducerRows(producer -> writer.deleteActiveProducer(id, producer));
+    stream.producerGeneration++;
+    writer.addGarbage(new Garbage(id, garbageType, 0, 0));
+  }
+
+  private void markProducerChanged(CachedStream stream, ProducerState producer) {
+    if (writer.openChanges(stream).addProducer(producer)) {
+      writer.addUnwrittenBytes(PRODUCER_BYTES);
+    }
+  }
+
+  private void recordCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
+    // First, because the commit row takes records out of the buffer.
+    notifyCommit(row, buffer, stagedVisibly);
+    if (row.recordCount() > 0
+        && writer.openChanges(getStream()).addCommit(writer.getFragments(), row, buffer)) {
+      writer.addUnwrittenBytes(COMMIT_ROW_BYTES);
+    }
+  }
+
+  private void notifyCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
+    RecordBatch records = row.recordCount() == 0 ? RecordBatch.EMPTY : null;
+    for (Subscription subscription : getSubscriptions()) {
+      boolean needsRecords = !(stagedVisibly && subscription.isProvisional());
+      if (needsRecords && records == null && buffer.fitsNotification()) {
+        records = buffer.gatherRecords();
+      }
+      subscription.queueChange(
+          new StreamChange.Committed(
+              row.producer(),
+              row.epoch(),
+              row.offset(),
+              row.recordCount(),
+              needsRecords ? records : null));
+    }
+  }
+
+  private void notifyProvisional(CachedStream stream, StreamChange change) {
+    for (Subscription subscription : subscriptions.getSubscriptions(stream)) {
+      if (subscription.isProvisional()) {
+        subscription.queueChange(change);
+      }
+    }
+  }
+
+  private List<Subscription> getSubscriptions() {
+    return subscriptions.getSubscriptions(getStream());
+  }
+
+  private CachedStream getStream() {
+    return requireNonNull(currentStream);
+  }
+}

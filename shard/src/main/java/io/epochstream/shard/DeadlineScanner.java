@@ -1,0 +1,84 @@
+package io.epochstream.shard;
+
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.store.Deadline;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Finds the streams whose deadline has passed in the store's deadline index, so that a cold stream
+ * needs no timer. It handles one page at a time, and reads only when a deadline may be due.
+ */
+final class DeadlineScanner {
+  private static final int PAGE_ROWS = 512;
+
+  /** How far a scan looks for the next deadline. Further rows are mostly deleted before then. */
+  private static final long LOOKAHEAD_MS = 5_000;
+
+  private final AppliedState state;
+  private final BlockingExecutor readExecutor;
+  private final BiConsumer<String, Runnable> maintainer;
+
+  /** All rows before this one are handled, except those that the writer has yet to report. */
+  private Deadline cursor = new Deadline(0, "");
+
+  /** The number of scans and maintenance runs in progress. */
+  private int pendingCount;
+
+  /** {@code maintainer} runs a stream's maintenance, and calls back once it is applied. */
+  DeadlineScanner(
+      AppliedState state, BlockingExecutor readExecutor, BiConsumer<String, Runnable> maintainer) {
+    this.state = state;
+    this.readExecutor = readExecutor;
+    this.maintainer = maintainer;
+  }
+
+  void runTick() {
+    state.writer.writeDeadlinesBefore(state.clock.getTimeMs() + ShardContext.TICK_MS);
+    scanIfDue();
+  }
+
+  private void scanIfDue() {
+    if (pendingCount > 0) {
+      return;
+    }
+    long writtenDeadlineMs = state.writer.pollEarliestWrittenDeadlineMs();
+    if (writtenDeadlineMs <= cursor.timeMs()) {
+      cursor = new Deadline(writtenDeadlineMs, "");
+    }
+    long nowMs = state.clock.getTimeMs();
+    Deadline from = cursor;
+    if (from.timeMs() <= nowMs) {
+      pendingCount++;
+      readExecutor.submit(
+          () ->
+              Deadline.scan(
+                  state.context.store, state.route, from, nowMs + LOOKAHEAD_MS, PAGE_ROWS),
+          page -> maintainStreams(page, nowMs));
+    }
+  }
+
+  private void maintainStreams(List<Deadline> page, long nowMs) {
+    List<Deadline> due = page.stream().takeWhile(deadline -> deadline.timeMs() <= nowMs).toList();
+    boolean hasBacklog = due.size() == PAGE_ROWS;
+    if (hasBacklog) {
+      cursor = due.get(PAGE_ROWS - 1);
+    } else {
+      cursor =
+          due.size() < page.size() ? page.get(due.size()) : new Deadline(nowMs + LOOKAHEAD_MS, "");
+    }
+    List<Deadline> owned =
+        due.stream().filter(deadline -> deadline.belongsTo(state.route)).toList();
+    pendingCount = owned.size();
+    for (Deadline deadline : owned) {
+      maintainer.accept(
+          deadline.streamName(),
+          () -> {
+            pendingCount--;
+            if (hasBacklog) {
+              scanIfDue();
+            }
+          });
+    }
+  }
+}

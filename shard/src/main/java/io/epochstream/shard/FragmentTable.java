@@ -1,0 +1,244 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.epochstream.shard.SlabPool.SLAB_BYTES;
+
+import io.epochstream.shard.store.PackedRecords;
+import io.epochstream.shard.store.ScatteredBytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * The records that one write batch has staged, in the order of their arrival. A <em>fragment</em>
+ * is the range of one append or commit header. An attempt or a commit row lists its fragments in a
+ * chain of blocks, each of which starts with a link to the previous fragment. An append thus leaves
+ * no object for the collector.
+ *
+ * <p>Only the shard loop adds fragments. Any thread may gather them while the table is pinned. Its
+ * creator holds the first pin.
+ */
+final class FragmentTable {
+  static final int NO_FRAGMENT = -1;
+
+  /** A fragment is one long: its length, then its position. */
+  private static final int POSITION_BITS = 36;
+
+  private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
+  private static final int MAX_FRAGMENT_BYTES = (1 << (Long.SIZE - POSITION_BITS)) - 1;
+  private static final int BLOCK_SLOTS = 8;
+  private static final int PAGE_SLOTS = 2048;
+
+  private final SlabPool pool;
+  private final MemoryAccount memory;
+  private byte[][] slabs = new byte[4][];
+  private int slabCount;
+  private long sizeBytes;
+  private long[][] pages = new long[4][];
+  private int slotCount;
+  private int pinCount = 1;
+  private final ByteBuf encoding = Unpooled.buffer(0);
+  private final LongArrayList reversedSlots = new LongArrayList(0);
+
+  /** Charges {@code memory} for each added fragment. */
+  FragmentTable(SlabPool pool, MemoryAccount memory) {
+    this.pool = pool;
+    this.memory = memory;
+  }
+
+  /** Returns the new fragment, which follows {@code previous} or {@link #NO_FRAGMENT}. */
+  int addFragment(PackedRecords records, int previous) {
+    return addBytes(records.array(), records.arrayOffset(), records.sizeBytes(), previous);
+  }
+
+  /** Like {@link #addFragment}, for the bytes that {@code encoder} writes. */
+  int addEncoding(Consumer<ByteBuf> encoder, int previous) {
+    encoder.accept(encoding.clear());
+    return addBytes(encoding.array(), 0, encoding.writerIndex(), previous);
+  }
+
+  /**
+   * Repeats the chain that ends with {@code lastFragment} after {@code previous}, and returns the
+   * new end. Both share their bytes.
+   */
+  int appendChain(int lastFragment, int previous) {
+    for (int fragment = lastFragment;
+        fragment != NO_FRAGMENT;
+        fragment = getPrevious(pages, fragment)) {
+      reversedSlots.push(getSlot(pages, fragment));
+    }
+    int end = previous;
+    while (!reversedSlots.isEmpty()) {
+      end = addSlot(reversedSlots.popLong(), end);
+    }
+    return end;
+  }
+
+  int getLength(int fragment) {
+    return decodeLength(getSlot(pages, fragment));
+  }
+
+  private int addBytes(byte[] source, int sourceOffset, int length, int previous) {
+    checkState(
+        length <= MAX_FRAGMENT_BYTES && sizeBytes <= POSITION_MASK,
+        "cannot add %s bytes to a write batch of %s bytes",
+        length,
+        sizeBytes);
+    int fragment = addSlot(((long) length << POSITION_BITS) | sizeBytes, previous);
+    appendBytes(source, sourceOffset, length);
+    memory.addBytes(length);
+    return fragment;
+  }
+
+  private int addSlot(long slot, int previous) {
+    int fragment = previous + 1;
+    if (fragment % BLOCK_SLOTS == 0) {
+      fragment = allocateBlock() + 1;
+      setSlot(fragment - 1, previous);
+    }
+    setSlot(fragment, slot);
+    return fragment;
+  }
+
+  /** Returns the bytes of the chain that ends with {@code lastFragment}. */
+  ScatteredBytes createChain(int lastFragment, int chainBytes) {
+    checkState(pinCount > 0, "the table's slabs are recycled");
+    return new Chain(this, lastFragment, chainBytes);
+  }
+
+  /** Accounts for an array that the write batch keeps in memory instead of copying it here. */
+  void addExternalBytes(int length) {
+    memory.addBytes(length);
+  }
+
+  void addPin() {
+    pinCount++;
+  }
+
+  /** Removing the last pin recycles the slabs, which invalidates all runs. */
+  void removePin() {
+    if (--pinCount == 0) {
+      for (int i = 0; i < slabCount; i++) {
+        pool.releaseSlab(slabs[i]);
+      }
+    }
+  }
+
+  private int allocateBlock() {
+    int block = slotCount;
+    if (block % PAGE_SLOTS == 0) {
+      pages = setElement(pages, block / PAGE_SLOTS, new long[PAGE_SLOTS]);
+    }
+    slotCount = Math.addExact(block, BLOCK_SLOTS);
+    memory.addBytes((long) BLOCK_SLOTS * Long.BYTES);
+    return block;
+  }
+
+  private void setSlot(int slot, long value) {
+    pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS] = value;
+  }
+
+  private void appendBytes(byte[] source, int sourceOffset, int length) {
+    for (int copiedBytes = 0; copiedBytes < length; ) {
+      int slabOffset = (int) (sizeBytes % SLAB_BYTES);
+      if (slabOffset == 0) {
+        slabs = setElement(slabs, slabCount++, pool.acquireSlab());
+      }
+      int partBytes = Math.min(length - copiedBytes, SLAB_BYTES - slabOffset);
+      System.arraycopy(
+          source, sourceOffset + copiedBytes, slabs[slabCount - 1], slabOffset, partBytes);
+      copiedBytes += partBytes;
+      sizeBytes += partBytes;
+    }
+  }
+
+  private static int decodeLength(long slot) {
+    return (int) (slot >>> POSITION_BITS);
+  }
+
+  private static int getPrevious(long[][] pages, int fragment) {
+    return fragment % BLOCK_SLOTS == 1 ? (int) getSlot(pages, fragment - 1) : fragment - 1;
+  }
+
+  private static long getSlot(long[][] pages, int slot) {
+    return pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
+  }
+
+  /** Returns {@code array}, or a larger copy if {@code index} is its length. */
+  private static <T> T[] setElement(T[] array, int index, T element) {
+    T[] result = index < array.length ? array : Arrays.copyOf(array, 2 * index);
+    result[index] = element;
+    return result;
+  }
+
+  /** Holds the table's arrays as of its creation, because the shard loop replaces them to grow. */
+  private static final class Chain implements ScatteredBytes {
+    private final byte[][] slabs;
+    private final long[][] pages;
+    private final int lastFragment;
+    private final int sizeBytes;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetch.
+    private int checksum;
+
+    Chain(FragmentTable table, int lastFragment, int sizeBytes) {
+      this.sizeBytes = sizeBytes;
+      slabs = table.slabs;
+      pages = table.pages;
+      this.lastFragment = lastFragment;
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public void copyTo(byte[] target, int targetOffset) {
+      prefetchFragments();
+      int targetEnd = targetOffset + getSizeBytes();
+      for (int fragment = lastFragment;
+          fragment != NO_FRAGMENT;
+          fragment = getPrevious(pages, fragment)) {
+        long start = getSlot(pages, fragment) & POSITION_MASK;
+        int length = decodeLength(getSlot(pages, fragment));
+        targetEnd -= length;
+        copyBytes(start, target, targetEnd, length);
+      }
+    }
+
+    /** Overlaps the cache misses of the fragments, as {@link CachePrefetcher} does for streams. */
+    private void prefetchFragments() {
+      int sum = 0;
+      for (int fragment = lastFragment;
+          fragment != NO_FRAGMENT;
+          fragment = getPrevious(pages, fragment)) {
+        long start = getSlot(pages, fragment) & POSITION_MASK;
+        long last = start + decodeLength(getSlot(pages, fragment)) - 1;
+        sum += getByte(start) + getByte((start + last) / 2) + getByte(last);
+      }
+      checksum = sum;
+    }
+
+    private byte getByte(long position) {
+      return slabs[(int) (position / SLAB_BYTES)][(int) (position % SLAB_BYTES)];
+    }
+
+    private void copyBytes(long start, byte[] target, int targetOffset, int length) {
+      for (int copiedBytes = 0; copiedBytes < length; ) {
+        long position = start + copiedBytes;
+        int slabOffset = (int) (position % SLAB_BYTES);
+        int partBytes = Math.min(length - copiedBytes, SLAB_BYTES - slabOffset);
+        System.arraycopy(
+            slabs[(int) (position / SLAB_BYTES)],
+            slabOffset,
+            target,
+            targetOffset + copiedBytes,
+            partBytes);
+        copiedBytes += partBytes;
+      }
+    }
+  }
+}

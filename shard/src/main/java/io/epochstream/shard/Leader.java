@@ -1,0 +1,357 @@
+package io.epochstream.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.core.Attempt;
+import io.epochstream.core.RecordValidator;
+import io.epochstream.core.ShardSettings;
+import io.epochstream.core.ShardState;
+import io.epochstream.core.StreamEffects;
+import io.epochstream.core.StreamState;
+import io.epochstream.core.StreamStateMachine;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.PendingRequests.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves requests for one term of leadership.
+ *
+ * <p>A command first runs on the speculative state, which includes every operation in flight, and
+ * reaches the log only if it changed that state. Its response is sent once it is applied. Every
+ * other response (a refusal, a duplicate's acknowledgement, a query's result) waits for a {@link
+ * Proposer#awaitBarrier barrier}, because it may rest on operations that never commit or on a
+ * leadership that has already ended.
+ */
+final class Leader {
+  private final AppliedState state;
+  private final ShardContext context;
+  private final ReplicaGroup group;
+  private final Proposer proposer;
+  private final Admission admission;
+  private final PendingRequests pendingRequests;
+  private final ScopedExecutor readExecutor;
+  private final ScopedExecutor bulkReadExecutor;
+  private final QueryHandler queryHandler;
+  private final DeadlineScanner deadlineScanner;
+
+  /** Requests that arrived while {@link #machine} was null. */
+  private final List<Runnable> earlyRequests = new ArrayList<>();
+
+  /**
+   * Runs commands on the speculative state. Null until the earlier terms are applied, and once a
+   * split is proposed.
+   */
+  private @Nullable StreamStateMachine machine;
+
+  private boolean closed;
+
+  /**
+   * A request that waits for the rows of {@code command}, or only for the stream if that is null.
+   */
+  record BlockedRequest(@Nullable Command command, Runnable action) {}
+
+  Leader(AppliedState state, ReplicaGroup group) {
+    this.state = state;
+    this.group = group;
+    context = state.context;
+    pendingRequests = new PendingRequests(context);
+    admission = new Admission(context, group);
+    proposer = new Proposer(state, group, this::sendResponses);
+    readExecutor = new ScopedExecutor(context.readExecutor);
+    bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
+    queryHandler = new QueryHandler(state, bulkReadExecutor);
+    deadlineScanner = new DeadlineScanner(state, readExecutor, this::maintainStream);
+  }
+
+  /** Starts to serve, once all committed entries are applied. */
+  void start() {
+    if (closed) {
+      return;
+    }
+    state.clock.catchUpAfterDowntime(group.getMajorityWallClockMs());
+    ShardState speculativeShard = state.shard.copy();
+    ShardSettings settings = context.settings.shardSettings();
+    if (!settings.equals(speculativeShard.getSettings())) {
+      speculativeShard.setSettings(settings);
+      proposer.changeSettings(settings);
+    }
+    machine = new StreamStateMachine(speculativeShard, StreamEffects.NONE);
+    earlyRequests.forEach(Runnable::run);
+    earlyRequests.clear();
+  }
+
+  void close() {
+    closed = true;
+    readExecutor.close();
+    bulkReadExecutor.close();
+    queryHandler.close();
+    state.cache.discardLeaderState();
+    proposer.close();
+    pendingRequests.close();
+    state.subscriptions.endAllWithNotLeader();
+  }
+
+  void runTick() {
+    if (machine != null) {
+      state.clock.catchUpAfterDowntime(group.getMajorityWallClockMs());
+      deadlineScanner.runTick();
+    }
+  }
+
+  /** Proposes {@code split} as this leader's last entry. Returns false if it does not serve. */
+  boolean proposeSplit(SplitEntry split) {
+    if (machine == null) {
+      return false;
+    }
+    machine = null;
+    proposer.addFinalEntry(split.encode());
+    return true;
+  }
+
+  void discardProposals(int count) {
+    proposer.discardProposals(count);
+  }
+
+  void commitEntry(long index, byte[] encoded) {
+    proposer.commitEntry(index, encoded);
+  }
+
+  void submit(Request request, @Nullable AttemptHandle handle, Consumer<Response> callback) {
+    Response refusal =
+        admission.checkRequest(
+            request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
+    if (refusal != null) {
+      context.counters.addCount(ShardCounters.Counter.BACKPRESSURE_REFUSALS, 1);
+      callback.accept(refusal);
+    } else if (machine == null) {
+      Reply reply = pendingRequests.trackRequest(request, null, callback);
+      earlyRequests.add(() -> dispatchRequest(request, reply.untrack()));
+    } else if (request instanceof Command command) {
+      submitCommand(command, handle, callback);
+    } else {
+      dispatchRequest(request, callback);
+    }
+  }
+
+  Cancellable subscribe(String name, boolean provisional, ShardService.Subscriber subscriber) {
+    Subscriptions.Subscription subscription =
+        state.subscriptions.new Subscription(name, provisional, subscriber);
+    CachedStream stream = state.cache.getStream(name, null);
+    Reply reply =
+        pendingRequests.trackRequest(
+            new Query.Describe(name), stream, response -> subscription.endWithNotLeader());
+    Runnable request =
+        () ->
+            whenReadable(
+                stream,
+                () -> {
+                  reply.untrack();
+                  subscription.start(stream.getState(), state.clock.getTimeMs());
+                });
+    if (machine == null) {
+      earlyRequests.add(request);
+    } else {
+      request.run();
+    }
+    return subscription;
+  }
+
+  /** Runs the stream's blocked requests, in order, as far as their rows are loaded. */
+  void resumeRequests(CachedStream stream) {
+    ArrayDeque<BlockedRequest> blocked = stream.blockedRequests;
+    if (blocked == null) {
+      return;
+    }
+    while (!blocked.isEmpty() && prepareStream(stream, blocked.element().command())) {
+      blocked.remove().action().run();
+    }
+    if (blocked.isEmpty()) {
+      stream.blockedRequests = null;
+    }
+  }
+
+  private void dispatchRequest(Request request, Consumer<Response> callback) {
+    if (request instanceof Command command) {
+      submitCommand(command, null, callback);
+    } else if (request instanceof Query.StreamQuery query) {
+      CachedStream stream = state.cache.getStream(query.stream(), null);
+      Reply reply = pendingRequests.trackRequest(query, stream, callback);
+      whenReadable(stream, () -> queryHandler.answerQuery(query, stream, reply::send));
+    } else {
+      Reply reply = pendingRequests.trackRequest(request, null, callback);
+      proposer.awaitBarrier(() -> queryHandler.answerScan((Query.ScanQuery) request, reply::send));
+    }
+  }
+
+  private void submitCommand(
+      Command command, @Nullable AttemptHandle handle, Consumer<Response> callback) {
+    if (command instanceof Command.Append append) {
+      context.counters.addCount(
+          ShardCounters.Counter.RECEIVED_APPENDS, append.records().getRecordCount());
+      if (handle != null && tryAppend(append, handle, callback)) {
+        return;
+      }
+    } else if (command instanceof Command.Open open) {
+      catchUpClock(open.startedAtMs());
+    }
+    CachedStream stream = getStream(command, handle);
+    if (stream.blockedRequests == null && prepareStream(stream, command)) {
+      executeCommand(stream, command, handle, callback);
+    } else {
+      Reply reply = pendingRequests.trackRequest(command, stream, callback);
+      blockRequest(stream, command, () -> executeCommand(stream, command, handle, reply.untrack()));
+    }
+  }
+
+  /** Proposes {@code append} without any lookup, if it continues the attempt of {@code handle}. */
+  private boolean tryAppend(
+      Command.Append append, AttemptHandle handle, Consumer<Response> callback) {
+    CachedStream stream = handle.findStream(append.attempt());
+    if (stream == null
+        || stream.blockedRequests != null
+        || !handle.tryAppend(requireNonNull(machine), append, proposer.getOperationTimeMs())) {
+      return false;
+    }
+    Operation operation =
+        AttemptOperation.of(
+            append, stream.getHash(), handle.getAttempt().getNumber(), append.sequence());
+    proposeOperation(requireNonNull(operation), stream, append, callback);
+    return true;
+  }
+
+  private CachedStream getStream(Command command, @Nullable AttemptHandle handle) {
+    CachedStream stream =
+        handle != null && command instanceof Command.AttemptCommand attemptCommand
+            ? handle.findStream(attemptCommand.attempt())
+            : null;
+    return stream != null ? stream : state.cache.getStream(command.stream(), command);
+  }
+
+  /** Follows a step of the wall clock once an engine's clock confirms it. */
+  private void catchUpClock(long startedAtMs) {
+    long toleratedMs =
+        proposer.getOperationTimeMs() + context.settings.shardSettings().clockSkewMarginMs();
+    if (startedAtMs > toleratedMs && context.loop.currentTimeMillis() > toleratedMs) {
+      state.clock.catchUpWith(startedAtMs);
+      proposer.sealOpenEntry();
+    }
+  }
+
+  /** Runs the stream's due maintenance, and {@code callback} once that is applied. */
+  private void maintainStream(String name, Runnable callback) {
+    dispatchRequest(new Query.Describe(name), response -> callback.run());
+  }
+
+  /** Runs {@code action} once the stream's applied state is linearizable. */
+  private void whenReadable(CachedStream stream, Runnable action) {
+    if (stream.blockedRequests == null && prepareStream(stream, null)) {
+      proposer.awaitBarrier(action);
+    } else {
+      blockRequest(stream, null, () -> proposer.awaitBarrier(action));
+    }
+  }
+
+  private static void blockRequest(
+      CachedStream stream, @Nullable Command command, Runnable action) {
+    if (stream.blockedRequests == null) {
+      stream.blockedRequests = new ArrayDeque<>(2);
+    }
+    stream.blockedRequests.add(new BlockedRequest(command, action));
+  }
+
+  /** Runs due maintenance, and returns whether the rows for {@code command} are in memory. */
+  private boolean prepareStream(CachedStream stream, @Nullable Command command) {
+    if (stream.state == null || machine == null) {
+      return false;
+    }
+    StreamState speculative = stream.getSpeculativeState();
+    long nowMs = proposer.getOperationTimeMs();
+    if (speculative.getNextDeadlineMs() <= nowMs) {
+      machine.runMaintenance(speculative, nowMs);
+      proposeOperation(
+          new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
+    }
+    return state.cache.requireProducer(stream, speculative, command);
+  }
+
+  private void executeCommand(
+      CachedStream stream,
+      Command command,
+      @Nullable AttemptHandle handle,
+      Consumer<Response> callback) {
+    StreamState speculative = stream.getSpeculativeState();
+    long changeCount = speculative.getChangeCount();
+    Attempt attempt = findAttempt(speculative, command);
+    long sequence = attempt == null ? 0 : attempt.getRecordCount();
+    Response invalid = RecordValidator.validate(command, speculative);
+    Response response =
+        invalid != null
+            ? invalid
+            : requireNonNull(machine).execute(command, speculative, proposer.getOperationTimeMs());
+    if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
+      handle.bind(attemptCommand.attempt(), stream);
+    }
+    if (speculative.getChangeCount() != changeCount) {
+      Operation operation =
+          attempt == null
+              ? null
+              : AttemptOperation.of(command, stream.getHash(), attempt.getNumber(), sequence);
+      proposeOperation(
+          operation != null
+              ? operation
+              : new StreamOperation(stream.name, stream.getHash(), command),
+          stream,
+          command,
+          callback);
+      return;
+    }
+    if (response instanceof Response.Refused refusal) {
+      countRefusal(refusal.code());
+    }
+    Reply reply = pendingRequests.trackRequest(command, stream, callback);
+    proposer.awaitBarrier(() -> reply.send(response));
+  }
+
+  private static @Nullable Attempt findAttempt(StreamState stream, Command command) {
+    return command instanceof Command.AttemptCommand attemptCommand
+        ? stream.findAttempt(attemptCommand.attempt())
+        : null;
+  }
+
+  private void proposeOperation(
+      Operation operation,
+      CachedStream stream,
+      @Nullable Command command,
+      @Nullable Consumer<Response> callback) {
+    operation.callback = callback;
+    pendingRequests.startOperation(operation, command, stream);
+    proposer.addOperation(operation);
+  }
+
+  private void sendResponses(ShardEntry entry) {
+    for (Operation operation : entry.operations()) {
+      pendingRequests.finishOperation(operation);
+      if (operation.callback != null) {
+        operation.callback.accept(requireNonNull(operation.response));
+      }
+    }
+  }
+
+  private void countRefusal(ErrorCode code) {
+    if (code == ErrorCode.FENCED) {
+      context.counters.addCount(ShardCounters.Counter.FENCED_WRITES, 1);
+    } else if (code == ErrorCode.OUTCOME_CONFLICT) {
+      context.counters.addCount(ShardCounters.Counter.OUTCOME_CONFLICTS, 1);
+    }
+  }
+}

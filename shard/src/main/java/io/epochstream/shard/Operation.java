@@ -1,0 +1,28 @@
+package io.epochstream.shard;
+
+import io.epochstream.protocol.Response;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One change to a stream in a log entry. Its encoding starts with a tag byte. */
+abstract sealed class Operation permits StreamOperation, AttemptOperation {
+  /** Set only for a command, on the leader that proposed it. */
+  @Nullable Consumer<Response> callback;
+
+  /** The stream that the proposing leader has pinned, and the memory that it has accounted. */
+  @Nullable CachedStream pinnedStream;
+
+  long accountedBytes;
+
+  /** The command's result, once it is applied. */
+  @Nullable Response response;
+
+  /** Appends the encoding to {@code output}, an unpooled heap buffer. */
+  abstract void writeTo(ByteBuf output, boolean packsRecords);
+
+  /** Returns whether the operation stages records of an attempt. */
+  boolean isAppend() {
+    return false;
+  }
+}

@@ -1,0 +1,114 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accounts for a leader's requests in progress, and remembers those that are in no log entry, so
+ * that each gets exactly one response even if leadership is lost.
+ */
+final class PendingRequests {
+  private final MemoryAccount memory;
+  private final Set<Reply> replies = new LinkedHashSet<>();
+  private int requestCount;
+
+  /** The callback of a tracked request. It keeps the request's stream in memory. */
+  final class Reply {
+    private final Request request;
+    private final @Nullable CachedStream stream;
+    private final Consumer<Response> callback;
+
+    private Reply(Request request, @Nullable CachedStream stream, Consumer<Response> callback) {
+      this.request = request;
+      this.stream = stream;
+      this.callback = callback;
+    }
+
+    void send(Response response) {
+      untrack().accept(response);
+    }
+
+    /** Makes the caller responsible for the response. */
+    Consumer<Response> untrack() {
+      checkState(replies.remove(this), "request %s was answered already", request);
+      finishRequest(Admission.estimateBytes(request), stream);
+      return callback;
+    }
+  }
+
+  PendingRequests(ShardContext context) {
+    memory = new MemoryAccount(context.pendingMemory);
+  }
+
+  long getBytes() {
+    return memory.getBytes();
+  }
+
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  Reply trackRequest(Request request, @Nullable CachedStream stream, Consumer<Response> callback) {
+    Reply reply = new Reply(request, stream, callback);
+    replies.add(reply);
+    startRequest(Admission.estimateBytes(request), stream);
+    return reply;
+  }
+
+  /** Accounts for the operation of {@code command}, which is null for maintenance. */
+  void startOperation(Operation operation, @Nullable Command command, CachedStream stream) {
+    operation.pinnedStream = stream;
+    operation.accountedBytes = Admission.estimateBytes(command);
+    startRequest(operation.accountedBytes, stream);
+  }
+
+  void finishOperation(Operation operation) {
+    if (operation.isAppend()) {
+      releaseResources(operation.accountedBytes, operation.pinnedStream);
+    } else {
+      finishRequest(operation.accountedBytes, operation.pinnedStream);
+    }
+  }
+
+  private void startRequest(long bytes, @Nullable CachedStream stream) {
+    requestCount++;
+    memory.addBytes(bytes);
+    if (stream != null) {
+      stream.leaderPinCount++;
+    }
+  }
+
+  private void releaseResources(long bytes, @Nullable CachedStream stream) {
+    requestCount--;
+    memory.addBytes(-bytes);
+    if (stream != null) {
+      stream.leaderPinCount--;
+    }
+  }
+
+  /** Keeps the speculative state only while more commands are likely to need it. */
+  private void finishRequest(long bytes, @Nullable CachedStream stream) {
+    releaseResources(bytes, stream);
+    if (stream != null
+        && stream.leaderPinCount == 0
+        && stream.getState().getUndecidedAttemptCount() == 0) {
+      stream.discardSpeculativeState();
+    }
+  }
+
+  /** Answers all tracked requests with {@link Response.NotLeader}. */
+  void close() {
+    memory.releaseAll();
+    List<Reply> unanswered = List.copyOf(replies);
+    replies.clear();
+    unanswered.forEach(reply -> reply.callback.accept(new Response.NotLeader(false)));
+  }
+}

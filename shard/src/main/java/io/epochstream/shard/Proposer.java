@@ -1,0 +1,205 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.core.ShardSettings;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.ReplicaGroup;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs a leader's accepted operations into log entries, and orders replies behind them.
+ *
+ * <p>An entry grows until it is full or the node's next batch is due; see {@link
+ * ReplicaGroup#whenBatchDue}. While many entries are in flight it waits for a later batch.
+ */
+final class Proposer {
+  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
+  private static final int FULL_ENTRY_BYTES = 128 << 10;
+
+  /** The encoding buffer drops a larger array after each entry. */
+  static final int MAX_BUFFER_BYTES = 2 * FULL_ENTRY_BYTES;
+
+  private final AppliedState state;
+  private final ReplicaGroup group;
+  private final Consumer<ShardEntry> appliedListener;
+
+  // An entry passes through these queues in order. A sealed one waits for capacity in the group.
+  private final ArrayDeque<Proposal> sealedProposals = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> uncommittedProposals = new ArrayDeque<>();
+  private final ArrayDeque<ShardEntry> unappliedEntries = new ArrayDeque<>();
+
+  /** Barriers whose leadership confirmation has arrived, in the order of their entry counts. */
+  private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+
+  private ByteBuf openBuffer = Unpooled.buffer();
+  private @Nullable ShardEntry openEntry;
+  private @Nullable ShardSettings unloggedSettings;
+  private long timeMs;
+
+  private long openedCount;
+  private long proposedCount;
+  private long appliedCount;
+  private boolean flushQueued;
+  private boolean closed;
+
+  private record Proposal(ShardEntry entry, byte[] encoded) {}
+
+  private record Barrier(long entryCount, Runnable callback) {}
+
+  Proposer(AppliedState state, ReplicaGroup group, Consumer<ShardEntry> appliedListener) {
+    this.state = state;
+    this.group = group;
+    this.appliedListener = appliedListener;
+  }
+
+  /** Makes {@code settings} take effect before the next operation. */
+  void changeSettings(ShardSettings settings) {
+    sealOpenEntry();
+    unloggedSettings = settings;
+  }
+
+  /** Returns the shard time at which the next added operation will be applied. */
+  long getOperationTimeMs() {
+    if (openEntry == null) {
+      timeMs = state.clock.getTimeMs();
+    }
+    return timeMs;
+  }
+
+  /** Adds an operation that changed the speculative state at {@link #getOperationTimeMs}. */
+  void addOperation(Operation operation) {
+    if (openEntry == null) {
+      openEntry = new ShardEntry(timeMs, unloggedSettings, new ArrayList<>());
+      openEntry.writeHeader(openBuffer);
+      unloggedSettings = null;
+      openedCount++;
+      queueFlush();
+    }
+    openEntry.operations().add(operation);
+    operation.writeTo(openBuffer, state.context.settings.packsRecords());
+    if (openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
+      sealOpenEntry();
+    }
+  }
+
+  /** Adds an entry that the replica handles itself. No operation may follow it. */
+  void addFinalEntry(byte[] encoded) {
+    sealOpenEntry();
+    sealedProposals.add(new Proposal(new ShardEntry(timeMs, null, List.of()), encoded));
+    openedCount++;
+    queueFlush();
+  }
+
+  /** Ends the open entry, so that the next operation gets a fresh time. */
+  void sealOpenEntry() {
+    if (openEntry != null) {
+      boolean takesArray = openBuffer.capacity() > MAX_BUFFER_BYTES && !openBuffer.isWritable();
+      byte[] encoded = takesArray ? openBuffer.array() : ByteBufUtil.getBytes(openBuffer);
+      openEntry.moveRecordsTo(encoded);
+      sealedProposals.add(new Proposal(openEntry, encoded));
+      openEntry = null;
+      openBuffer =
+          openBuffer.capacity() > MAX_BUFFER_BYTES ? Unpooled.buffer() : openBuffer.clear();
+      queueFlush();
+    }
+  }
+
+  /**
+   * Runs {@code callback} once all operations added so far are applied, and a majority has
+   * confirmed the leadership after this call. The callback is dropped if leadership is lost first.
+   */
+  void awaitBarrier(Runnable callback) {
+    Barrier barrier = new Barrier(openedCount, callback);
+    group.confirmLeadership(
+        () -> {
+          barriers.add(barrier);
+          releaseBarriers();
+        });
+  }
+
+  /** Passes the next proposed entry, which has committed at {@code index}, to the applier. */
+  void commitEntry(long index, byte[] encoded) {
+    Proposal proposal = uncommittedProposals.poll();
+    checkState(
+        proposal != null && Arrays.equals(proposal.encoded(), encoded),
+        "shard %s committed an entry at index %s that its leader did not propose next",
+        state.route.id(),
+        index);
+    state.applier.addEntry(index, encoded, proposal.entry());
+    unappliedEntries.add(proposal.entry());
+    state.applier.whenApplied(this::finishEntry);
+  }
+
+  /**
+   * Records that the last {@code count} proposed entries never reached the log. {@link #close}
+   * follows.
+   */
+  void discardProposals(int count) {
+    for (int i = 0; i < count; i++) {
+      sealedProposals.addFirst(uncommittedProposals.removeLast());
+    }
+  }
+
+  /** Answers all unapplied commands with {@link Response.NotLeader}. */
+  void close() {
+    sealOpenEntry();
+    closed = true;
+    unappliedEntries.forEach(entry -> failEntry(entry, /* maybeApplied= */ true));
+    uncommittedProposals.forEach(proposal -> failEntry(proposal.entry(), /* maybeApplied= */ true));
+    sealedProposals.forEach(proposal -> failEntry(proposal.entry(), /* maybeApplied= */ false));
+  }
+
+  private static void failEntry(ShardEntry entry, boolean maybeApplied) {
+    for (Operation operation : entry.operations()) {
+      if (operation.callback != null) {
+        operation.callback.accept(new Response.NotLeader(maybeApplied));
+      }
+    }
+  }
+
+  private void finishEntry() {
+    if (!closed) {
+      appliedCount++;
+      queueFlush();
+      appliedListener.accept(unappliedEntries.remove());
+      releaseBarriers();
+    }
+  }
+
+  private void releaseBarriers() {
+    while (!closed && !barriers.isEmpty() && barriers.element().entryCount() <= appliedCount) {
+      barriers.remove().callback().run();
+    }
+  }
+
+  private void queueFlush() {
+    if (!flushQueued && proposedCount < openedCount) {
+      flushQueued = true;
+      group.whenBatchDue(this::flushEntries);
+    }
+  }
+
+  private void flushEntries() {
+    if (proposedCount + sealedProposals.size() - appliedCount < MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
+      sealOpenEntry();
+    }
+    flushQueued = false;
+    while (!closed
+        && !sealedProposals.isEmpty()
+        && proposedCount - appliedCount < ReplicaGroup.MAX_UNAPPLIED_PROPOSALS) {
+      Proposal proposal = sealedProposals.remove();
+      uncommittedProposals.add(proposal);
+      proposedCount++;
+      group.propose(proposal.encoded());
+    }
+  }
+}

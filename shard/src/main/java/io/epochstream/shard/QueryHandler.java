@@ -1,0 +1,267 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.epochstream.core.Attempt;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.store.BufferedRecords;
+import io.epochstream.shard.store.ListingScan;
+import io.epochstream.shard.store.Listings;
+import io.epochstream.shard.store.RecordReader;
+import io.epochstream.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries from the applied state. The caller has made sure that it is linearizable. */
+final class QueryHandler {
+  private static final int MAX_READ_BYTES = 4 << 20;
+
+  /** Bounds the memory of reads in progress, yet keeps the threads busy while the loop is slow. */
+  private static final int MAX_RUNNING_READS = 6;
+
+  private static final int MAX_RUNNING_SCANS = 2;
+  private static final int SCANNED_STREAMS_PER_TASK = 256;
+
+  private final AppliedState state;
+  private final KeyValueStore store;
+  private final BlockingExecutor readExecutor;
+  private final SlicedIteration slices;
+  private final ReadScheduler reads = new ReadScheduler(MAX_RUNNING_READS);
+
+  /** Separate, because a scan lasts for many loop tasks and readers must not wait behind it. */
+  private final ReadScheduler scans = new ReadScheduler(MAX_RUNNING_SCANS);
+
+  QueryHandler(AppliedState state, BlockingExecutor readExecutor) {
+    this.state = state;
+    this.store = state.context.store;
+    this.readExecutor = readExecutor;
+    slices = new SlicedIteration(state.context.backgroundTasks, SCANNED_STREAMS_PER_TASK);
+  }
+
+  /** {@code stream} must stay pinned until {@code callback} has run. */
+  void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
+    if (query instanceof Query.Read read) {
+      reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
+    } else if (query instanceof Query.ReadStaged read) {
+      // A reader that has a prefix of the attempt was at the tail, and awaits the commit.
+      reads.queueRead(/* live= */ read.sequence() > 0, () -> readStaged(read, stream, callback));
+    } else {
+      Response refusal = checkIncarnation(stream.getState(), 0);
+      callback.accept(
+          refusal != null ? refusal : new Response.Described(getInfo(stream.getState())));
+    }
+  }
+
+  void answerScan(Query.ScanQuery query, Consumer<Response> callback) {
+    if (!ListingScan.isValidCursor(query.cursor())) {
+      callback.accept(
+          new Response.Refused(
+              ErrorCode.INVALID_REQUEST, "the cursor does not come from an earlier page"));
+      return;
+    }
+    scans.queueRead(/* live= */ false, () -> scanPage(query, callback));
+  }
+
+  void close() {
+    slices.close();
+  }
+
+  /**
+   * Lists each stream as of some time after this call: from the store if that has all its changes
+   * now, and otherwise from memory.
+   */
+  private void scanPage(Query.ScanQuery query, Consumer<Response> callback) {
+    long nowMs = state.clock.getTimeMs();
+    ListingScan<?> scan = Listings.createScan(state.route, query, nowMs);
+    if (query instanceof Query.ListAttempts list) {
+      List<ActiveAttempt> attempts = state.cache.listAttempts();
+      if (attempts != null) {
+        finishPage(
+            scan,
+            attempts,
+            active ->
+                active.getAttempt().getIdleMs(nowMs) >= list.minIdleMs() ? active.stream : null,
+            callback);
+        return;
+      }
+    }
+    List<CachedStream> unwritten = state.writer.listUnwrittenStreams();
+    submitRead(
+        scans,
+        Executors.callable(() -> scan.readRows(store), true),
+        result -> finishPage(scan, unwritten, stream -> stream, callback));
+  }
+
+  /** {@code streamFinder} returns null for a candidate that the page cannot contain. */
+  private <T> void finishPage(
+      ListingScan<?> scan,
+      List<T> candidates,
+      Function<T, @Nullable CachedStream> streamFinder,
+      Consumer<Response> callback) {
+    scans.acquireSlot();
+    slices.forEachSlice(
+        candidates,
+        slice -> {
+          List<CachedStream> covered = new ArrayList<>();
+          for (T candidate : slice) {
+            CachedStream stream = streamFinder.apply(candidate);
+            if (stream != null && scan.coversHash(stream.getHash())) {
+              covered.add(stream);
+            }
+          }
+          state.context.prefetcher.loadCachedStreams(covered);
+          covered.forEach(stream -> scan.replaceStream(stream.getHash(), stream.getState()));
+        },
+        () -> scans.releaseSlot(() -> callback.accept(scan.createPage())));
+  }
+
+  private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
+    Response refusal = checkOffset(stream.getState(), query.incarnation(), query.offset());
+    if (refusal != null) {
+      callback.accept(refusal);
+      return;
+    }
+    StreamInfo info = getInfo(stream.getState());
+    if (query.offset() == info.nextOffset()) {
+      callback.accept(new Response.Records(info, List.of()));
+      return;
+    }
+    int maxBytes = Math.min(query.maxBytes(), MAX_READ_BYTES);
+    List<RecordReader.BufferedRow> commits = copyUnwrittenCommits(stream, query.offset(), maxBytes);
+    long storedEndOffset = commits.isEmpty() ? info.nextOffset() : commits.get(0).offset();
+    RecordReader reader = new RecordReader(store, stream.getId(), maxBytes);
+    submitRead(
+        reads,
+        () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
+        ranges -> {
+          if (!ranges.isEmpty()) {
+            callback.accept(new Response.Records(info, ranges));
+            return;
+          }
+          // Only a trim or a delete during the read can have removed the first record.
+          Response cause = checkOffset(stream.getState(), info.incarnation(), query.offset());
+          checkState(
+              cause != null, "the store lacks offset %s of stream %s", query.offset(), stream.name);
+          // A read of any incarnation takes effect between the delete and the next create.
+          boolean replaced = stream.getState().getIncarnation() != info.incarnation();
+          callback.accept(
+              replaced && query.incarnation() == 0 ? refuseNotFound(stream.getState()) : cause);
+        });
+  }
+
+  /** Returns the unwritten commit rows that end after {@code offset}, as far as a read can get. */
+  private static List<RecordReader.BufferedRow> copyUnwrittenCommits(
+      CachedStream stream, long offset, int maxBytes) {
+    List<UnwrittenCommits> rows = new ArrayList<>();
+    stream.listUnwrittenChanges().forEach(changes -> changes.forEachCommitRow(rows::add));
+    List<RecordReader.BufferedRow> copies = new ArrayList<>();
+    long bytes = 0;
+    int match = Collections.binarySearch(Lists.transform(rows, row -> row.endOffset), offset + 1);
+    for (int i = match < 0 ? ~match : match; i < rows.size() && bytes <= maxBytes; i++) {
+      UnwrittenCommits row = rows.get(i);
+      boolean isReadWhole = row.offset >= offset;
+      bytes += isReadWhole ? row.getSizeBytes() : 0;
+      copies.add(row.copyRow());
+    }
+    return copies;
+  }
+
+  private void readStaged(
+      Query.ReadStaged query, CachedStream stream, Consumer<Response> callback) {
+    Response refusal = checkIncarnation(stream.getState(), query.incarnation());
+    Attempt attempt = stream.getState().findAttempt(query.producer(), query.epoch());
+    if (refusal != null || attempt == null) {
+      callback.accept(refusal != null ? refusal : refuseDecided(query));
+      return;
+    }
+    long attemptNumber = attempt.getNumber();
+    long recordCount = attempt.getRecordCount();
+    BufferedRecords buffered = requireNonNull(state.cache.findAttempt(attemptNumber)).copyRecords();
+    RecordReader reader =
+        new RecordReader(store, stream.getId(), Math.min(query.maxBytes(), MAX_READ_BYTES));
+    submitRead(
+        reads,
+        () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, buffered),
+        records -> {
+          boolean isReclaimed = records.getRecordCount() == 0 && query.sequence() < recordCount;
+          callback.accept(isReclaimed ? refuseDecided(query) : new Response.StagedRecords(records));
+        });
+  }
+
+  private static Response refuseDecided(Query.ReadStaged query) {
+    return new Response.Refused(
+        ErrorCode.NOT_OPEN,
+        "producer \"%s\" has no undecided attempt %s on stream \"%s\""
+            .formatted(query.producer(), query.epoch(), query.stream()));
+  }
+
+  private @Nullable Response checkOffset(StreamState stream, long incarnation, long offset) {
+    Response refusal = checkIncarnation(stream, incarnation);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (offset < stream.getFirstOffset()) {
+      return refuseRead(
+          stream,
+          ErrorCode.OFFSET_TRIMMED,
+          "starts at offset %d, after offset %d".formatted(stream.getFirstOffset(), offset));
+    }
+    return offset <= stream.getNextOffset()
+        ? null
+        : refuseRead(
+            stream,
+            ErrorCode.INVALID_REQUEST,
+            "ends at offset %d, before offset %d".formatted(stream.getNextOffset(), offset));
+  }
+
+  private @Nullable Response checkIncarnation(StreamState stream, long incarnation) {
+    if (!stream.exists()) {
+      return refuseNotFound(stream);
+    }
+    return incarnation == 0 || incarnation == stream.getIncarnation()
+        ? null
+        : refuseRead(
+            stream,
+            ErrorCode.STREAM_REPLACED,
+            "has incarnation %d, expected %d".formatted(stream.getIncarnation(), incarnation));
+  }
+
+  private static Response refuseNotFound(StreamState stream) {
+    return new Response.Refused(
+        ErrorCode.STREAM_NOT_FOUND, "stream \"%s\" does not exist".formatted(stream.getName()));
+  }
+
+  private Response refuseRead(StreamState stream, ErrorCode code, String reason) {
+    String detail = "stream \"%s\" %s".formatted(stream.getName(), reason);
+    return new Response.Refused(code, detail, List.of(), getInfo(stream), null);
+  }
+
+  private StreamInfo getInfo(StreamState stream) {
+    return stream.getInfo(state.clock.getTimeMs());
+  }
+
+  private <T> void submitRead(
+      ReadScheduler scheduler, Callable<T> operation, Consumer<T> callback) {
+    scheduler.acquireSlot();
+    Runnable unpinRecords = state.writer.pinRecords();
+    readExecutor.submit(
+        operation,
+        result -> {
+          unpinRecords.run();
+          scheduler.releaseSlot(() -> callback.accept(result));
+        });
+  }
+}

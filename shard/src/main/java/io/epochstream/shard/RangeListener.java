@@ -1,0 +1,15 @@
+package io.epochstream.shard;
+
+/** Receives the changes to the range of one {@link ShardReplica}, on the shard loop. */
+public interface RangeListener {
+  /**
+   * The replica has reached a split entry, possibly in replay, and its route is narrow already.
+   *
+   * @param child the new, unattached replica, whose log continues after {@code index}
+   * @param proceed must be run once the child's log is durable; the store changes only then
+   */
+  void onSplit(long index, ShardReplica child, Runnable proceed);
+
+  /** A split is complete, or an installed snapshot has narrowed the range. */
+  void onRangeChanged();
+}

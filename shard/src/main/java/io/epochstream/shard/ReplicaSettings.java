@@ -1,0 +1,64 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.core.ShardSettings;
+
+/**
+ * The settings that all shard replicas of a node share.
+ *
+ * @param shardSettings the protocol settings that this node replicates while it leads
+ * @param memoryBudgetBytes the heap for cached streams (half of it), and for commands and records
+ *     that are not in the store yet
+ * @param writeBatchBytes the unwritten size at which a shard writes to the store
+ * @param writeIntervalMs the longest time that an applied change stays unwritten
+ * @param minFreeDiskBytes the free disk space below which new records are refused
+ * @param packsRecords whether this node, as a leader, omits the prefixes that records share
+ */
+public record ReplicaSettings(
+    ShardSettings shardSettings,
+    long memoryBudgetBytes,
+    long writeBatchBytes,
+    long writeIntervalMs,
+    long minFreeDiskBytes,
+    boolean packsRecords) {
+  public static final ReplicaSettings DEFAULT =
+      new ReplicaSettings(ShardSettings.DEFAULT, 256L << 20, 128L << 20, 5_000, 1L << 30, true);
+
+  public ReplicaSettings {
+    checkArgument(memoryBudgetBytes > 0, "memoryBudgetBytes %s is not positive", memoryBudgetBytes);
+    checkArgument(writeBatchBytes > 0, "writeBatchBytes %s is not positive", writeBatchBytes);
+    checkArgument(writeIntervalMs > 0, "writeIntervalMs %s is not positive", writeIntervalMs);
+    checkArgument(minFreeDiskBytes >= 0, "minFreeDiskBytes %s is negative", minFreeDiskBytes);
+  }
+
+  public ReplicaSettings withShardSettings(ShardSettings settings) {
+    return new ReplicaSettings(
+        settings,
+        memoryBudgetBytes,
+        writeBatchBytes,
+        writeIntervalMs,
+        minFreeDiskBytes,
+        packsRecords);
+  }
+
+  public ReplicaSettings withMemoryBudgetBytes(long bytes) {
+    return new ReplicaSettings(
+        shardSettings, bytes, writeBatchBytes, writeIntervalMs, minFreeDiskBytes, packsRecords);
+  }
+
+  public ReplicaSettings withWriteThresholds(long batchBytes, long intervalMs) {
+    return new ReplicaSettings(
+        shardSettings, memoryBudgetBytes, batchBytes, intervalMs, minFreeDiskBytes, packsRecords);
+  }
+
+  public ReplicaSettings withRecordPacking(boolean enabled) {
+    return new ReplicaSettings(
+        shardSettings,
+        memoryBudgetBytes,
+        writeBatchBytes,
+        writeIntervalMs,
+        minFreeDiskBytes,
+        enabled);
+  }
+}

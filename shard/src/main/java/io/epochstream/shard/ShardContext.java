@@ -1,0 +1,176 @@
+package io.epochstream.shard;
+
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.shard.overload.LoopDelayProbe;
+import io.epochstream.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the shard replicas of one node share: threads, the store, the memory budget and one timer.
+ * Its methods must be called on the shard loop.
+ */
+public final class ShardContext {
+  static final long TICK_MS = 100;
+  private static final int DISK_POLL_TICKS = 5;
+  private static final int RECLAIM_TICKS = 20;
+
+  final EventLoop loop;
+  final BackgroundTaskQueue backgroundTasks;
+  final KeyValueStore store;
+  final BlockingExecutor writeExecutor;
+  final BlockingExecutor readExecutor;
+
+  /** Reads history and snapshots, which thus do not delay the rows that commands wait for. */
+  final BlockingExecutor bulkReadExecutor;
+
+  final ReplicaSettings settings;
+  final LoopDelayProbe loopDelayProbe;
+  final long startWallOffsetMs;
+  final CachePrefetcher prefetcher = new CachePrefetcher();
+  final SlabPool slabPool = new SlabPool();
+  final ShardCounters counters = new ShardCounters();
+
+  /** Memory that eviction can free. */
+  final MemoryAccount cacheMemory = new MemoryAccount(null);
+
+  /** Requests in progress and changes that are not in the store yet. Admission bounds it. */
+  final MemoryAccount pendingMemory = new MemoryAccount(null);
+
+  /** The applied changes that no write batch has captured yet. */
+  final MemoryAccount unwrittenMemory = new MemoryAccount(pendingMemory);
+
+  private final LongSupplier freeDiskBytes;
+  private final SpaceReclaimer spaceReclaimer;
+  private final List<ShardReplica> replicas = new ArrayList<>();
+  private @Nullable Cancellable timer;
+  private int tickCount;
+  private long tickTimeMs;
+  private boolean pollingDisk;
+  private long spareDiskBytes = Long.MAX_VALUE;
+
+  /**
+   * Creates the context, on any thread.
+   *
+   * @param writeExecutor a serial executor
+   * @param freeDiskBytes polled on {@code readExecutor}, so it may block
+   */
+  public ShardContext(
+      EventLoop loop,
+      KeyValueStore store,
+      BlockingExecutor writeExecutor,
+      BlockingExecutor readExecutor,
+      BlockingExecutor bulkReadExecutor,
+      ReplicaSettings settings,
+      LongSupplier freeDiskBytes) {
+    this.loop = loop;
+    backgroundTasks = new BackgroundTaskQueue(loop);
+    this.store = store;
+    this.writeExecutor = writeExecutor;
+    this.readExecutor = readExecutor;
+    this.bulkReadExecutor = bulkReadExecutor;
+    this.settings = settings;
+    loopDelayProbe = new LoopDelayProbe(loop);
+    startWallOffsetMs = ShardClock.readWallOffsetMs(loop);
+    this.freeDiskBytes = freeDiskBytes;
+    spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
+  }
+
+  public ShardCounters getCounters() {
+    return counters;
+  }
+
+  /** Returns the estimated heap usage of cached streams. */
+  public long getCacheBytes() {
+    return cacheMemory.getBytes();
+  }
+
+  /** Returns the estimated heap usage of requests in progress and of unwritten changes. */
+  public long getPendingBytes() {
+    return pendingMemory.getBytes();
+  }
+
+  /** Closes all attached replicas. */
+  public void close() {
+    List.copyOf(replicas).forEach(ShardReplica::close);
+  }
+
+  void addReplica(ShardReplica replica) {
+    replicas.add(replica);
+    if (timer == null) {
+      runTick();
+    }
+  }
+
+  void removeReplica(ShardReplica replica) {
+    replicas.remove(replica);
+    if (replicas.isEmpty() && timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  /** Returns the monotonic time of the latest tick, which is cheaper than reading the clock. */
+  long getTickTimeMs() {
+    return tickTimeMs;
+  }
+
+  boolean isDiskFull() {
+    return spareDiskBytes < 0;
+  }
+
+  /** Returns the free space above the limit at which records are refused, as of the latest poll. */
+  public long getSpareDiskBytes() {
+    return spareDiskBytes;
+  }
+
+  boolean isCacheFull() {
+    return cacheMemory.getBytes() > settings.memoryBudgetBytes() / 2;
+  }
+
+  /**
+   * A batch costs about the same for each of its streams, however much they changed, so batches
+   * should be large. Shards that fill at equal rates and write in turn reach twice the average
+   * size. Under memory pressure the largest shards write first, and then all those above the
+   * average.
+   */
+  boolean isWriteDue(long unwrittenBytes) {
+    long nodeBytes = unwrittenMemory.getBytes();
+    long scaledBytes = unwrittenBytes * replicas.size();
+    return unwrittenBytes >= settings.writeBatchBytes()
+        || (nodeBytes > settings.memoryBudgetBytes() / 4 && scaledBytes >= 2 * nodeBytes)
+        || (nodeBytes > settings.memoryBudgetBytes() / 3 && scaledBytes >= nodeBytes);
+  }
+
+  /**
+   * Returns whether a batch took at least one shard's share of the memory for unwritten changes.
+   */
+  boolean isLargeBatch(long batchBytes) {
+    return batchBytes >= settings.writeBatchBytes()
+        || batchBytes * replicas.size() >= settings.memoryBudgetBytes() / 4;
+  }
+
+  private void runTick() {
+    timer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::runTick);
+    tickTimeMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
+    if (tickCount % RECLAIM_TICKS == 0) {
+      spaceReclaimer.ensureRunning();
+    }
+    if (tickCount++ % DISK_POLL_TICKS == 0 && !pollingDisk) {
+      pollingDisk = true;
+      readExecutor.submit(
+          freeDiskBytes::getAsLong,
+          bytes -> {
+            pollingDisk = false;
+            spareDiskBytes = bytes - settings.minFreeDiskBytes();
+          });
+    }
+    slabPool.runTick();
+    List.copyOf(replicas).forEach(ShardReplica::runTick);
+  }
+}

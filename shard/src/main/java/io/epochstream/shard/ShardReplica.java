@@ -1,0 +1,397 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.ReplicatedStateMachine;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.store.ShardDeletion;
+import io.epochstream.shard.store.ShardRow;
+import io.epochstream.shard.store.SnapshotPageReader;
+import io.epochstream.shard.store.SnapshotPageWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of one shard: it applies the shard's log, keeps the result in the store, and
+ * serves requests while it leads. Once it is opened, all calls are on the shard loop. Requests must
+ * have passed the request validator.
+ */
+public final class ShardReplica implements ShardService, ReplicatedStateMachine {
+  private final ShardContext context;
+  private final ShardClock clock;
+  private final LogGate logGate;
+  private final StoreTaskQueue storeTasks;
+
+  /** The row from which {@link #state} started. */
+  private ShardRow row;
+
+  private AppliedState state;
+
+  /** Whether the store matches {@link #row}, so that the state may start. */
+  private boolean storeReady;
+
+  private long earlierOperationCount;
+  private @Nullable ReplicaGroup group;
+  private @Nullable Leader leader;
+  private @Nullable RangeListener rangeListener;
+  private boolean installing;
+
+  private ShardReplica(ShardContext context, ShardClock clock, ShardRow row, boolean storeReady) {
+    this.context = context;
+    this.clock = clock;
+    this.row = row;
+    this.storeReady = storeReady;
+    storeTasks = new StoreTaskQueue(context.writeExecutor);
+    state = new AppliedState(context, clock, row, this::resumeAfterLoad);
+    logGate = new LogGate(row.appliedIndex());
+  }
+
+  /** Opens a founding shard, with its stored range if it has one. Blocks, on any thread. */
+  public static ShardReplica open(ShardContext context, ShardRoute route) {
+    return open(context, ShardRow.recover(context.store, route));
+  }
+
+  private static ShardReplica open(ShardContext context, ShardRow row) {
+    ShardClock clock = new ShardClock(context.loop, context.startWallOffsetMs);
+    return new ShardReplica(context, clock, row, /* storeReady= */ true);
+  }
+
+  /** Opens all shards in the store. Blocks, on any thread. */
+  public static List<ShardReplica> openStored(ShardContext context) {
+    return ShardRow.recoverAll(context.store).stream().map(row -> open(context, row)).toList();
+  }
+
+  /** Creates a replica without state on a running node. Its range must overlap no local one. */
+  public static ShardReplica createEmpty(ShardContext context, ShardRoute route, long rangeIndex) {
+    ShardReplica replica = open(context, ShardRow.createInitial(route, rangeIndex));
+    replica.discardState(replica::startState);
+    return replica;
+  }
+
+  /** Must be called before the replica reaches a split. A child does not inherit the listener. */
+  public void setRangeListener(RangeListener listener) {
+    rangeListener = listener;
+  }
+
+  /** Starts the replica. Entries passed to {@link #apply} earlier are applied now. */
+  public void attach(ReplicaGroup replicaGroup) {
+    checkState(group == null, "shard %s is attached already", getRoute().id());
+    group = replicaGroup;
+    context.addReplica(this);
+    if (storeReady) {
+      state.start();
+    }
+  }
+
+  /** Stops the replica, and answers its pending requests. Unwritten changes remain in the log. */
+  public void close() {
+    context.removeReplica(this);
+    resetState();
+  }
+
+  /** Closes the replica, and runs {@code callback} once all its rows are durably deleted. */
+  public void delete(Runnable callback) {
+    close();
+    deleteRows(/* keepsRange= */ false, callback);
+  }
+
+  /** Returns the shard's id and current range. The node ids are not maintained. */
+  public ShardRoute getRoute() {
+    return row.route();
+  }
+
+  /** Returns the index of the split that set the range, or 0. */
+  public long getRangeIndex() {
+    return row.rangeIndex();
+  }
+
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  public boolean isSplitting() {
+    return logGate.isClosed() || storeTasks.awaitsSplit();
+  }
+
+  public int getCachedStreamCount() {
+    return state.cache.getStreamCount();
+  }
+
+  /** Returns the number of operations applied since the replica was opened. */
+  public long getAppliedOperationCount() {
+    return earlierOperationCount + state.applier.getOperationCount();
+  }
+
+  public void estimateStoredBytes(LongConsumer callback) {
+    ShardRow currentRow = row;
+    context.readExecutor.submit(
+        () -> currentRow.estimateShardBytes(context.store), callback::accept);
+  }
+
+  /**
+   * Proposes to give the hashes from {@code splitHash} on to a new shard. Until the split is
+   * applied the leader holds all requests. It then answers them with {@link Response.NotLeader} and
+   * ends all subscriptions, so that callers route them again.
+   *
+   * @return false if this replica does not serve requests now
+   */
+  public boolean proposeSplit(int childShardId, long splitHash) {
+    checkArgument(
+        splitHash > getRoute().startHash() && splitHash < getRoute().endHash(),
+        "splitHash %s is not inside %s",
+        splitHash,
+        getRoute());
+    return leader != null && leader.proposeSplit(new SplitEntry(childShardId, splitHash));
+  }
+
+  @Override
+  public void submit(Request request, Consumer<Response> callback) {
+    submit(request, request.getRoutingHash(), null, callback);
+  }
+
+  @Override
+  public void submit(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      Consumer<Response> callback) {
+    if (leader == null || !getRoute().containsHash(routingHash)) {
+      callback.accept(new Response.NotLeader(false));
+    } else if (request instanceof Command.Commit) {
+      long startNanos = context.loop.nanoTime();
+      leader.submit(
+          request,
+          handle,
+          response -> {
+            if (response instanceof Response.Committed) {
+              context.counters.getCommitLatency().recordNanos(context.loop.nanoTime() - startNanos);
+            }
+            callback.accept(response);
+          });
+    } else {
+      leader.submit(request, handle, callback);
+    }
+  }
+
+  @Override
+  public void addToPrefetcher(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      CachePrefetcher prefetcher) {
+    prefetcher.addRequest(state.cache, request, routingHash, handle);
+  }
+
+  @Override
+  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    if (leader == null || !getRoute().containsHash(StreamHash.hashName(stream))) {
+      subscriber.onNotLeader();
+      return () -> {};
+    }
+    return leader.subscribe(stream, provisional, subscriber);
+  }
+
+  /** Includes entries that are still queued: nothing observes the state without them. */
+  @Override
+  public long getAppliedIndex() {
+    return logGate.getLastIndex();
+  }
+
+  @Override
+  public long getMinStateIndex() {
+    return getRangeIndex();
+  }
+
+  @Override
+  public long getApplyBacklogBytes() {
+    return logGate.getHeldEntryBytes() + state.applier.getBacklogBytes();
+  }
+
+  @Override
+  public void apply(long index, byte[] entry) {
+    if (installing) {
+      // The group abandoned the installation, and replays its log from the start instead.
+      discardState(this::startState);
+    }
+    checkArgument(
+        index > logGate.getLastIndex(),
+        "shard %s got index %s after index %s",
+        getRoute().id(),
+        index,
+        logGate.getLastIndex());
+    boolean proposedHere = leader != null && entry.length > 0;
+    logGate.addEntry(index, entry.length, () -> applyEntry(index, entry, proposedHere));
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    checkState(leader == null, "shard %s leads already", getRoute().id());
+    Leader newLeader = new Leader(state, requireNonNull(group, "the replica is not attached"));
+    leader = newLeader;
+    logGate.addTask(() -> state.applier.whenApplied(newLeader::start));
+  }
+
+  @Override
+  public void onProposalsDiscarded(int count) {
+    if (leader != null) {
+      leader.discardProposals(count);
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    Leader formerLeader = leader;
+    leader = null;
+    if (formerLeader != null) {
+      formerLeader.close();
+    }
+  }
+
+  /** Passes 0 to {@code callback} if the state is discarded first. */
+  @Override
+  public void writeCheckpoint(LongConsumer callback) {
+    logGate.addCheckpoint(task -> state.whenWritten(task), callback);
+  }
+
+  @Override
+  public long getRecentlyWrittenIndex() {
+    return state.writer.getFilledBatchIndex();
+  }
+
+  @Override
+  public void openSnapshot(Consumer<SnapshotReader> callback) {
+    ShardRoute route = getRoute();
+    writeCheckpoint(
+        index ->
+            context.writeExecutor.submit(
+                () -> new SnapshotPageReader(context.store, route),
+                pages -> callback.accept(new PinnedSnapshot(pages, context.bulkReadExecutor))));
+  }
+
+  @Override
+  public SnapshotInstaller installSnapshot() {
+    discardState(() -> {});
+    installing = true;
+    return new SnapshotInstallation(
+        new SnapshotPageWriter(context.store, row), storeTasks, this::adoptInstalledRow);
+  }
+
+  void runTick() {
+    state.writer.runTick();
+    state.cache.runTick();
+    if (leader != null) {
+      leader.runTick();
+    }
+  }
+
+  private void applyEntry(long index, byte[] entry, boolean proposedHere) {
+    SplitEntry split = SplitEntry.decode(entry);
+    if (split != null) {
+      logGate.close();
+      state.whenWritten(() -> announceSplit(index, split));
+    } else if (proposedHere) {
+      requireNonNull(leader).commitEntry(index, entry);
+    } else {
+      state.applier.addEntry(index, entry, null);
+    }
+    state.applier.applyEntries();
+  }
+
+  private void announceSplit(long index, SplitEntry split) {
+    ShardRow childRow =
+        new ShardRow(split.getChildRoute(getRoute()), index, index, state.shard.copy());
+    ShardRow parentRow =
+        new ShardRow(split.getParentRoute(getRoute()), index, index, state.shard.copy());
+    ShardReplica child = new ShardReplica(context, clock, childRow, /* storeReady= */ false);
+    row = parentRow;
+    ShardSplit.start(
+        context, this, child, requireNonNull(rangeListener, "the replica has no range listener"));
+  }
+
+  /** The replica does not resume if its state is discarded first. */
+  ShardSplit.Half suspendForSplit() {
+    logGate.close();
+    storeTasks.onSplitAnnounced();
+    state.close();
+    AppliedState suspendedState = state;
+    return new ShardSplit.Half(row, storeTasks, () -> resumeAfterSplit(suspendedState));
+  }
+
+  private void resumeAfterSplit(AppliedState suspendedState) {
+    if (state == suspendedState) {
+      boolean wasLeader = isLeader();
+      replaceState(row);
+      startState();
+      if (wasLeader) {
+        onLeadershipGained();
+      }
+      logGate.open();
+    }
+  }
+
+  private void adoptInstalledRow(ShardRow installedRow) {
+    boolean narrowed = installedRow.route().endHash() < getRoute().endHash();
+    resetState(installedRow);
+    startState();
+    if (narrowed && rangeListener != null) {
+      rangeListener.onRangeChanged();
+    }
+  }
+
+  private void resumeAfterLoad(CachedStream stream) {
+    state.applier.applyEntries();
+    if (leader != null) {
+      leader.resumeRequests(stream);
+    }
+  }
+
+  /** Runs {@code callback} once the shard is empty in the store. */
+  private void discardState(Runnable callback) {
+    resetState();
+    deleteRows(/* keepsRange= */ true, callback);
+  }
+
+  private void deleteRows(boolean keepsRange, Runnable callback) {
+    ShardDeletion deletion = new ShardDeletion(context.store, row, keepsRange);
+    storeTasks.submitDeletion(deletion, callback);
+  }
+
+  private void startState() {
+    storeReady = true;
+    if (group != null) {
+      state.start();
+    }
+  }
+
+  /** Switches to the empty state, and drops all queued entries. */
+  private void resetState() {
+    resetState(ShardRow.createInitial(getRoute(), getRangeIndex()));
+  }
+
+  private void resetState(ShardRow newRow) {
+    replaceState(newRow);
+    logGate.reset(newRow.appliedIndex(), context.loop);
+  }
+
+  /** Switches to a state that is not started yet. */
+  private void replaceState(ShardRow newRow) {
+    onLeadershipLost();
+    installing = false;
+    storeReady = false;
+    earlierOperationCount = getAppliedOperationCount();
+    state.close();
+    storeTasks.startGeneration();
+    row = newRow;
+    state = new AppliedState(context, clock, newRow, this::resumeAfterLoad);
+  }
+}

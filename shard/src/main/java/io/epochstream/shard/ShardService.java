@@ -1,0 +1,51 @@
+package io.epochstream.shard;
+
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.runtime.Cancellable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that this node's replica of one shard serves. All calls and callbacks are on the
+ * shard loop, and a callback may run inline.
+ */
+public interface ShardService {
+  /**
+   * Passes exactly one response to {@code callback}: {@link Response.NotLeader} unless this replica
+   * leads. Commands for one stream take effect in call order.
+   */
+  void submit(Request request, Consumer<Response> callback);
+
+  /**
+   * Like {@link #submit(Request, Consumer)}, with what the caller already knows of the request.
+   *
+   * @param routingHash the value of {@link Request#getRoutingHash}
+   * @param handle the handle that the caller keeps for the request's attempt, or null
+   */
+  default void submit(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      Consumer<Response> callback) {
+    submit(request, callback);
+  }
+
+  /** Lets a caller with a batch of requests prefetch the state that submitting them will need. */
+  default void addToPrefetcher(
+      Request request,
+      long routingHash,
+      @Nullable AttemptHandle handle,
+      CachePrefetcher prefetcher) {}
+
+  Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
+
+  /** Receives the changes of one stream. */
+  interface Subscriber {
+    void onChange(StreamChange change);
+
+    /** Ends the subscription, because this replica does not lead or no longer leads. */
+    void onNotLeader();
+  }
+}

@@ -1,0 +1,38 @@
+package io.epochstream.shard;
+
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.ShardRoute;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+
+/** A log entry that gives the hashes from {@code splitHash} on to a new shard. */
+record SplitEntry(int childShardId, long splitHash) {
+  /** The first byte. It shares its number space with the version of a {@link ShardEntry}. */
+  private static final byte VERSION = 2;
+
+  /** Returns null if {@code encoded} is another kind of entry. */
+  static @Nullable SplitEntry decode(byte[] encoded) {
+    if (encoded.length == 0 || encoded[0] != VERSION) {
+      return null;
+    }
+    ByteBuf input = Unpooled.wrappedBuffer(encoded).skipBytes(1);
+    return new SplitEntry(Fields.readVarInt(input), Fields.readVarLong(input));
+  }
+
+  byte[] encode() {
+    ByteBuf output = Unpooled.buffer().writeByte(VERSION);
+    Fields.writeVarLong(output, childShardId);
+    Fields.writeVarLong(output, splitHash);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  ShardRoute getParentRoute(ShardRoute route) {
+    return new ShardRoute(route.id(), route.startHash(), splitHash, route.replicaNodeIds());
+  }
+
+  ShardRoute getChildRoute(ShardRoute route) {
+    return new ShardRoute(childShardId, splitHash, route.endHash(), route.replicaNodeIds());
+  }
+}

@@ -1,0 +1,320 @@
+package io.epochstream.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.core.Attempt;
+import io.epochstream.core.ShardState;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.shard.store.BufferedRecords;
+import io.epochstream.shard.store.Garbage;
+import io.epochstream.shard.store.ShardRow;
+import io.epochstream.shard.store.StoredStream;
+import io.epochstream.shard.store.StreamId;
+import io.epochstream.shard.store.WriteBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one shard's applied changes to the store, in batches that each hold the exact state after
+ * one log entry. The store's applied index therefore matches its rows after any crash.
+ *
+ * <p>A batch is <em>open</em> while it collects changes. It is <em>sealed</em> between two entries.
+ * Its streams are then <em>captured</em> (encoded) a few per loop task, so that a large batch does
+ * not delay requests; a stream that is about to change is captured first. The write executor then
+ * stores the batch. At most one batch is sealed at a time.
+ */
+final class StoreWriter {
+  /** The heap that a changed stream takes, beyond its cached state, until it is written. */
+  private static final int CHANGED_STREAM_BYTES = 256;
+
+  private final ShardContext context;
+  private final ShardRoute route;
+  private final long rangeIndex;
+  private final ShardState shard;
+  private final StreamCache cache;
+  private final Subscriptions subscriptions;
+  private final ScopedExecutor writeExecutor;
+  private final SlicedIteration slices;
+  private final Reclaimer reclaimer;
+  private final MemoryAccount openMemory;
+  private final MemoryAccount sealedMemory;
+
+  private Batch openBatch;
+  private @Nullable Batch sealedBatch;
+  private long appliedIndex;
+  private long sealedIndex;
+  private boolean insideEntry;
+
+  /** The applied index of the latest written batch if that batch had filled up, and otherwise 0. */
+  private long filledBatchIndex;
+
+  /** The earliest deadline of the streams written since {@link #pollEarliestWrittenDeadlineMs}. */
+  private long earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
+
+  private static final class Batch {
+    final WriteBatch rows;
+    final FragmentTable fragments;
+    final HashOrderedStreams streams;
+
+    /** The attempts that were undecided when the batch captured their records. */
+    final List<ActiveAttempt> attempts = new ArrayList<>();
+
+    final List<Runnable> callbacks = new ArrayList<>();
+
+    long ageMs;
+    long earliestDeadlineMs = StreamState.NO_DEADLINE;
+    boolean hasGarbage;
+    boolean writeRequested;
+
+    /** See {@link ShardContext#isLargeBatch}. */
+    boolean filled;
+
+    Batch(ShardRoute route, FragmentTable fragments) {
+      this.fragments = fragments;
+      rows = new WriteBatch(route);
+      streams = new HashOrderedStreams(route);
+    }
+  }
+
+  StoreWriter(ShardContext context, ShardRow row, StreamCache cache, Subscriptions subscriptions) {
+    this.context = context;
+    this.route = row.route();
+    this.rangeIndex = row.rangeIndex();
+    this.shard = row.state();
+    this.cache = cache;
+    this.subscriptions = subscriptions;
+    slices = new SlicedIteration(context.backgroundTasks);
+    writeExecutor = new ScopedExecutor(context.writeExecutor);
+    reclaimer =
+        new Reclaimer(context.store, route, writeExecutor, () -> earliestWrittenDeadlineMs = 0);
+    openMemory = new MemoryAccount(context.unwrittenMemory);
+    sealedMemory = new MemoryAccount(context.pendingMemory);
+    openBatch = createBatch();
+    appliedIndex = row.appliedIndex();
+    sealedIndex = appliedIndex;
+  }
+
+  /**
+   * Counts the stored attempts, and resumes the reclamation that a restart or a snapshot left
+   * unfinished.
+   */
+  void start() {
+    writeExecutor.submit(
+        () -> StoredStream.countAttempts(context.store, route), cache::addStoredAttempts);
+    reclaimer.requestPass();
+  }
+
+  void close() {
+    slices.close();
+    writeExecutor.close();
+    openMemory.releaseAll();
+    sealedMemory.releaseAll();
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /**
+   * Returns the stored index while batches fill up and another write will follow, and otherwise 0.
+   */
+  long getFilledBatchIndex() {
+    return openBatch.streams.isEmpty() ? 0 : filledBatchIndex;
+  }
+
+  void beginEntry() {
+    insideEntry = true;
+  }
+
+  void endEntry(long index) {
+    insideEntry = false;
+    appliedIndex = index;
+    sealIfDue();
+  }
+
+  /** Adds {@code stream} to the open batch, and returns its changes in that batch. */
+  StreamChanges openChanges(CachedStream stream) {
+    if (stream.openChanges == null) {
+      stream.openChanges = new StreamChanges();
+      openBatch.streams.addStream(stream);
+      openMemory.addBytes(CHANGED_STREAM_BYTES);
+    }
+    return stream.openChanges;
+  }
+
+  /** Must follow each operation that changed {@code stream}. */
+  void markChanged(CachedStream stream) {
+    openChanges(stream);
+    stream.lastUseMs = context.getTickTimeMs();
+    openBatch.earliestDeadlineMs =
+        Math.min(openBatch.earliestDeadlineMs, stream.getState().getNextDeadlineMs());
+  }
+
+  /** Returns the table for the records that the open batch stages. */
+  FragmentTable getFragments() {
+    return openBatch.fragments;
+  }
+
+  /** Keeps all buffered records readable on other threads until the returned action runs. */
+  Runnable pinRecords() {
+    List<FragmentTable> tables =
+        sealedBatch == null
+            ? List.of(openBatch.fragments)
+            : List.of(openBatch.fragments, sealedBatch.fragments);
+    tables.forEach(FragmentTable::addPin);
+    return () -> tables.forEach(FragmentTable::removePin);
+  }
+
+  void addUnwrittenBytes(long bytes) {
+    openMemory.addBytes(bytes);
+  }
+
+  void addGarbage(Garbage garbage) {
+    openBatch.rows.putGarbage(garbage);
+    openBatch.hasGarbage = true;
+    openMemory.addBytes(CHANGED_STREAM_BYTES);
+  }
+
+  void deleteActiveProducer(StreamId stream, String producer) {
+    openBatch.rows.deleteActiveProducer(stream, producer);
+  }
+
+  /** Returns the streams whose stored rows may be stale. A stream may occur twice. */
+  List<CachedStream> listUnwrittenStreams() {
+    List<CachedStream> streams = openBatch.streams.listStreams();
+    if (sealedBatch != null) {
+      streams.addAll(sealedBatch.streams.listStreams());
+    }
+    return streams;
+  }
+
+  long pollEarliestWrittenDeadlineMs() {
+    long deadlineMs = earliestWrittenDeadlineMs;
+    earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
+    return deadlineMs;
+  }
+
+  /** Writes the open batch if the deadline index lacks a deadline before {@code timeMs}. */
+  void writeDeadlinesBefore(long timeMs) {
+    if (openBatch.earliestDeadlineMs < timeMs) {
+      openBatch.writeRequested = true;
+      sealIfDue();
+    }
+  }
+
+  /** Runs {@code callback} once the store has everything applied so far. */
+  void writeAppliedState(Runnable callback) {
+    openBatch.callbacks.add(callback);
+    openBatch.writeRequested = true;
+    sealIfDue();
+  }
+
+  void runTick() {
+    if (!openBatch.streams.isEmpty()) {
+      openBatch.ageMs += ShardContext.TICK_MS;
+      openBatch.writeRequested |= openBatch.ageMs >= context.settings.writeIntervalMs();
+      sealIfDue();
+    }
+  }
+
+  /** Encodes {@code stream} if the sealed batch still needs it. Must precede any change to it. */
+  void captureStream(CachedStream stream) {
+    if (stream.awaitsCapture) {
+      stream.awaitsCapture = false;
+      requireNonNull(stream.sealedChanges)
+          .capture(stream, requireNonNull(sealedBatch).rows, this::captureAttempt);
+      cache.updateSizeEstimate(stream);
+    }
+  }
+
+  private void captureAttempt(Attempt attempt) {
+    Batch batch = requireNonNull(sealedBatch);
+    ActiveAttempt active = requireNonNull(cache.findAttempt(attempt.getNumber()));
+    BufferedRecords records = active.captureRecords();
+    if (!records.runs().isEmpty()) {
+      batch.rows.putRecords(active.stream.getId(), attempt.getNumber(), records);
+      batch.attempts.add(active);
+    }
+  }
+
+  private Batch createBatch() {
+    return new Batch(route, new FragmentTable(context.slabPool, openMemory));
+  }
+
+  private void sealIfDue() {
+    Batch batch = openBatch;
+    if (insideEntry
+        || sealedBatch != null
+        || !(batch.writeRequested || context.isWriteDue(openMemory.getBytes()))) {
+      return;
+    }
+    batch.filled = context.isLargeBatch(openMemory.getBytes());
+    openBatch = createBatch();
+    sealedBatch = batch;
+    sealedMemory.addBytes(openMemory.getBytes());
+    openMemory.releaseAll();
+    if (appliedIndex > sealedIndex) {
+      sealedIndex = appliedIndex;
+      batch.rows.putShard(new ShardRow(route, rangeIndex, appliedIndex, shard));
+    }
+    List<CachedStream> streams = batch.streams.listStreams();
+    for (CachedStream stream : streams) {
+      stream.sealedChanges = stream.openChanges;
+      stream.openChanges = null;
+      stream.awaitsCapture = true;
+    }
+    slices.forEachSlice(streams, this::captureStreams, () -> writeBatch(batch, streams));
+  }
+
+  private void captureStreams(List<CachedStream> streams) {
+    context.prefetcher.loadCachedStreams(streams);
+    streams.forEach(this::captureStream);
+  }
+
+  private void writeBatch(Batch batch, List<CachedStream> streams) {
+    writeExecutor.submit(
+        () -> batch.rows.writeTo(context.store),
+        rowCount -> {
+          context.counters.addCount(ShardCounters.Counter.ROW_WRITES, rowCount);
+          slices.forEachSlice(
+              batch.attempts,
+              attempts -> attempts.forEach(this::releaseWrittenRecords),
+              () -> slices.forEachSlice(streams, this::finishStreams, () -> finishBatch(batch)));
+        });
+  }
+
+  private void finishStreams(List<CachedStream> streams) {
+    for (CachedStream stream : streams) {
+      stream.sealedChanges = null;
+    }
+    cache.evictWhileFull(2 * streams.size());
+  }
+
+  private void finishBatch(Batch batch) {
+    sealedBatch = null;
+    filledBatchIndex = batch.filled ? sealedIndex : 0;
+    batch.fragments.removePin();
+    sealedMemory.releaseAll();
+    earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);
+    if (batch.hasGarbage) {
+      reclaimer.requestPass();
+    }
+    sealIfDue();
+    batch.callbacks.forEach(Runnable::run);
+  }
+
+  /** A subscribed stream keeps small undecided attempts, so that their commits need no read. */
+  private void releaseWrittenRecords(ActiveAttempt attempt) {
+    if (subscriptions.hasSubscriber(attempt.stream, /* provisional= */ false)
+        && cache.findAttempt(attempt.getAttemptNumber()) != null
+        && attempt.fitsNotification()
+        && !context.isCacheFull()) {
+      cache.setRetainedBytes(attempt, attempt.retainCapturedRecords());
+    } else {
+      attempt.releaseCapturedRecords();
+      cache.setRetainedBytes(attempt, 0);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.epochstream.shard;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.wire.RequestCodec;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation that names its stream: a command as on the wire, or the maintenance of a stream
+ * whose deadline has passed. The name's hash follows, so that no replica computes it again.
+ */
+final class StreamOperation extends Operation {
+  static final int COMMAND_TAG = 1;
+  static final int MAINTENANCE_TAG = 2;
+
+  final String streamName;
+  final long streamHash;
+
+  /** Null for maintenance. */
+  final @Nullable Command command;
+
+  /** Set once the applier has pinned the stream. */
+  @Nullable CachedStream stream;
+
+  StreamOperation(String streamName, long streamHash, @Nullable Command command) {
+    this.streamName = streamName;
+    this.streamHash = streamHash;
+    this.command = command;
+  }
+
+  static StreamOperation readFrom(int tag, ByteBuf input) {
+    Command command = tag == COMMAND_TAG ? RequestCodec.readCommand(input) : null;
+    return new StreamOperation(
+        command != null ? command.stream() : Fields.readString(input),
+        input.readUnsignedInt(),
+        command);
+  }
+
+  @Override
+  void writeTo(ByteBuf output, boolean packsRecords) {
+    if (command != null) {
+      RequestCodec.writeCommand(output.writeByte(COMMAND_TAG), command);
+    } else {
+      Fields.writeString(output.writeByte(MAINTENANCE_TAG), streamName);
+    }
+    output.writeInt((int) streamHash);
+  }
+}

@@ -1,0 +1,40 @@
+package io.epochstream.shard.store;
+
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The keys in {@code [fromKey, toKey)} of one table. */
+record KeyRange(Table table, byte[] fromKey, byte[] toKey) {
+  KeyRange startAt(byte[] key) {
+    return new KeyRange(table, key, toKey);
+  }
+
+  KeyRange startAfter(byte[] key) {
+    return startAt(Arrays.copyOf(key, key.length + 1));
+  }
+
+  boolean containsKey(byte[] key) {
+    return Arrays.compareUnsigned(fromKey, key) <= 0 && Arrays.compareUnsigned(key, toKey) < 0;
+  }
+
+  void scan(KeyValueReader reader, KeyValueReader.RowVisitor visitor) {
+    reader.scan(table, fromKey, toKey, visitor);
+  }
+
+  /** Returns the first {@code limit} rows. */
+  List<Row> readRows(KeyValueReader reader, int limit) {
+    List<Row> rows = new ArrayList<>();
+    scan(reader, (key, value) -> rows.add(new Row(key, value)) && rows.size() < limit);
+    return rows;
+  }
+
+  Mutation toDeletion() {
+    return new Mutation.DeleteRange(table, fromKey, toKey);
+  }
+
+  record Row(byte[] key, byte[] value) {}
+}

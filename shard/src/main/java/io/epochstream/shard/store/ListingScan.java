@@ -1,0 +1,134 @@
+package io.epochstream.shard.store;
+
+import com.google.common.primitives.Bytes;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.storage.KeyValueReader;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a listing. The read executor adds the stored rows, then the shard loop replaces the
+ * items of the streams that the store may not have had in full.
+ *
+ * <p>Items are ordered by row key and, within a row, by a suffix. A cursor's position is the rest
+ * of the key in hexadecimal, a dot and that suffix, so positions compare as the items do.
+ */
+public final class ListingScan<T> {
+  /** Bounds the work for one page when few rows match. */
+  private static final int MAX_SCANNED_ROWS = 16_384;
+
+  private static final int MAX_PAGE_ITEMS = 1024;
+  private static final HexFormat HEX = HexFormat.of();
+  private static final Comparator<ScanCursor> ORDER =
+      Comparator.comparingLong(ScanCursor::hash).thenComparing(ScanCursor::position);
+
+  private final KeyRange range;
+  private final ShardRoute route;
+  private final ScanCursor start;
+  private final int limit;
+  private final Source<T> source;
+
+  private final TreeMap<ScanCursor, T> items = new TreeMap<>(ORDER);
+  private int scannedRowCount;
+
+  /** The position of the first item that is not part of this page, once one is known. */
+  private @Nullable ScanCursor end;
+
+  /** Extracts the matching items of one kind of listing. */
+  interface Source<T> {
+    RowKind getRowKind();
+
+    void addStreamItems(long hash, StreamState stream, ListingScan<T> scan);
+
+    void addRowItems(byte[] key, byte[] value, ListingScan<T> scan);
+
+    String getStreamName(T item);
+
+    Response createPage(List<T> items, @Nullable ScanCursor next);
+  }
+
+  ListingScan(ShardRoute route, ScanCursor start, int limit, Source<T> source) {
+    this.route = route;
+    this.start = start;
+    this.limit = Math.max(1, Math.min(limit, MAX_PAGE_ITEMS));
+    this.source = source;
+    String position = start.position();
+    byte[] suffix = HEX.parseHex(position, 0, Math.max(0, position.indexOf('.')));
+    RowKind kind = source.getRowKind();
+    this.range =
+        kind.getShardRange(route).startAt(Bytes.concat(kind.createKey(start.hash()), suffix));
+  }
+
+  /** Returns whether {@code cursor} has the format that pages return. */
+  public static boolean isValidCursor(ScanCursor cursor) {
+    String position = cursor.position();
+    int keyLength = position.indexOf('.');
+    return position.isEmpty()
+        || (keyLength % 2 == 0
+            && position.chars().limit(keyLength).allMatch(HexFormat::isHexDigit));
+  }
+
+  /** Returns whether a stream with {@code hash} may have items on this page. */
+  public boolean coversHash(long hash) {
+    return hash >= start.hash() && (end == null || hash <= end.hash());
+  }
+
+  /** Lists {@code stream} from memory, in place of its earlier items. */
+  public void replaceStream(long hash, StreamState stream) {
+    if (!items.isEmpty()) {
+      items
+          .subMap(new ScanCursor(hash, ""), new ScanCursor(hash + 1, ""))
+          .values()
+          .removeIf(item -> source.getStreamName(item).equals(stream.getName()));
+    }
+    source.addStreamItems(hash, stream, this);
+  }
+
+  /** Adds the stored items. Blocks. */
+  public void readRows(KeyValueReader reader) {
+    range.scan(
+        reader,
+        (key, value) -> {
+          if (end != null && ORDER.compare(toCursor(key, ""), end) >= 0) {
+            return false;
+          }
+          if (++scannedRowCount > MAX_SCANNED_ROWS) {
+            end = toCursor(key, "");
+            return false;
+          }
+          source.addRowItems(key, value, this);
+          return true;
+        });
+  }
+
+  public Response createPage() {
+    if (end != null) {
+      return source.createPage(List.copyOf(items.headMap(end).values()), end);
+    }
+    ScanCursor next =
+        route.endHash() == StreamHash.END ? null : new ScanCursor(route.endHash(), "");
+    return source.createPage(List.copyOf(items.values()), next);
+  }
+
+  void addItem(byte[] key, String suffix, T item) {
+    ScanCursor cursor = toCursor(key, suffix);
+    if (ORDER.compare(cursor, start) >= 0 && (end == null || ORDER.compare(cursor, end) < 0)) {
+      items.put(cursor, item);
+      if (items.size() > limit) {
+        end = items.pollLastEntry().getKey();
+      }
+    }
+  }
+
+  private static ScanCursor toCursor(byte[] key, String suffix) {
+    return new ScanCursor(
+        RowKind.getHash(key), HEX.formatHex(key, RowKind.PREFIX_BYTES, key.length) + "." + suffix);
+  }
+}

@@ -1,0 +1,130 @@
+package io.epochstream.shard.store;
+
+import io.epochstream.core.Attempt;
+import io.epochstream.core.RowCodec;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamInfo;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The listings of streams and of undecided attempts. */
+public final class Listings {
+  private Listings() {}
+
+  /** Starts a page. The query's cursor must pass {@link ListingScan#isValidCursor}. */
+  public static ListingScan<?> createScan(ShardRoute route, Query.ScanQuery query, long nowMs) {
+    if (query instanceof Query.ListAttempts attempts) {
+      return new ListingScan<>(
+          route, query.cursor(), attempts.limit(), new AttemptSource(attempts, nowMs));
+    }
+    Query.ListStreams streams = (Query.ListStreams) query;
+    return new ListingScan<>(
+        route, query.cursor(), streams.limit(), new StreamSource(streams, nowMs));
+  }
+
+  /** Scans only active producer rows, so its cost follows the number of undecided attempts. */
+  private record AttemptSource(Query.ListAttempts query, long nowMs)
+      implements ListingScan.Source<AttemptInfo> {
+    @Override
+    public RowKind getRowKind() {
+      return RowKind.ACTIVE_PRODUCER;
+    }
+
+    @Override
+    public void addStreamItems(long hash, StreamState stream, ListingScan<AttemptInfo> scan) {
+      if (stream.getUndecidedAttemptCount() == 0) {
+        return;
+      }
+      for (Attempt attempt : stream.listAttempts()) {
+        if (matchesQuery(attempt)) {
+          StreamId id = new StreamId(hash, stream.getIncarnation());
+          addAttempt(
+              id.getProducerKey(getRowKind(), attempt.getProducer()),
+              stream.getName(),
+              attempt,
+              scan);
+        }
+      }
+    }
+
+    @Override
+    public void addRowItems(byte[] key, byte[] value, ListingScan<AttemptInfo> scan) {
+      ActiveProducerRow row = ActiveProducerRow.decode(value);
+
+      for (Attempt attempt : RowCodec.decodeProducer(row.producerRow()).getAttempts()) {
+        if (matchesQuery(attempt)) {
+          addAttempt(key, row.streamName(), attempt, scan);
+        }
+      }
+    }
+
+    @Override
+    public String getStreamName(AttemptInfo item) {
+      return item.id().stream();
+    }
+
+    private boolean matchesQuery(Attempt attempt) {
+      return (attempt.isPrepared() ? query.includePrepared() : query.includeOpen())
+          && attempt.getIdleMs(nowMs) >= query.minIdleMs();
+    }
+
+    private void addAttempt(
+        byte[] key, String streamName, Attempt attempt, ListingScan<AttemptInfo> scan) {
+      HexFormat hex = HexFormat.of();
+      Epoch epoch = attempt.getEpoch();
+      String suffix =
+          hex.toHexDigits(epoch.run())
+              + hex.toHexDigits(epoch.task())
+              + hex.toHexDigits(epoch.attempt());
+      scan.addItem(key, suffix, attempt.getInfo(streamName, nowMs));
+    }
+
+    @Override
+    public Response createPage(List<AttemptInfo> items, @Nullable ScanCursor next) {
+      return new Response.AttemptPage(items, next);
+    }
+  }
+
+  private record StreamSource(Query.ListStreams query, long nowMs)
+      implements ListingScan.Source<StreamInfo> {
+    @Override
+    public RowKind getRowKind() {
+      return RowKind.STREAM;
+    }
+
+    @Override
+    public void addStreamItems(long hash, StreamState stream, ListingScan<StreamInfo> scan) {
+      if (!stream.exists() || !stream.getName().startsWith(query.prefix())) {
+        return;
+      }
+      StreamInfo info = stream.getInfo(nowMs);
+      if ((query.includeClosed() || !info.closed())
+          && Math.max(0, info.idleMs()) >= query.minIdleMs()) {
+        scan.addItem(getRowKind().createNamedKey(info.name(), hash), "", info);
+      }
+    }
+
+    @Override
+    public void addRowItems(byte[] key, byte[] value, ListingScan<StreamInfo> scan) {
+      String name = RowKind.getName(key, 0);
+      addStreamItems(RowKind.getHash(key), RowCodec.decodeStream(name, value), scan);
+    }
+
+    @Override
+    public String getStreamName(StreamInfo item) {
+      return item.name();
+    }
+
+    @Override
+    public Response createPage(List<StreamInfo> items, @Nullable ScanCursor next) {
+      return new Response.StreamPage(items, next);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.epochstream.shard.store;
+
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One pass over a shard's {@link Garbage} rows. Each replica reclaims by itself, outside the log.
+ * Steps run on the write executor, and are short so that write batches can run between them.
+ */
+public final class ReclaimPass {
+  private static final int SCANS_PER_STEP = 128;
+  private static final int COMMIT_ROWS_PER_STEP = 16;
+
+  /** A range with more rows is deleted with one range tombstone. */
+  private static final int MAX_POINT_DELETES = 256;
+
+  private final KeyValueStore store;
+  private final ShardRoute route;
+  private final List<Mutation> mutations = new ArrayList<>();
+  private KeyRange remainingRange;
+  private int scanCount;
+  private boolean addedDeadlines;
+
+  public ReclaimPass(KeyValueStore store, ShardRoute route) {
+    this.store = store;
+    this.route = route;
+    this.remainingRange = RowKind.GARBAGE.getShardRange(route);
+  }
+
+  /** Deletes a bounded number of rows. Returns false once the pass is complete. Blocks. */
+  public boolean runStep() {
+    List<KeyRange.Row> rows = remainingRange.readRows(store, SCANS_PER_STEP);
+    if (rows.isEmpty()) {
+      return false;
+    }
+    scanCount = 0;
+    for (int i = 0; i < rows.size() && scanCount < SCANS_PER_STEP; i++) {
+      byte[] key = rows.get(i).key();
+      remainingRange = remainingRange.startAfter(key);
+      mutations.add(new Mutation.Delete(Table.STATE, key));
+      reclaimGarbage(Garbage.ofKey(key));
+    }
+    store.write(List.copyOf(mutations));
+    mutations.clear();
+    return true;
+  }
+
+  public boolean hasAddedDeadlines() {
+    return addedDeadlines;
+  }
+
+  private void reclaimGarbage(Garbage garbage) {
+    StreamId stream = garbage.stream();
+    switch (garbage.type()) {
+      case ATTEMPT -> deleteRange(stream.getChunkRange(garbage.from(), 0));
+      case OFFSETS -> deleteOffsets(stream, garbage.from(), garbage.to());
+      case PRODUCERS -> deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
+      case FOREIGN_DEADLINES -> startDeadlineStep().deleteForeignRows(garbage);
+      case MISSING_DEADLINES -> {
+        startDeadlineStep().addMissingRows(garbage);
+        addedDeadlines = true;
+      }
+      case INCARNATION -> {
+        deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
+        deleteRange(RowKind.COMMIT.getStreamRange(stream));
+        deleteRange(RowKind.CHUNK.getStreamRange(stream));
+      }
+    }
+  }
+
+  /** Ends the step after this task, so that the next step finds the task's remainder. */
+  private DeadlineIndexSplit startDeadlineStep() {
+    scanCount = SCANS_PER_STEP;
+    return new DeadlineIndexSplit(store, route, mutations);
+  }
+
+  /** Keeps the commit row and the chunk that straddle {@code toOffset}. */
+  private void deleteOffsets(StreamId stream, long fromOffset, long toOffset) {
+    List<KeyRange.Row> rows =
+        stream.getCommitRange(fromOffset).readRows(store, COMMIT_ROWS_PER_STEP);
+    scanCount += rows.size();
+    long offset = fromOffset;
+    for (int i = 0; i < rows.size() && offset < toOffset; i++) {
+      ByteBuf input = ValueFormat.openValue(rows.get(i).value());
+      while (input.isReadable()) {
+        CommitRow commit = CommitRow.readFrom(input);
+        boolean hasChunks = RecordRows.readRecords(input).getRecordCount() < commit.recordCount();
+        offset = commit.getEndOffset();
+        if (commit.offset() < toOffset && hasChunks) {
+          deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toOffset - commit.offset()));
+        }
+      }
+      if (offset <= toOffset) {
+        mutations.add(new Mutation.Delete(RowKind.COMMIT.table, rows.get(i).key()));
+      }
+    }
+    if (offset < toOffset && !rows.isEmpty()) {
+      mutations.add(new Garbage(stream, Garbage.Type.OFFSETS, offset, toOffset).toMutation());
+    }
+  }
+
+  private void deleteRange(KeyRange range) {
+    scanCount++;
+    if (range.table() == Table.CHUNKS) {
+      // The store finds these rows in its index, without reading their values.
+      mutations.add(range.toDeletion());
+      return;
+    }
+    List<Mutation> deletes = new ArrayList<>();
+    range.scan(
+        store,
+        (key, value) ->
+            deletes.add(new Mutation.Delete(range.table(), key))
+                && deletes.size() <= MAX_POINT_DELETES);
+    mutations.addAll(deletes.size() > MAX_POINT_DELETES ? List.of(range.toDeletion()) : deletes);
+  }
+}

@@ -1,0 +1,169 @@
+package io.epochstream.shard.store;
+
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.storage.KeyValueReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One blocking read of about {@code maxBytes} of records, from the store and from copies of what
+ * was unwritten when the read began. The result is always a gapless prefix of the requested range.
+ * It is empty if the first record has been reclaimed in the meantime.
+ */
+public final class RecordReader {
+  /** What a range costs besides its records, which bounds the scans of one read. */
+  public static final int RANGE_OVERHEAD_BYTES = 128;
+
+  /** Each row may need a disk access, so a read of many small rows ends before its byte limit. */
+  private static final int MAX_ROWS = 64;
+
+  private final KeyValueReader reader;
+  private final StreamId stream;
+  private long remainingBytes;
+  private int rowCount;
+
+  private final List<CommittedRecords> ranges = new ArrayList<>();
+  private long nextOffset;
+
+  private final List<RecordBatch> attemptParts = new ArrayList<>();
+  private long nextSequence;
+  private long endSequence;
+
+  /**
+   * A commit row that is not in the store yet.
+   *
+   * @param firstRecords the unwritten chunks of the row's first commit
+   */
+  public record BufferedRow(long offset, ScatteredBytes commits, BufferedRecords firstRecords) {}
+
+  public RecordReader(KeyValueReader reader, StreamId stream, int maxBytes) {
+    this.reader = reader;
+    this.stream = stream;
+    this.remainingBytes = Math.max(1, maxBytes);
+  }
+
+  /**
+   * Reads committed records from {@code offset} on.
+   *
+   * @param storedEndOffset the offset below which all commit rows are in the store
+   * @param bufferedRows consecutive rows, from the later of the two offsets on
+   */
+  public List<CommittedRecords> readCommitted(
+      long offset, long storedEndOffset, List<BufferedRow> bufferedRows) {
+    nextOffset = offset;
+    if (offset < storedEndOffset) {
+      stream
+          .getCommitRange(offset)
+          .scan(
+              reader,
+              (key, value) ->
+                  countRow(
+                      addCommitRow(
+                          ValueFormat.openValue(value), BufferedRecords.NONE, storedEndOffset)));
+    }
+    for (BufferedRow row : bufferedRows) {
+      ByteBuf input = row.commits().writeTo(Unpooled.buffer(row.commits().getSizeBytes()));
+      if (!addCommitRow(input, row.firstRecords(), Long.MAX_VALUE)) {
+        break;
+      }
+    }
+    return ranges;
+  }
+
+  /** Returns {@code continues}, unless the row was the last one that this read may visit. */
+  private boolean countRow(boolean continues) {
+    if (++rowCount >= MAX_ROWS) {
+      remainingBytes = 0;
+    }
+    return continues && remainingBytes > 0;
+  }
+
+  /** Returns whether the read continues with the next row. */
+  private boolean addCommitRow(ByteBuf input, BufferedRecords firstRecords, long endOffset) {
+    for (BufferedRecords earlier = firstRecords;
+        input.isReadable();
+        earlier = BufferedRecords.NONE) {
+      CommitRow commit = CommitRow.readFrom(input);
+      RecordBatch records = RecordRows.readRecords(input);
+      if (commit.getEndOffset() > nextOffset
+          && !(addCommit(commit, earlier.appendRecords(records, commit.recordCount()))
+              && nextOffset < endOffset)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the read continues after {@code commit}. */
+  private boolean addCommit(CommitRow commit, BufferedRecords buffered) {
+    if (commit.offset() > nextOffset || remainingBytes <= 0) {
+      return false;
+    }
+    RecordBatch records =
+        readAttempt(
+            commit.attemptNumber(), nextOffset - commit.offset(), commit.recordCount(), buffered);
+    if (records.getRecordCount() > 0) {
+      ranges.add(new CommittedRecords(nextOffset, commit.producer(), commit.epoch(), records));
+      nextOffset += records.getRecordCount();
+      remainingBytes -= RANGE_OVERHEAD_BYTES + commit.producer().length();
+    }
+    return nextOffset == commit.getEndOffset() && remainingBytes > 0;
+  }
+
+  /** Reads one attempt's records in {@code [fromSequence, toSequence)}. */
+  public RecordBatch readAttempt(
+      long attemptNumber, long fromSequence, long toSequence, BufferedRecords buffered) {
+    attemptParts.clear();
+    nextSequence = fromSequence;
+    endSequence = Math.min(toSequence, buffered.firstSequence());
+    if (nextSequence < endSequence) {
+      stream
+          .getChunkRange(attemptNumber, fromSequence)
+          .scan(reader, (key, value) -> countRow(addChunk(key, value)));
+    }
+    endSequence = toSequence;
+    long sequence = buffered.firstSequence();
+    for (RecordBatch batch : buffered.batches()) {
+      if (!addRecords(sequence, batch)) {
+        break;
+      }
+      sequence += batch.getRecordCount();
+    }
+    return RecordBatch.concat(attemptParts);
+  }
+
+  private boolean addChunk(byte[] key, byte[] value) {
+    RecordBatch records = RecordRows.readRecords(ValueFormat.openValue(value));
+    return addRecords(RowKind.getNumber(key, 2) - records.getRecordCount(), records);
+  }
+
+  /** Returns whether the read continues after {@code records}. */
+  private boolean addRecords(long firstSequence, RecordBatch records) {
+    if (firstSequence > nextSequence || remainingBytes <= 0) {
+      return false;
+    }
+    long fromIndex = nextSequence - firstSequence;
+    long toIndex = Math.min(records.getRecordCount(), endSequence - firstSequence);
+    if (fromIndex < toIndex) {
+      RecordBatch part = truncateToBudget(records.slice((int) fromIndex, (int) toIndex));
+      attemptParts.add(part);
+      nextSequence += part.getRecordCount();
+    }
+    return nextSequence < endSequence && remainingBytes > 0;
+  }
+
+  private RecordBatch truncateToBudget(RecordBatch records) {
+    RecordBatch prefix = records;
+    while (prefix.getSizeBytes() > remainingBytes && prefix.getRecordCount() > 1) {
+      long estimatedCount = prefix.getRecordCount() * remainingBytes / prefix.getSizeBytes();
+      // Each round removes at least an eighth, in case the record sizes are skewed.
+      long maxCount = prefix.getRecordCount() * 7L / 8;
+      prefix = prefix.slice(0, (int) Math.max(1, Math.min(estimatedCount, maxCount)));
+    }
+    remainingBytes -= records.getSizeBytes();
+    return prefix;
+  }
+}

@@ -1,0 +1,127 @@
+package io.epochstream.shard.store;
+
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The format of commit rows and chunks.
+ *
+ * <pre>
+ * chunk:      version records
+ * commit row: version (commit records)...
+ * records:    recordCount sizeBytes bytes
+ * </pre>
+ *
+ * <p>The bytes are in the format of {@link PrefixCodec}. A commit row holds consecutive commits of
+ * one stream, each with the last records of its attempt. Only the records before those are in
+ * chunks: the ones that an earlier batch stored, and most of a large attempt. A short attempt
+ * therefore needs no row of its own.
+ */
+public final class RecordRows {
+  /** A row ends once it reaches this size. */
+  public static final int ROW_BYTES = 64 << 10;
+
+  private RecordRows() {}
+
+  /** The result may be a view of the array that {@code input} wraps. */
+  static RecordBatch readRecords(ByteBuf input) {
+    int recordCount = Fields.readVarInt(input);
+    int sizeBytes = Fields.readLength(input);
+    input.skipBytes(sizeBytes);
+    return PrefixCodec.unpackRecords(
+        input.array(), input.readerIndex() - sizeBytes, sizeBytes, recordCount);
+  }
+
+  /** Writes the part of a commit row that precedes the bytes of {@code commit}'s last records. */
+  public static void writeCommitHeader(
+      CommitRow commit, int recordCount, int sizeBytes, ByteBuf output) {
+    commit.writeTo(output);
+    writeRecordsHeader(recordCount, sizeBytes, output);
+  }
+
+  static Mutation createCommitRow(StreamId stream, long endOffset, ScatteredBytes commits) {
+    return new Mutation.LazyPut(
+        Table.CHUNKS,
+        stream.getCommitKey(endOffset),
+        output -> commits.writeTo(ValueFormat.startValue(output)));
+  }
+
+  static void addChunks(
+      StreamId stream, long attemptNumber, BufferedRecords records, Consumer<Mutation> rows) {
+    List<RecordRun> runs = new ArrayList<>(records.runs().size());
+    for (RecordRun run : records.runs()) {
+      if (run.getSizeBytes() <= 2 * ROW_BYTES) {
+        runs.add(run);
+      } else {
+        RecordBatch batch = run.toBatch();
+        batch.forEachRecord(new RunSplitter(batch, runs));
+      }
+    }
+    long endSequence = records.firstSequence();
+    int firstIndex = 0;
+    long sizeBytes = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      sizeBytes += runs.get(i).getSizeBytes();
+      endSequence += runs.get(i).recordCount();
+      if (sizeBytes >= ROW_BYTES || i == runs.size() - 1) {
+        List<RecordRun> chunk = runs.subList(firstIndex, i + 1);
+        rows.accept(
+            new Mutation.LazyPut(
+                Table.CHUNKS,
+                stream.getChunkKey(attemptNumber, endSequence),
+                output -> writeRecords(chunk, ValueFormat.startValue(output))));
+        firstIndex = i + 1;
+        sizeBytes = 0;
+      }
+    }
+  }
+
+  private static void writeRecordsHeader(int recordCount, int sizeBytes, ByteBuf output) {
+    Fields.writeVarLong(output, recordCount);
+    Fields.writeVarLong(output, sizeBytes);
+  }
+
+  private static void writeRecords(List<RecordRun> runs, ByteBuf output) {
+    int recordCount = 0;
+    int sizeBytes = 0;
+    for (RecordRun run : runs) {
+      recordCount += run.recordCount();
+      sizeBytes += run.getSizeBytes();
+    }
+    writeRecordsHeader(recordCount, sizeBytes, output);
+    runs.forEach(run -> run.bytes().writeTo(output));
+  }
+
+  /** Cuts a large batch into runs of about {@link #ROW_BYTES}. */
+  private static final class RunSplitter implements RecordBatch.RecordVisitor {
+    private final List<RecordRun> runs;
+    private final int batchEndOffset;
+    private int startOffset;
+    private int recordCount;
+
+    RunSplitter(RecordBatch batch, List<RecordRun> runs) {
+      this.runs = runs;
+      startOffset = batch.getArrayOffset();
+      batchEndOffset = startOffset + batch.getSizeBytes();
+    }
+
+    @Override
+    public void visitRecord(byte[] array, int offset, int length) {
+      int endOffset = offset + length;
+      recordCount++;
+      if (endOffset - startOffset >= ROW_BYTES || endOffset == batchEndOffset) {
+        runs.add(
+            RecordRun.of(
+                RecordBatch.wrap(array, startOffset, endOffset - startOffset, recordCount)));
+        startOffset = endOffset;
+        recordCount = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.epochstream.shard.store;
+
+import io.epochstream.core.RowCodec;
+import io.epochstream.core.ShardState;
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The range and state of a shard after the log entry at {@code appliedIndex}, apart from its
+ * streams. A stored row with index 0 means that any other rows in the range are incomplete.
+ *
+ * @param route the shard's id and range; its node ids are not stored
+ * @param rangeIndex the index of the split that set the range, or 0
+ */
+public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, ShardState state) {
+  public static ShardRow createInitial(ShardRoute route, long rangeIndex) {
+    return new ShardRow(route, rangeIndex, 0, new ShardState());
+  }
+
+  /** Reads the row of the shard that starts where {@code route} does, or creates it. Blocks. */
+  public static ShardRow recover(KeyValueStore store, ShardRoute route) {
+    ShardRow row = read(store, route);
+    if (row == null) {
+      row = createInitial(route, 0);
+      store.write(List.of(row.toMutation()));
+    } else {
+      row.discardIfIncomplete(store);
+    }
+    return row;
+  }
+
+  /** Reads the rows of all shards in the store, in hash order. Blocks. */
+  public static List<ShardRow> recoverAll(KeyValueStore store) {
+    List<ShardRow> rows = new ArrayList<>();
+    store.scan(
+        Table.STATE,
+        RowKind.SHARD.createKey(0),
+        RowKind.SHARD.createKey(StreamHash.END),
+        (key, value) -> rows.add(decode(value)));
+    rows.forEach(row -> row.discardIfIncomplete(store));
+    return rows;
+  }
+
+  /**
+   * Stores the rows of a split atomically, and schedules the split of the deadline index. Blocks.
+   */
+  public static void writeSplit(KeyValueStore store, ShardRow parent, ShardRow child) {
+    store.write(
+        List.of(
+            parent.toMutation(),
+            child.toMutation(),
+            Garbage.ofShard(parent.route, Garbage.Type.FOREIGN_DEADLINES, 0).toMutation(),
+            Garbage.ofShard(child.route, Garbage.Type.MISSING_DEADLINES, child.route.startHash())
+                .toMutation()));
+  }
+
+  /** Returns the approximate disk usage of the shard's rows. Blocks. */
+  public long estimateShardBytes(KeyValueStore store) {
+    long bytes = 0;
+    for (RowKind kind : RowKind.values()) {
+      KeyRange range = kind.getShardRange(route);
+      bytes += store.estimateBytes(range.table(), range.fromKey(), range.toKey());
+    }
+    return bytes;
+  }
+
+  private void discardIfIncomplete(KeyValueStore store) {
+    if (appliedIndex == 0) {
+      new ShardDeletion(store, this, /* keepsRange= */ true).runToCompletion();
+    }
+  }
+
+  static @Nullable ShardRow read(KeyValueReader reader, ShardRoute route) {
+    byte[] value = reader.get(Table.STATE, RowKind.SHARD.createKey(route.startHash()));
+    return value == null ? null : decode(value);
+  }
+
+  static ShardRow decode(byte[] value) {
+    ByteBuf input = ValueFormat.openValue(value);
+    return new ShardRow(
+        new ShardRoute(
+            Fields.readVarInt(input),
+            Fields.readVarLong(input),
+            Fields.readVarLong(input),
+            List.of()),
+        Fields.readVarLong(input),
+        Fields.readVarLong(input),
+        RowCodec.decodeShard(Fields.readBytes(input)));
+  }
+
+  Mutation toMutation() {
+    byte[] value =
+        ValueFormat.encodeValue(
+            128,
+            output -> {
+              Fields.writeVarLong(output, route.id());
+              Fields.writeVarLong(output, route.startHash());
+              Fields.writeVarLong(output, route.endHash());
+              Fields.writeVarLong(output, rangeIndex);
+              Fields.writeVarLong(output, appliedIndex);
+              Fields.writeBytes(output, RowCodec.encodeShard(state));
+            });
+    return new Mutation.Put(Table.STATE, RowKind.SHARD.createKey(route.startHash()), value);
+  }
+}

@@ -1,0 +1,74 @@
+package io.epochstream.shard.store;
+
+import io.epochstream.core.ProducerState;
+import io.epochstream.core.RowCodec;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** A stream as read from the store, with the names of its active producer rows. */
+public record StoredStream(StreamState state, List<String> activeProducers) {
+  /** Reads the stream, and the producer that {@code firstCommand} needs. Blocks. */
+  public static StoredStream read(
+      KeyValueReader reader, String name, long hash, @Nullable Command firstCommand) {
+    byte[] row = reader.get(Table.STATE, RowKind.STREAM.createNamedKey(name, hash));
+    StreamState state = RowCodec.decodeStream(name, row);
+    StreamId id = new StreamId(hash, state.getIncarnation());
+    List<String> activeProducers = new ArrayList<>();
+    int activeCount = state.getActiveProducerCount();
+    if (activeCount > 0) {
+      for (KeyRange.Row active :
+          RowKind.ACTIVE_PRODUCER.getStreamRange(id).readRows(reader, activeCount)) {
+        ProducerState producer =
+            RowCodec.decodeProducer(ActiveProducerRow.decode(active.value()).producerRow());
+        state.loadProducer(producer);
+        activeProducers.add(producer.getName());
+      }
+    }
+    String missing = firstCommand == null ? null : state.findMissingProducer(firstCommand);
+    if (missing != null) {
+      state.loadProducer(missing, readIdleProducer(reader, id, missing));
+    }
+    return new StoredStream(state, activeProducers);
+  }
+
+  /** Reads the row of a producer that has no undecided attempt. Blocks. */
+  public static byte @Nullable [] readIdleProducer(
+      KeyValueReader reader, StreamId stream, String producer) {
+    return reader.get(Table.STATE, stream.getProducerKey(RowKind.IDLE_PRODUCER, producer));
+  }
+
+  /** Reads the names of the streams and tombstones with {@code hash}. Blocks. */
+  public static List<String> readNames(KeyValueReader reader, long hash) {
+    List<String> names = new ArrayList<>();
+    reader.scan(
+        Table.STATE,
+        RowKind.STREAM.createKey(hash),
+        RowKind.STREAM.createKey(hash + 1),
+        (key, value) -> names.add(RowKind.getName(key, 0)));
+    return names;
+  }
+
+  /** Counts the undecided attempts of all stored streams of a shard. Blocks. */
+  public static long countAttempts(KeyValueReader reader, ShardRoute route) {
+    LongAdder count = new LongAdder();
+    RowKind.ACTIVE_PRODUCER
+        .getShardRange(route)
+        .scan(
+            reader,
+            (key, value) -> {
+              count.add(
+                  RowCodec.decodeProducer(ActiveProducerRow.decode(value).producerRow())
+                      .getAttempts()
+                      .size());
+              return true;
+            });
+    return count.sum();
+  }
+}

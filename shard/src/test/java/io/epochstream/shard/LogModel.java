@@ -1,0 +1,97 @@
+package io.epochstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.core.Attempt;
+import io.epochstream.core.ShardState;
+import io.epochstream.core.StreamEffects;
+import io.epochstream.core.StreamState;
+import io.epochstream.core.StreamStateMachine;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The result of a log, computed with all state in memory: no cache, store or speculation. */
+final class LogModel implements StreamEffects {
+  final Map<String, StreamState> streams = new TreeMap<>();
+  private final ShardState shard = new ShardState();
+  private final StreamStateMachine machine = new StreamStateMachine(shard, this);
+  private final Map<List<Long>, List<String>> stagedRecords = new HashMap<>();
+  private final Map<Long, List<String>> committedRecords = new HashMap<>();
+  private final Map<Long, AttemptId> attemptIds = new HashMap<>();
+  private int entryCount;
+
+  /** Runs the new entries of {@code log}, and requires each operation to change the state. */
+  void catchUp(List<byte[]> log) {
+    for (; entryCount < log.size(); entryCount++) {
+      ShardEntry entry = ShardEntry.decode(log.get(entryCount));
+      if (entry.settings() != null) {
+        shard.setSettings(entry.settings());
+      }
+      for (Operation operation : entry.operations()) {
+        assertThat(entry.timeMs()).isGreaterThanOrEqualTo(shard.getTimeMs());
+        Command command = getCommand(operation);
+        String name = command != null ? command.stream() : ((StreamOperation) operation).streamName;
+        StreamState stream = streams.computeIfAbsent(name, StreamState::new);
+        long changeCount = stream.getChangeCount();
+        if (command == null) {
+          machine.runMaintenance(stream, entry.timeMs());
+        } else {
+          machine.execute(command, stream, entry.timeMs());
+        }
+        assertThat(stream.getChangeCount())
+            .as("change count after %s", command)
+            .isNotEqualTo(changeCount);
+      }
+    }
+  }
+
+  private Command getCommand(Operation operation) {
+    return operation instanceof AttemptOperation numbered
+        ? numbered.toCommand(attemptIds.get(numbered.attemptNumber))
+        : ((StreamOperation) operation).command;
+  }
+
+  List<String> getCommittedRecords(long incarnation) {
+    return committedRecords.computeIfAbsent(incarnation, key -> new ArrayList<>());
+  }
+
+  List<String> getStagedRecords(StreamState stream, Attempt attempt) {
+    return stagedRecords.computeIfAbsent(
+        List.of(stream.getIncarnation(), attempt.getNumber()), key -> new ArrayList<>());
+  }
+
+  void checkRecords(long incarnation, long offset, RecordBatch records) {
+    assertThat(TestAttempt.toStrings(records))
+        .isEqualTo(
+            getCommittedRecords(incarnation)
+                .subList((int) offset, (int) offset + records.getRecordCount()));
+  }
+
+  @Override
+  public void onRecordsStaged(
+      StreamState stream, Attempt attempt, long sequence, RecordBatch records) {
+    getStagedRecords(stream, attempt).addAll(TestAttempt.toStrings(records));
+  }
+
+  @Override
+  public void onAttemptCommitted(StreamState stream, Attempt attempt, long offset) {
+    getCommittedRecords(stream.getIncarnation()).addAll(getStagedRecords(stream, attempt));
+  }
+
+  @Override
+  public void onPlainRecordsCommitted(
+      StreamState stream, long attemptNumber, long offset, RecordBatch records) {
+    getCommittedRecords(stream.getIncarnation()).addAll(TestAttempt.toStrings(records));
+  }
+
+  @Override
+  public void onAttemptOpened(StreamState stream, Attempt attempt) {
+    attemptIds.put(attempt.getNumber(), attempt.getId(stream.getName()));
+  }
+}

@@ -1,0 +1,79 @@
+package io.epochstream.shard;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.storage.MemoryKeyValueStore;
+import io.epochstream.storage.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One process with one replica. Its group only records proposals and confirmation requests. */
+final class TestReplica implements ReplicaGroup {
+  final MemoryKeyValueStore store;
+  final ShuffledLoop loop;
+  final ShardContext context;
+  final ShardReplica replica;
+  final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
+  final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
+  long freeDiskBytes = Long.MAX_VALUE;
+  long majorityWallClockMs = Long.MAX_VALUE;
+  boolean receivesEntries = true;
+
+  TestReplica(
+      MemoryKeyValueStore store, ShuffledLoop loop, ShardRoute route, ReplicaSettings settings) {
+    this.store = store;
+    this.loop = loop;
+    context =
+        new ShardContext(
+            loop,
+            store,
+            loop.writeExecutor,
+            loop.readExecutor,
+            loop.readExecutor,
+            settings,
+            () -> freeDiskBytes);
+    replica = ShardReplica.open(context, route);
+    replica.attach(this);
+  }
+
+  @Override
+  public void propose(byte[] entry) {
+    assertThat(replica.isLeader()).isTrue();
+    assertThat(proposals.size()).isLessThan(MAX_UNAPPLIED_PROPOSALS);
+    proposals.add(entry);
+  }
+
+  @Override
+  public void whenBatchDue(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    confirmations.add(callback);
+  }
+
+  @Override
+  public long getMajorityWallClockMs() {
+    return majorityWallClockMs;
+  }
+
+  long getCount(ShardCounters.Counter counter) {
+    return context.getCounters().getCount(counter);
+  }
+
+  /** Returns each row's key and value as one string, with one character per byte. */
+  List<String> dumpRows(Table table) {
+    List<String> rows = new ArrayList<>();
+    store.scan(
+        table,
+        new byte[0],
+        new byte[] {-1},
+        (key, value) -> rows.add(new String(key, ISO_8859_1) + new String(value, ISO_8859_1)));
+    return rows;
+  }
+}
