@@ -7,9 +7,9 @@ import typescript from "typescript-eslint";
 export default defineConfig(
   { ignores: ["**/dist"] },
   js.configs.recommended,
-  { files: ["**/*.js"], ignores: ["server/**"], languageOptions: { globals: globals.node } },
+  { files: ["**/*.js"], ignores: ["gateway/**"], languageOptions: { globals: globals.node } },
   {
-    files: ["server/**/*.js", "**/{page,node-failure}.test.js"],
+    files: ["gateway/**/*.js", "**/{page,node-failure}.test.js"],
     languageOptions: { globals: globals.browser },
   },
   {

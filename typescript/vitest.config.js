@@ -1,7 +1,7 @@
 import { defineConfig } from "vitest/config";
 import { BaseSequencer } from "vitest/node";
 
-/** Starts the nginx test first: it is idle for over a minute, during which the second worker runs the rest. */
+/** Starts the nginx test first: it is idle for over a minute, during which the other workers run the rest. */
 class NginxFirstSequencer extends BaseSequencer {
   async sort(files) {
     const getRank = (file) => (file.moduleId.endsWith("nginx.test.js") ? 0 : 1);
@@ -13,7 +13,7 @@ export default defineConfig({
   test: {
     globalSetup: "../conformance/start-cluster.js",
     sequence: { sequencer: NginxFirstSequencer },
-    maxWorkers: 2,
+    maxWorkers: 3,
     // This reporter prints the reason of each skip.
     reporters: "verbose",
     testTimeout: 120_000,

@@ -1,10 +1,8 @@
 import { type AppendBatcher, MAX_BATCH_LENGTH } from "./append-batcher.js";
-import { EpochStreamError } from "./error.js";
+import { hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
-
-/** `failed` means that the attempt certainly did not complete and never will. */
-export type Outcome = "completed" | "failed" | "unknown";
+import { DEFAULT_PRODUCER, type Outcome, StreamAdmin, type WriterId } from "./stream-admin.js";
 
 export interface AttemptOptions {
   stream: string;
@@ -30,10 +28,11 @@ export interface AttemptOptions {
  * accumulated during the previous one. After an append fails, `append`, `flush` and `prepare` reject.
  */
 export class AttemptWriter<T = unknown> {
+  /** Store `id.writer`, or all of `id`, atomically with the engine's completion. */
+  readonly id: WriterId;
   readonly #pool: NodePool;
   readonly #batcher: AppendBatcher;
   readonly #options: AttemptOptions;
-  readonly #identity: Pick<AttemptOptions, "stream" | "producer" | "epoch"> & { writer: string };
   /** The last batch, as long as it can take more records. */
   #openBatch: { records: string[]; length: number } | undefined;
   /** Settles when all batches are acknowledged or one has failed. */
@@ -50,7 +49,8 @@ export class AttemptWriter<T = unknown> {
     this.#options = options;
     // Browsers have crypto.randomUUID only in secure contexts.
     const writer = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    this.#identity = { stream: options.stream, producer: options.producer, epoch: options.epoch, writer };
+    const { stream, producer = DEFAULT_PRODUCER, epoch } = options;
+    this.id = { stream, producer, epoch, writer };
   }
 
   static async openAttempt<T>(
@@ -60,8 +60,7 @@ export class AttemptWriter<T = unknown> {
   ): Promise<AttemptWriter<T>> {
     const writer = new AttemptWriter<T>(pool, batcher, options);
     const { prepared } = await writer.#sendOperation<{ prepared: PreparedAttempt[] }>("open", options);
-    const ownProducer = options.producer ?? "workflow";
-    writer.#otherProducersAttempts = prepared.filter(({ producer }) => producer !== ownProducer);
+    writer.#otherProducersAttempts = prepared.filter(({ producer }) => producer !== writer.id.producer);
     return writer;
   }
 
@@ -71,7 +70,7 @@ export class AttemptWriter<T = unknown> {
       return this.flush();
     }
     if (this.#state === "sealed") {
-      throw new Error(`append to ${this.#identity.stream} after prepare or abort`);
+      throw new Error(`append to ${this.id.stream} after prepare or abort`);
     }
     const json = JSON.stringify(record) as string | undefined;
     if (json === undefined) {
@@ -135,7 +134,7 @@ export class AttemptWriter<T = unknown> {
 
   #scheduleBatch() {
     const batch = { records: [] as string[], length: 0 };
-    const fields = JSON.stringify({ ...this.#identity, sequence: this.#recordCount }).slice(1, -1);
+    const fields = JSON.stringify({ ...this.id, sequence: this.#recordCount }).slice(1, -1);
     this.#lastRequest = this.#lastRequest.then(async () => {
       if (this.#openBatch === batch) {
         this.#openBatch = undefined;
@@ -149,24 +148,10 @@ export class AttemptWriter<T = unknown> {
 
   async #resolvePredecessor(attempt: PreparedAttempt): Promise<void> {
     const outcome = await this.#options.getOutcome?.(attempt);
-    if (outcome !== "completed" && outcome !== "failed") {
-      return;
-    }
-    const { producer, epoch, writer } = attempt;
-    try {
-      await this.#sendOperation(outcome === "completed" ? "commit" : "abort", { producer, epoch, writer });
-    } catch (error) {
-      if (!hasCode(error, "ALREADY_RESOLVED")) {
-        throw error;
-      }
-    }
+    await new StreamAdmin(this.#pool).deliverOutcome(attempt, outcome ?? "unknown");
   }
 
   #sendOperation<Reply>(operation: string, fields: object): Promise<Reply> {
-    return this.#pool.postJson(`/v1/attempts/${operation}`, JSON.stringify({ ...this.#identity, ...fields }));
+    return this.#pool.postJson(`/v1/attempts/${operation}`, JSON.stringify({ ...this.id, ...fields }));
   }
-}
-
-function hasCode(error: unknown, code: string): error is EpochStreamError {
-  return error instanceof EpochStreamError && error.code === code;
 }

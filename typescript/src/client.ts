@@ -3,20 +3,29 @@ import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 import type { StreamEvent } from "./events.js";
 import { type ClientOptions, NodePool } from "./node-pool.js";
 import { readEvents, type ReadOptions } from "./reader.js";
+import { type OutcomeSource, type ResolverOptions, runResolver } from "./resolver.js";
+import { StreamAdmin } from "./stream-admin.js";
 
 /** Writes and reads streams over HTTP. It holds no connection of its own, so it needs no closing. */
 export class EpochStreamClient {
+  readonly admin: StreamAdmin;
   readonly #pool: NodePool;
   readonly #batcher: AppendBatcher;
 
   constructor(options: ClientOptions) {
     this.#pool = new NodePool(options);
     this.#batcher = new AppendBatcher(this.#pool);
+    this.admin = new StreamAdmin(this.#pool);
   }
 
   /** Opens an attempt, which fences its predecessors. Rejects with `FENCED` if a newer one has opened. */
   openAttempt<T = unknown>(options: AttemptOptions): Promise<AttemptWriter<T>> {
     return AttemptWriter.openAttempt(this.#pool, this.#batcher, options);
+  }
+
+  /** Delivers lost outcomes and closes the streams of ended workflows, until `options.signal` aborts. */
+  runResolver(source: OutcomeSource, options: ResolverOptions = {}): Promise<void> {
+    return runResolver(this.admin, source, options);
   }
 
   /**

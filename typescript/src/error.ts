@@ -29,6 +29,10 @@ export class EpochStreamError extends Error {
   }
 }
 
+export function hasCode(error: unknown, ...codes: string[]): error is EpochStreamError {
+  return error instanceof EpochStreamError && codes.includes(error.code);
+}
+
 export function createUnavailableError(detail: string, cause?: unknown): EpochStreamError {
   return new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail }, { cause });
 }

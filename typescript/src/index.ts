@@ -1,8 +1,16 @@
-export type { AttemptOptions, AttemptWriter, Outcome } from "./attempt-writer.js";
+export type { AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 export { EpochStreamClient } from "./client.js";
 export { EpochStreamError } from "./error.js";
 export type { AttemptId, Epoch, PreparedAttempt, StreamEvent } from "./events.js";
 export type { ClientOptions } from "./node-pool.js";
 export type { ReadOptions } from "./reader.js";
+export type { OutcomeSource, ResolverOptions } from "./resolver.js";
+export type {
+  AttemptDescription,
+  Outcome,
+  StreamAdmin,
+  StreamDescription,
+  WriterId,
+} from "./stream-admin.js";
 export { StreamState } from "./stream-state.js";
 export { createToken, type Grant, type TokenOptions } from "./token.js";

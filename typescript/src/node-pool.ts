@@ -87,7 +87,16 @@ export class NodePool {
   }
 
   /** Sends an idempotent write, and resends it after transient failures for `writeTimeoutMs`. */
-  async postJson<Reply>(path: string, body: string): Promise<Reply> {
+  postJson<Reply>(path: string, body: string): Promise<Reply> {
+    return this.#requestJson("POST", path, body);
+  }
+
+  /** Sends a query, with the same resends as `postJson`. */
+  getJson<Reply>(path: string): Promise<Reply> {
+    return this.#requestJson("GET", path);
+  }
+
+  async #requestJson<Reply>(method: string, path: string, body?: string): Promise<Reply> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
     let error: EpochStreamError | undefined;
     for (let failureCount = 0; ; failureCount++) {
@@ -95,7 +104,7 @@ export class NodePool {
       const headers = createHeaders(target, { "Content-Type": "application/json" });
       try {
         const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-        const response = await fetch(target.url + path, { method: "POST", headers, body, signal });
+        const response = await fetch(target.url + path, { method, headers, body, signal });
         if (!response.ok) {
           throw await readResponseError(response);
         }
@@ -126,13 +135,18 @@ export function createHeaders({ token }: Target, headers: Record<string, string>
 /** Exponential backoff with jitter. Resolves early if `signal` aborts. */
 export function waitForBackoff(failureCount: number, signal?: AbortSignal): Promise<void> {
   const delayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** failureCount) * (0.5 + Math.random() / 2);
+  return waitForDelay(delayMs, signal);
+}
+
+/** Resolves early if `signal` aborts. */
+export function waitForDelay(delayMs: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const finishWait = () => {
       clearTimeout(timer);
       signal?.removeEventListener("abort", finishWait);
       resolve();
     };
-    const timer = setTimeout(finishWait, delayMs);
+    const timer = setTimeout(finishWait, signal?.aborted ? 0 : delayMs);
     signal?.addEventListener("abort", finishWait);
   });
 }

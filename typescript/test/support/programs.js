@@ -1,9 +1,9 @@
-import { existsSync } from "node:fs";
+import { existsSync, readdirSync } from "node:fs";
 import { delimiter, join } from "node:path";
 
 /** Returns the path of the first installed program. Without one, skips the test, or in CI fails it. */
 export function requireProgram(context, ...names) {
-  const directories = [...process.env.PATH.split(delimiter), "/usr/sbin"];
+  const directories = [...process.env.PATH.split(delimiter), "/usr/sbin", ...listPostgresDirectories()];
   const path = names
     .flatMap((name) => directories.map((directory) => join(directory, name)))
     .find(existsSync);
@@ -15,4 +15,10 @@ export function requireProgram(context, ...names) {
     context.skip(message);
   }
   return path;
+}
+
+/** Debian installs the Postgres server outside PATH. */
+function listPostgresDirectories() {
+  const root = "/usr/lib/postgresql";
+  return existsSync(root) ? readdirSync(root).map((version) => join(root, version, "bin")) : [];
 }

@@ -65,6 +65,18 @@ final class AdminEndpoint {
         new Query.Describe(TextValues.checkStreamName(name, exchange.getSettings().limits())));
   }
 
+  static void closeStream(HttpExchange exchange) {
+    JsonFields fields =
+        JsonBody.parseObject(
+            exchange.getRequest().getBody(), List.of("stream", "incarnation", "reason"));
+    sendDescription(
+        exchange,
+        new Command.Close(
+            fields.getString("stream"),
+            fields.getInteger("incarnation"),
+            fields.getString("reason")));
+  }
+
   static void trimStream(HttpExchange exchange) {
     JsonFields fields =
         JsonBody.parseObject(

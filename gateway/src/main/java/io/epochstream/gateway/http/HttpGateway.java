@@ -65,6 +65,7 @@ public final class HttpGateway {
     putRoute(HttpMethod.GET, "/v1/attempts", AdminEndpoint::listAttempts);
     putRoute(HttpMethod.GET, "/v1/streams", AdminEndpoint::listStreams);
     putRoute(HttpMethod.GET, "/v1/streams/describe", AdminEndpoint::describeStream);
+    putRoute(HttpMethod.POST, "/v1/streams/close", AdminEndpoint::closeStream);
     putRoute(HttpMethod.POST, "/v1/streams/trim", AdminEndpoint::trimStream);
     putRoute(
         HttpMethod.GET,

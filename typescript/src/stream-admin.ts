@@ -1,0 +1,110 @@
+import { hasCode } from "./error.js";
+import type { AttemptId, PreparedAttempt } from "./events.js";
+import type { NodePool } from "./node-pool.js";
+
+/** The producer that owns a stream. */
+export const DEFAULT_PRODUCER = "workflow";
+
+/** `failed` means that the attempt did not complete and never can. `running` and `unknown` decide nothing. */
+export type Outcome = "completed" | "failed" | "running" | "unknown";
+
+/** Identifies one execution of an attempt. It is a plain JSON value. */
+export interface WriterId extends Readonly<AttemptId> {
+  readonly stream: string;
+  readonly writer: string;
+}
+
+export interface AttemptDescription extends PreparedAttempt {
+  state: "open" | "prepared";
+  startedAtMs: number;
+  recordCount: number;
+  idleMs: number;
+}
+
+export interface StreamDescription {
+  stream: string;
+  incarnation: number;
+  contentType: string;
+  firstOffset: number;
+  nextOffset: number;
+  earliestOffset: string;
+  closed: boolean;
+  endReason: string | null;
+  /** The latest reference of the default producer, or an empty string. */
+  reference: string;
+  undecidedAttemptCount: number;
+  idleMs: number;
+}
+
+/** The refusals of a request whose stream has been deleted. */
+const DELETED_CODES = ["STREAM_NOT_FOUND", "STREAM_REPLACED"];
+
+/** Lists, decides and closes on behalf of any writer. */
+export class StreamAdmin {
+  readonly #pool: NodePool;
+
+  constructor(pool: NodePool) {
+    this.#pool = pool;
+  }
+
+  /** Commits a completed attempt or aborts a failed one. Repeating an outcome has no effect. */
+  async deliverOutcome({ stream, producer, epoch, writer }: WriterId, outcome: Outcome): Promise<void> {
+    if (isDecided(outcome)) {
+      const path = `/v1/attempts/${outcome === "completed" ? "commit" : "abort"}`;
+      const reply = this.#pool.postJson(path, JSON.stringify({ stream, producer, epoch, writer }));
+      await ignoreRefusals(reply, ["ALREADY_RESOLVED", ...DELETED_CODES]);
+    }
+  }
+
+  /** Resolves to `undefined` if the stream does not exist. */
+  describeStream(stream: string): Promise<StreamDescription | undefined> {
+    const path = `/v1/streams/describe?stream=${encodeURIComponent(stream)}`;
+    return ignoreRefusals(this.#pool.getJson<StreamDescription>(path), DELETED_CODES);
+  }
+
+  /** Closes the described incarnation, unless it has been deleted. */
+  async closeStream({ stream, incarnation }: StreamDescription, reason: string): Promise<void> {
+    const reply = this.#pool.postJson("/v1/streams/close", JSON.stringify({ stream, incarnation, reason }));
+    await ignoreRefusals(reply, DELETED_CODES);
+  }
+
+  /** Lists the undecided attempts. */
+  listAttempts({ prefix = "", minIdleMs = 0 } = {}): AsyncGenerator<AttemptDescription, void> {
+    return this.#listItems("attempts", { prefix, minIdleMs: String(minIdleMs) });
+  }
+
+  listOpenStreams({ prefix = "", minIdleMs = 0 } = {}): AsyncGenerator<StreamDescription, void> {
+    return this.#listItems("streams", { prefix, minIdleMs: String(minIdleMs), state: "open" });
+  }
+
+  async *#listItems<Item>(
+    kind: "attempts" | "streams",
+    filter: Record<string, string>,
+  ): AsyncGenerator<Item, void> {
+    type Page = Record<typeof kind, Item[]> & { nextCursor: string | null };
+    const query = new URLSearchParams(filter);
+    for (;;) {
+      const page = await this.#pool.getJson<Page>(`/v1/${kind}?${query.toString()}`);
+      yield* page[kind];
+      if (page.nextCursor === null) {
+        return;
+      }
+      query.set("cursor", page.nextCursor);
+    }
+  }
+}
+
+export function isDecided(outcome: Outcome): boolean {
+  return outcome === "completed" || outcome === "failed";
+}
+
+async function ignoreRefusals<Reply>(reply: Promise<Reply>, codes: string[]): Promise<Reply | undefined> {
+  try {
+    return await reply;
+  } catch (error) {
+    if (hasCode(error, ...codes)) {
+      return undefined;
+    }
+    throw error;
+  }
+}

@@ -1,0 +1,133 @@
+// Runs the fault table of docs/adapting-an-engine.md against the DBOS example.
+import { execFile } from "node:child_process";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { DBOSClient } from "@dbos-inc/dbos-sdk";
+import { afterAll, inject, test } from "vitest";
+import { DbosOutcomeSource } from "../examples/dbos/adapter.js";
+import { EpochStreamClient } from "../src/index.js";
+import { startPostgres } from "./support/postgres.js";
+import { requireProgram } from "./support/programs.js";
+import { followStream } from "./support/transcript.js";
+import { startWorkerProcess } from "./support/worker-process.js";
+
+const urls = inject("nodeUrls");
+const client = new EpochStreamClient({ urls });
+let postgres;
+let databaseCount = 0;
+afterAll(async () => (await postgres)?.stop());
+
+/** Each test has its own database, so a worker recovers only that test's workflow. */
+async function createFixture(context, scenario) {
+  const initdbPath = requireProgram(context, "initdb");
+  postgres ??= startPostgres(initdbPath);
+  const database = `test${++databaseCount}`;
+  const systemDatabaseUrl = (await postgres).getUrl(database);
+  const stream = `dbos-test/${database}/output`;
+  const dbos = await DBOSClient.create({ systemDatabaseUrl });
+  const controller = new AbortController();
+  let resolver;
+  context.onTestFinished(async () => {
+    controller.abort();
+    await resolver;
+    await dbos.destroy();
+  });
+  return {
+    dbos,
+    stream,
+    systemDatabaseUrl,
+    reader: followStream(context, client, stream),
+    startWorker: (label, fault) =>
+      startWorkerProcess(context, "dbos-worker.js", {
+        systemDatabaseUrl,
+        urls,
+        stream,
+        scenario,
+        label,
+        fault,
+      }),
+    startResolver() {
+      const options = { prefix: stream, idleThresholdMs: 0, pollIntervalMs: 100, signal: controller.signal };
+      resolver = client.runResolver(new DbosOutcomeSource(dbos), options);
+    },
+  };
+}
+
+test.concurrent("recovery replaces a worker that is killed before its checkpoint", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "serial");
+  context.expect(await startWorker("killed", "kill before checkpoint").exited).toBe("SIGKILL");
+  startWorker("recovered");
+  await reader.expectTranscript("recovered 1", "recovered 2", "end:completed");
+});
+
+test.concurrent("replay commits a step whose worker is killed after its checkpoint", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "serial");
+  context.expect(await startWorker("killed", "kill before commit").exited).toBe("SIGKILL");
+  startWorker("recovered");
+  await reader.expectTranscript("killed 1", "recovered 2", "end:completed");
+});
+
+test.concurrent(
+  "the next step delivers a lost commit, and the resolver delivers the last",
+  async (context) => {
+    const { reader, stream, startWorker, startResolver } = await createFixture(context, "serial");
+    await startWorker("step", "drop commits").waitForMessage("returned");
+    context.expect(await client.admin.describeStream(stream)).toMatchObject({ nextOffset: 1, closed: false });
+    startResolver();
+    await reader.expectTranscript("step 1", "step 2", "end:completed");
+  },
+);
+
+test.concurrent("a paused worker adds nothing when it resumes during the recovery", async (context) => {
+  const { reader, startWorker, startResolver } = await createFixture(context, "blocking");
+  const zombie = startWorker("zombie", "pause before checkpoint");
+  await zombie.waitForMessage("prepared");
+  startResolver();
+  const worker = startWorker("recovered");
+  await reader.waitForRecord("recovered 2");
+  zombie.kill("SIGCONT");
+  await zombie.waitForMessage("returned");
+  worker.send("resume");
+  await reader.expectTranscript("recovered 1", "recovered 2", "end:completed");
+});
+
+test.concurrent("a retry that writes nothing withdraws the failed attempt", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "silentRetry");
+  const worker = startWorker();
+  await reader.waitForRecord("failed");
+  worker.send("resume");
+  await reader.expectTranscript("end:completed");
+});
+
+test.concurrent("an earlier parallel step writes after a later one has committed", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "parallel");
+  startWorker();
+  await reader.expectTranscript("fast", "late", "end:completed");
+});
+
+test.concurrent("cancellation withdraws the running step and closes the stream", async (context) => {
+  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "blocking");
+  startWorker("step");
+  await reader.waitForRecord("step 2");
+  startResolver();
+  await dbos.cancelWorkflow(stream);
+  await reader.expectTranscript("step 1", "end:canceled");
+});
+
+test.concurrent("the epoch increases when resumeWorkflow restarts the recovery count", async (context) => {
+  const { dbos, stream, reader, startWorker } = await createFixture(context, "blocking");
+  await startWorker("killed", "kill before checkpoint").exited;
+  const worker = startWorker("recovered");
+  await reader.waitForRecord("recovered 2");
+  await dbos.resumeWorkflow(stream);
+  await context.expect.poll(() => reader.log.slice(-2)).toEqual(["withdraw", "recovered 2"]);
+  worker.send("resume");
+  await reader.expectTranscript("recovered 1", "recovered 2", "end:completed");
+});
+
+test.concurrent("the example agent withdraws its first answer", async (context) => {
+  const { systemDatabaseUrl } = await createFixture(context);
+  const program = join(import.meta.dirname, "../examples/dbos/agent.js");
+  const { stdout } = await promisify(execFile)(process.execPath, [program, systemDatabaseUrl, urls[0]]);
+  context.expect(stdout).toMatch(/^The.* \[withdraw]\nThe capital is Canberra\..* \[end]\n$/s);
+});

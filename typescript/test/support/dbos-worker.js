@@ -1,0 +1,80 @@
+// A DBOS process for dbos.test.js. Its records start with `label`, and it injects `fault` into its first step.
+import { once } from "node:events";
+import { DBOS, DBOSClient } from "@dbos-inc/dbos-sdk";
+import { EpochStreamClient } from "epochstream";
+import { openWorkflowStream } from "../../examples/dbos/adapter.js";
+
+const { systemDatabaseUrl, urls, stream, scenario, label, fault } = JSON.parse(process.argv[2]);
+const client = new EpochStreamClient({ urls });
+const dbos = await DBOSClient.create({ systemDatabaseUrl });
+const RETRIES = { retriesAllowed: true, intervalSeconds: 0.01 };
+
+const openAttempt = client.openAttempt.bind(client);
+client.openAttempt = async (options) => {
+  const writer = await openAttempt(options);
+  const prepare = writer.prepare.bind(writer);
+  writer.prepare = async (options) => {
+    await prepare(options);
+    if (fault === "kill before checkpoint") {
+      process.kill(process.pid, "SIGKILL");
+    } else if (fault === "pause before checkpoint") {
+      await new Promise((resolve) => process.send("prepared", resolve));
+      process.kill(process.pid, "SIGSTOP");
+    }
+  };
+  return writer;
+};
+if (fault === "kill before commit") {
+  client.admin.deliverOutcome = () => process.kill(process.pid, "SIGKILL");
+} else if (fault === "drop commits") {
+  client.admin.deliverOutcome = async () => {};
+}
+
+const scenarios = {
+  async serial(output) {
+    await output.runStep((write) => write(`${label} 1`), { name: "first" });
+    await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+  },
+  async silentRetry(output) {
+    const failOnce = async (write) => {
+      if (DBOS.stepStatus.currentAttempt === 1) {
+        await write("failed");
+        await once(process, "message");
+        throw new Error("injected failure");
+      }
+    };
+    await output.runStep(failOnce, { name: "first", close: true, ...RETRIES });
+  },
+  async parallel(output) {
+    // The retry opens only after the later step has committed.
+    const writeLate = async (write) => {
+      await fast;
+      if (DBOS.stepStatus.currentAttempt === 1) {
+        throw new Error("injected failure");
+      }
+      await write("late");
+    };
+    const late = output.runStep(writeLate, { name: "late", close: true, ...RETRIES });
+    const fast = output.runStep((write) => write("fast"), { name: "fast" });
+    await late;
+  },
+  async blocking(output) {
+    await output.runStep((write) => write(`${label} 1`), { name: "first" });
+    const writeAndBlock = async (write) => {
+      await write(`${label} 2`);
+      await once(process, "message");
+    };
+    await output.runStep(writeAndBlock, { name: "second", close: true });
+  },
+};
+
+const runScenario = DBOS.registerWorkflow(async function runScenario() {
+  try {
+    await scenarios[scenario](await openWorkflowStream(client, dbos, stream));
+  } finally {
+    process.send("returned");
+  }
+});
+DBOS.setConfig({ name: "test", systemDatabaseUrl, logLevel: "error" });
+await DBOS.launch();
+await DBOS.startWorkflow(runScenario, { workflowID: stream })();
