@@ -50,19 +50,30 @@ public final class EmbeddedCluster implements AutoCloseable {
             nodes,
             nodeCount < 3 ? 1 : 3,
             ServerOptions.parse(List.of(serverOptions)).getInitialShardCount(nodeCount));
+    List<Path> nodeDirectories = new ArrayList<>();
+    for (NodeInfo node : nodes) {
+      Path nodeDirectory = dataDirectory.resolve("node-" + node.id());
+      checkArgument(!Files.exists(nodeDirectory), "%s already exists", nodeDirectory);
+      new NodeIdentity(clusterId, node, true)
+          .initializeDisk(new FileDisk(nodeDirectory), map.listRecords());
+      nodeDirectories.add(nodeDirectory);
+    }
+    return startNodes(nodeDirectories, serverOptions);
+  }
+
+  /** Starts a node in each of {@code nodeDirectories}, on the port in its identity file. */
+  static EmbeddedCluster startNodes(List<Path> nodeDirectories, String... serverOptions)
+      throws IOException {
     EmbeddedCluster cluster = new EmbeddedCluster();
     try {
-      for (NodeInfo node : nodes) {
-        Path nodeDirectory = dataDirectory.resolve("node-" + node.id());
-        checkArgument(!Files.exists(nodeDirectory), "%s already exists", nodeDirectory);
-        new NodeIdentity(clusterId, node, true)
-            .initializeDisk(new FileDisk(nodeDirectory), map.listRecords());
+      for (Path nodeDirectory : nodeDirectories) {
+        NodeInfo node = requireNonNull(NodeIdentity.readFrom(new FileDisk(nodeDirectory))).node();
         List<String> arguments =
             new ArrayList<>(
                 List.of("--data-dir=" + nodeDirectory, "--port=" + node.address().getPort()));
         arguments.addAll(List.of(serverOptions));
         cluster.nodeOptions.add(ServerOptions.parse(arguments));
-        cluster.startNode(node.id() - 1);
+        cluster.startNode(cluster.nodeOptions.size() - 1);
       }
       cluster.waitUntilReady();
       return cluster;
@@ -126,6 +137,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   private void stopNodes() {
     List.copyOf(servers.keySet()).forEach(this::stopNode);
+    getAddresses().forEach(address -> LoopbackPorts.releasePort(address.getPort()));
   }
 
   /** Stops all nodes, and throws if one of them had an unrecoverable failure. */

@@ -9,6 +9,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.server.node.LoopbackNodes;
+import io.epochstream.server.node.LoopbackPorts;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<NodeProcess> nodes;
 
   private final LocalClusterSettings settings;
+  private final AtomicBoolean holdsPorts = new AtomicBoolean(true);
 
   private LocalCluster(LocalClusterSettings settings) {
     this.settings = settings;
@@ -153,5 +156,8 @@ public final class LocalCluster implements AutoCloseable {
   public void close() {
     nodes.forEach(NodeProcess::requestStop);
     nodes.forEach(NodeProcess::stop);
+    if (holdsPorts.getAndSet(false)) {
+      getAddresses().forEach(address -> LoopbackPorts.releasePort(address.getPort()));
+    }
   }
 }

@@ -1,7 +1,6 @@
 package io.epochstream.testkit.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -10,6 +9,7 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.server.node.LoopbackNodes;
+import io.epochstream.server.node.LoopbackPorts;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.ServerOptions;
 import io.epochstream.storage.FileDisk;
@@ -43,7 +43,9 @@ final class NodeProvisioner {
         settings.dataDirectory(),
         members.size(),
         firstPort);
-    requireFreePorts(members);
+    if (stored != null) {
+      reservePorts(members);
+    }
     return members.stream().map(node -> createProcess(settings, members, node)).toList();
   }
 
@@ -54,12 +56,12 @@ final class NodeProvisioner {
         node, getNodeDirectory(settings, node.id()), createCommand(settings, members, node));
   }
 
-  private static void requireFreePorts(List<NodeInfo> nodes) {
-    for (NodeInfo node : nodes) {
-      checkState(
-          LoopbackNodes.isPortFree(node.address().getPort()),
-          "%s is already in use",
-          node.address());
+  private static void reservePorts(List<NodeInfo> nodes) {
+    for (int i = 0; i < nodes.size(); i++) {
+      if (!LoopbackPorts.tryReservePort(nodes.get(i).address().getPort())) {
+        nodes.subList(0, i).forEach(node -> LoopbackPorts.releasePort(node.address().getPort()));
+        throw new IllegalStateException(nodes.get(i).address() + " is already in use");
+      }
     }
   }
 
@@ -77,7 +79,9 @@ final class NodeProvisioner {
     List<NodeInfo> nodes =
         LoopbackNodes.createNodes(
             settings.nodeCount(), settings.machineCount(), settings.firstPort());
-    requireFreePorts(nodes);
+    if (settings.firstPort() != 0) {
+      reservePorts(nodes);
+    }
     String clusterId = UUID.randomUUID().toString();
     ClusterMap map = createClusterMap(settings, nodes);
     for (NodeInfo node : nodes) {

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochstream.server.node.LoopbackNodes;
+import io.epochstream.server.node.LoopbackPorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +44,7 @@ public final class TemporalDevServer implements AutoCloseable {
   /** Starts the server with its output in {@code logFile}, and waits until it serves. */
   public static TemporalDevServer start(Path logFile) throws IOException {
     checkState(isInstalled(), MISSING_PROGRAM);
-    int port = LoopbackNodes.findFreePorts().findFirst().orElseThrow();
+    int port = LoopbackPorts.reserveFreePort();
     ProcessBuilder builder =
         new ProcessBuilder(
                 "temporal",
