@@ -144,7 +144,7 @@ public final class RequestValidator {
     checkAtLeast("startedAtMs", open.startedAtMs(), 1);
     checkAtLeast("timeoutMs", open.timeoutMs(), 0);
     checkContentType(open.contentType());
-    checkText("reference", open.reference());
+    checkText("reference", open.reference(), limits.getMaxReferenceBytes());
     checkLimit(
         "concurrentTasks", open.concurrentTasks().size(), limits.maxConcurrentTasks(), "elements");
     long ownTask = open.attempt().epoch().task();
@@ -257,18 +257,22 @@ public final class RequestValidator {
     }
   }
 
+  private void checkText(String field, String text) throws ViolationException {
+    checkText(field, text, limits.maxNameBytes());
+  }
+
   /**
    * An unpaired surrogate has no UTF-8 form, so it would differ between the leader's memory and the
    * log.
    */
-  private void checkText(String field, String text) throws ViolationException {
+  private void checkText(String field, String text, long maxBytes) throws ViolationException {
     int sizeBytes;
     try {
       sizeBytes = Utf8.encodedLength(text);
     } catch (IllegalArgumentException e) {
       throw new ViolationException(field + " is not valid Unicode: " + e.getMessage());
     }
-    checkLimit(field, sizeBytes, limits.maxNameBytes(), "bytes");
+    checkLimit(field, sizeBytes, maxBytes, "bytes");
   }
 
   private static void checkLimit(String field, long size, long limit, String unit)

@@ -12,4 +12,11 @@ public record Limits(
     int maxStreamsPerEventsConnection) {
   public static final Limits DEFAULT =
       new Limits(1024, 4 << 20, 16 << 20, 1L << 30, 4096, 64, 65_536, 100);
+
+  /**
+   * A reference holds several of an engine's identifiers, each of which can be as long as a name.
+   */
+  public long getMaxReferenceBytes() {
+    return 4L * maxNameBytes;
+  }
 }

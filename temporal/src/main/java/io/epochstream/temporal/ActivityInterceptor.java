@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the output of one activity attempt, and prepares it before the SDK reports completion. */
 final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
-  private static final int ATTEMPTS_PER_MILLISECOND = 1000;
+  static final int ATTEMPTS_PER_MILLISECOND = 1000;
 
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
@@ -56,9 +56,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     Map<String, Payload> header = input.getHeader().getValues();
     if (info.isLocal()) {
       RecordBuffer buffer = new RecordBuffer();
-      var attempt = new LocalActivityRecords.Attempt(info.getActivityId(), info.getAttempt());
       ActivityOutput output = executeWithSink(input, buffer::addRecord);
-      outputs.findLocalActivity(header).ifPresent(records -> records.addAttempt(attempt, buffer));
+      outputs
+          .findLocalActivity(header)
+          .ifPresent(records -> records.addAttempt(info.getAttempt(), buffer));
       return output;
     }
     try {
@@ -67,7 +68,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       prepareOutput(info);
       return output;
     } catch (RuntimeException | Error e) {
-      abortOutput();
+      abortOutput(info);
       throw e;
     }
   }
@@ -97,26 +98,14 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   private synchronized AttemptWriter getOrOpenWriter(
       ActivityInfo info, Map<String, Payload> header) {
     if (writer == null) {
-      TaskPosition position =
-          TaskPosition.fromHeader(header)
-              .orElseThrow(
-                  () ->
-                      new IllegalStateException(
-                          "activity "
-                              + info.getActivityType()
-                              + " was not scheduled by a workflow worker with EpochStreamPlugin"));
+      checkState(
+          info.isInWorkflow(), "the standalone activity %s has no stream", info.getActivityType());
       // An activity reset restarts the attempt counter, so the counter only breaks ties.
       long attemptNumber =
           info.getCurrentAttemptScheduledTimestamp() * ATTEMPTS_PER_MILLISECOND
               + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
 
-      writer =
-          streams.openAttempt(
-              getRun(info),
-              position,
-              attemptNumber,
-              info.getStartedTimestamp(),
-              info.getStartToCloseTimeout());
+      writer = streams.openActivityAttempt(getRun(info), info, header, attemptNumber);
     }
     return writer;
   }
@@ -142,9 +131,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
         info.getStartToCloseTimeout());
   }
 
-  private synchronized void abortOutput() {
+  private synchronized void abortOutput(ActivityInfo info) {
     if (writer != null) {
       streams.abortAttempt(writer.getId());
+      streams.invalidateName(getRun(info));
     }
   }
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * hook around a task's completion. Thread-safe.
  *
  * <p>A failed completion call decides nothing: even NOT_FOUND can answer the resend of a call that
- * succeeded. The successor or the resolver then reads the outcome from the history.
+ * succeeded. The outcome is then read from Temporal.
  */
 final class CompletionInterceptor implements ClientInterceptor {
   /** Temporal limits a workflow task's timeout to 2 minutes. */
@@ -108,6 +108,7 @@ final class CompletionInterceptor implements ClientInterceptor {
     } catch (RuntimeException e) {
       // The SDK does not retry this status. It evicts the workflow, and the task times out.
       workflowTasks.invalidate(completion.getTaskToken());
+      streams.invalidateName(task.getRun(completion.getNamespace()));
       throw Status.FAILED_PRECONDITION
           .withDescription("the workflow task's stream output was not prepared: " + e.getMessage())
           .withCause(e)
@@ -135,8 +136,19 @@ final class CompletionInterceptor implements ClientInterceptor {
         if (completion.getResult().getSerializedSize() <= MAX_TRUSTED_RESULT_BYTES) {
           streams.commitAttempt(activity.attempt());
         } else {
-          streams.settleFromHistory(activity.run(), activity.attempt());
+          streams.settleActivity(activity.run(), activity.attempt());
         }
+      }
+    }
+  }
+
+  /** The SDK never resends a completion that was answered with NOT_FOUND. */
+  private void handleNotFound(@Nullable Object request) {
+    if (request instanceof RespondActivityTaskCompletedRequest completion) {
+      PreparedActivity activity = activities.get(completion.getTaskToken());
+      if (activity != null) {
+        activity.released().complete(null);
+        streams.settleActivity(activity.run(), activity.attempt());
       }
     }
   }
@@ -163,6 +175,14 @@ final class CompletionInterceptor implements ClientInterceptor {
             public void onMessage(R response) {
               handleResponse(request, response);
               super.onMessage(response);
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              if (status.getCode() == Status.Code.NOT_FOUND) {
+                handleNotFound(request);
+              }
+              super.onClose(status, trailers);
             }
           },
           headers);

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.ResolverOptions;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.client.WorkflowClient;
 import io.temporal.common.SimplePlugin;
 import io.temporal.common.WorkflowExecutionHistory;
 import io.temporal.serviceclient.WorkflowServiceStubs;
@@ -68,6 +70,23 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   /** Returns the plugin's client, for reading and administering streams. */
   public EpochStreamClient getClient() {
     return client;
+  }
+
+  /**
+   * Returns the name of the stream that {@code execution} writes to, and creates that stream if
+   * necessary. Each execution of a workflow id has its own stream, which its later runs continue.
+   * The call blocks, needs write access to the stream, and does not need a worker.
+   *
+   * @param workflowClient supplies the namespace
+   * @param execution the result of starting the workflow. Without a run id, it selects the latest
+   *     run
+   * @throws io.epochstream.client.FencedException if the workflow has ended and its stream is
+   *     deleted
+   * @throws io.grpc.StatusRuntimeException with {@code NOT_FOUND} if Temporal has no such run
+   */
+  public String getStreamName(WorkflowClient workflowClient, WorkflowExecution execution) {
+    return streams.getStreamName(
+        new RunReference(workflowClient.getOptions().getNamespace(), execution));
   }
 
   private WorkflowServiceStubs getService() {
@@ -137,7 +156,10 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
       this.clientBuilder = clientBuilder;
     }
 
-    /** Sets the injective function from workflow id to stream name. The default is the identity. */
+    /**
+     * Sets the injective function from a workflow id to the stream name of its first execution.
+     * Later executions add a suffix. The default is the identity.
+     */
     public PluginBuilder streamNamer(UnaryOperator<String> streamNamer) {
       this.streamNamer = requireNonNull(streamNamer, "streamNamer");
       return this;

@@ -5,23 +5,33 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
+import io.temporal.internal.retryer.GrpcRetryer;
 import io.temporal.serviceclient.WorkflowServiceStubs;
+import java.time.Duration;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from Temporal. Thread-safe. Calls block, and throw {@link io.grpc.StatusRuntimeException}.
+ * Reads from Temporal. Thread-safe. Calls block, retry as the service stubs' {@code
+ * RpcRetryOptions} specify, and throw {@link io.grpc.StatusRuntimeException}.
  */
 final class HistoryReader {
   private static final int MAX_CACHED_RUNS = 20_000;
@@ -31,13 +41,18 @@ final class HistoryReader {
   private final Cache<RunReference, RunInfo> runs =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
 
+  /** Entries expire, because a namespace that is created again gets another id. */
+  private final Cache<String, String> namespaceIds =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
+
   /**
    * The immutable properties of a run.
    *
    * @param runNumber increases from run to run of one workflow id
+   * @param isReset whether a reset created the run
    * @param root the top-level ancestor of a child workflow, or null
    */
-  record RunInfo(long runNumber, String firstRunId, @Nullable RunReference root) {}
+  record RunInfo(long runNumber, String firstRunId, boolean isReset, @Nullable RunReference root) {}
 
   private record Page(History history, ByteString nextPageToken) {}
 
@@ -54,6 +69,43 @@ final class HistoryReader {
     return info;
   }
 
+  /** Returns empty if Temporal no longer retains {@code run}. */
+  Optional<RunInfo> findRunInfo(RunReference run) {
+    try {
+      return Optional.of(getRunInfo(run));
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  StoredReference getReference(RunReference run) {
+    return new StoredReference(run, getNamespaceId(run.namespace()), getRunInfo(run).firstRunId());
+  }
+
+  String getNamespaceId(String namespace) {
+    String id = namespaceIds.getIfPresent(namespace);
+    if (id == null) {
+      var request = DescribeNamespaceRequest.newBuilder().setNamespace(namespace).build();
+      id = callService(stub -> stub.describeNamespace(request)).getNamespaceInfo().getId();
+      namespaceIds.put(namespace, id);
+    }
+    return id;
+  }
+
+  /** Returns the id of the newest event that scheduled {@code activityId}. */
+  long getScheduledEventId(RunReference run, String activityId) {
+    return Streams.stream(readEventsInReverse(run))
+        .filter(
+            event ->
+                event.getActivityTaskScheduledEventAttributes().getActivityId().equals(activityId))
+        .findFirst()
+        .orElseThrow()
+        .getEventId();
+  }
+
   /**
    * Temporal has no run ordinal, but the task ids of events increase across runs. A reset run
    * shares a prefix with its base run, so its first own event is the one that names it.
@@ -63,7 +115,8 @@ final class HistoryReader {
     HistoryEvent firstOwnEvent = events.next();
     WorkflowExecutionStartedEventAttributes started =
         firstOwnEvent.getWorkflowExecutionStartedEventAttributes();
-    if (!started.getOriginalExecutionRunId().equals(run.runId())) {
+    boolean isReset = !started.getOriginalExecutionRunId().equals(run.runId());
+    if (isReset) {
       firstOwnEvent =
           Iterators.tryFind(
                   events,
@@ -79,7 +132,7 @@ final class HistoryReader {
         started.hasRootWorkflowExecution() && started.hasParentWorkflowExecution()
             ? new RunReference(run.namespace(), started.getRootWorkflowExecution())
             : null;
-    return new RunInfo(firstOwnEvent.getTaskId(), started.getFirstExecutionRunId(), root);
+    return new RunInfo(firstOwnEvent.getTaskId(), started.getFirstExecutionRunId(), isReset, root);
   }
 
   private Iterator<HistoryEvent> readEvents(RunReference run) {
@@ -91,10 +144,9 @@ final class HistoryReader {
     return readPages(
         token -> {
           var response =
-              service
-                  .get()
-                  .blockingStub()
-                  .getWorkflowExecutionHistory(request.setNextPageToken(token).build());
+              callService(
+                  stub ->
+                      stub.getWorkflowExecutionHistory(request.setNextPageToken(token).build()));
           return new Page(response.getHistory(), response.getNextPageToken());
         });
   }
@@ -112,10 +164,10 @@ final class HistoryReader {
     return readPages(
         token -> {
           var response =
-              service
-                  .get()
-                  .blockingStub()
-                  .getWorkflowExecutionHistoryReverse(request.setNextPageToken(token).build());
+              callService(
+                  stub ->
+                      stub.getWorkflowExecutionHistoryReverse(
+                          request.setNextPageToken(token).build()));
           return new Page(response.getHistory(), response.getNextPageToken());
         });
   }
@@ -134,16 +186,31 @@ final class HistoryReader {
 
   /** Returns the status of the newest run that has the workflow id of {@code run}. */
   WorkflowExecutionStatus getLatestStatus(RunReference run) {
+    return describeRun(run.withRunId("")).getWorkflowExecutionInfo().getStatus();
+  }
+
+  boolean isRunning(RunReference run) {
+    return describeRun(run).getWorkflowExecutionInfo().getStatus()
+        == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+  }
+
+  DescribeWorkflowExecutionResponse describeRun(RunReference run) {
     var request =
         DescribeWorkflowExecutionRequest.newBuilder()
             .setNamespace(run.namespace())
-            .setExecution(run.toExecution().toBuilder().clearRunId())
+            .setExecution(run.toExecution())
             .build();
-    return service
-        .get()
-        .blockingStub()
-        .describeWorkflowExecution(request)
-        .getWorkflowExecutionInfo()
-        .getStatus();
+    return callService(stub -> stub.describeWorkflowExecution(request));
+  }
+
+  private <T> T callService(Function<WorkflowServiceBlockingStub, T> call) {
+    WorkflowServiceStubs stubs = service.get();
+    // The supplier may limit the request rate, so each retry calls it again.
+    Iterator<WorkflowServiceStubs> attempts =
+        Stream.iterate(stubs, previous -> service.get()).iterator();
+    return new GrpcRetryer(stubs.getServerCapabilities())
+        .retryWithResult(
+            () -> call.apply(attempts.next().blockingStub()),
+            new GrpcRetryer.GrpcRetryerOptions(stubs.getOptions().getRpcRetryOptions(), null));
   }
 }

@@ -8,6 +8,8 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 
 /** Gives each workflow instance and each activity attempt its writer. */
 final class OutputInterceptor extends WorkerInterceptorBase {
+  private final EarlyResumption earlyResumption =
+      EarlyResumption.fromSdk(WorkerInterceptorBase.class.getClassLoader());
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
   private final CompletionInterceptor completions;
@@ -26,7 +28,7 @@ final class OutputInterceptor extends WorkerInterceptorBase {
 
   @Override
   public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
-    return new WorkflowInterceptor(next, outputs, this::serializeRecord);
+    return new WorkflowInterceptor(next, earlyResumption, outputs, this::serializeRecord);
   }
 
   @Override

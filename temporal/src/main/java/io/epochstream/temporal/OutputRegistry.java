@@ -2,7 +2,6 @@ package io.epochstream.temporal;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
-import com.google.protobuf.ByteString;
 import io.temporal.api.common.v1.Payload;
 import java.time.Duration;
 import java.util.Map;
@@ -17,20 +16,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Workflow code cannot see its task token, and the latest polled task may already be a retry.
  * But the SDK holds a per-run lock from before it executes a task until after it reports the
- * result. So at a completion call, the output of the run's newest workflow instance belongs to that
- * call.
+ * result. So at a completion call, the run's newest workflow instance is the one that executed the
+ * task.
  */
 final class OutputRegistry {
   /** Exceeds the retention of polled tasks, so a task that can still complete has its output. */
   private static final Duration RETENTION =
       CompletionInterceptor.WORKFLOW_TASK_RETENTION.plusMinutes(1);
 
+  private static final String LOCAL_HEADER_NAME = "epochstream-local";
+
   private final AtomicLong instanceCount = new AtomicLong();
-  private final ConcurrentMap<String, WorkflowTaskOutput> outputsByRunId =
-      CacheBuilder.newBuilder()
-          .expireAfterWrite(RETENTION)
-          .<String, WorkflowTaskOutput>build()
-          .asMap();
+  private final ConcurrentMap<String, InstanceOutput> outputsByRunId =
+      CacheBuilder.newBuilder().expireAfterWrite(RETENTION).<String, InstanceOutput>build().asMap();
 
   /** The workflow instance that awaits a local activity holds the strong reference. */
   private final Map<String, LocalActivityRecords> localActivities =
@@ -41,33 +39,33 @@ final class OutputRegistry {
   }
 
   /** Ignores an evicted instance, whose threads may still run. */
-  void setTaskOutput(String runId, WorkflowTaskOutput output) {
+  void setOutput(String runId, InstanceOutput output) {
     outputsByRunId.merge(
         runId,
         output,
-        (current, added) ->
-            added.getInstanceNumber() >= current.getInstanceNumber() ? added : current);
+        (current, added) -> added.instanceNumber() >= current.instanceNumber() ? added : current);
   }
 
-  @Nullable WorkflowTaskOutput removeTaskOutput(String runId) {
+  @Nullable InstanceOutput removeOutput(String runId) {
     return outputsByRunId.remove(runId);
   }
 
   /**
-   * Returns the header value with which the local activity finds {@code records}. It never enters
-   * the history.
+   * Adds the entry to {@code header} with which the local activity finds {@code records}. It never
+   * enters the history.
    */
-  Payload registerLocalActivity(LocalActivityRecords records) {
+  void registerLocalActivity(Map<String, Payload> header, LocalActivityRecords records) {
     String key = UUID.randomUUID().toString();
     localActivities.put(key, records);
-    return Payload.newBuilder().setData(ByteString.copyFromUtf8(key)).build();
+    header.put(LOCAL_HEADER_NAME, HeaderValues.encodeValue(key));
   }
 
   /**
    * Returns empty if the workflow instance was evicted, in which case the result is discarded too.
    */
   Optional<LocalActivityRecords> findLocalActivity(Map<String, Payload> header) {
-    return Optional.ofNullable(header.get(TaskPosition.HEADER_NAME))
-        .map(key -> localActivities.get(key.getData().toStringUtf8()));
+    return Optional.ofNullable(header.get(LOCAL_HEADER_NAME))
+        .flatMap(HeaderValues::decodeValue)
+        .map(localActivities::get);
   }
 }

@@ -8,9 +8,7 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +21,9 @@ final class PolledWorkflowTask {
   private final long previousStartedEventId;
   private final long startedEventId;
   private final long startedAtMicros;
-  private final Set<LocalActivityRecords.Attempt> recordedLocalActivities = new HashSet<>();
   private @Nullable WorkflowTaskOutput output;
   private @Nullable AttemptWriter writer;
+  private boolean recordsMarkers;
   private boolean closesRun;
 
   PolledWorkflowTask(PollWorkflowTaskQueueResponse task) {
@@ -41,25 +39,53 @@ final class PolledWorkflowTask {
       OutputRegistry outputs,
       WorkflowStreams streams) {
     request.getCommandsList().forEach(this::inspectCommand);
-    if (request.getIntermediatePage()) {
-      return request;
+    InstanceOutput registered = outputs.removeOutput(execution.getRunId());
+    if (output == null && registered != null) {
+      output = registered.sealTask(previousStartedEventId, startedEventId);
     }
     if (output == null) {
-      WorkflowTaskOutput registered = outputs.removeTaskOutput(execution.getRunId());
-      if (registered == null) {
-        return request;
-      }
-      output = registered.seal(previousStartedEventId);
+      return request;
     }
+    RespondWorkflowTaskCompletedRequest.Builder completion = request.toBuilder();
+    addActivityHeaders(completion, output);
+    if (!request.getIntermediatePage()) {
+      prepareOutput(completion, output, streams);
+    }
+    return completion.build();
+  }
+
+  /**
+   * Headers are added after the SDK has built the commands, so that no context propagator replaces
+   * them and no external storage removes them from the history.
+   */
+  private static void addActivityHeaders(
+      RespondWorkflowTaskCompletedRequest.Builder completion, WorkflowTaskOutput output) {
+    for (Command.Builder command : completion.getCommandsBuilderList()) {
+      if (command.hasScheduleActivityTaskCommandAttributes()) {
+        var activity = command.getScheduleActivityTaskCommandAttributesBuilder();
+        TaskPosition position = output.findScheduledActivity(activity.getActivityId());
+        if (position != null) {
+          activity.getHeaderBuilder().putFields(TaskPosition.HEADER_NAME, position.toPayload());
+        }
+      }
+    }
+  }
+
+  private void prepareOutput(
+      RespondWorkflowTaskCompletedRequest.Builder completion,
+      WorkflowTaskOutput output,
+      WorkflowStreams streams) {
     if (writer == null) {
-      List<byte[]> records = output.getRecords(recordedLocalActivities);
+      // When an exception outside the workflow method fails the run, the SDK drops all markers.
+      List<byte[]> records = output.getRecords(recordsMarkers);
       if (records.isEmpty()) {
-        return request;
+        return;
       }
       // Attempt counters repeat under one started event id, so the start time orders attempts.
       writer =
           streams.openAttempt(
-              new RunReference(request.getNamespace(), execution),
+              getRun(completion.getNamespace()),
+              null,
               output.getPosition(startedEventId),
               startedAtMicros,
               TimeUnit.MICROSECONDS.toMillis(startedAtMicros),
@@ -67,16 +93,16 @@ final class PolledWorkflowTask {
       records.forEach(writer::append);
     }
     writer.prepare();
-    return request.toBuilder()
-        .setIdentity(CompletionStamp.stampIdentity(request.getIdentity(), writer.getId()))
-        .build();
+    completion.setIdentity(CompletionStamp.stampIdentity(completion.getIdentity(), writer.getId()));
+  }
+
+  RunReference getRun(String namespace) {
+    return new RunReference(namespace, execution);
   }
 
   private void inspectCommand(Command command) {
     switch (command.getCommandType()) {
-      case COMMAND_TYPE_RECORD_MARKER ->
-          LocalActivityRecords.Attempt.fromMarker(command.getRecordMarkerCommandAttributes())
-              .ifPresent(recordedLocalActivities::add);
+      case COMMAND_TYPE_RECORD_MARKER -> recordsMarkers = true;
       case COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION,
           COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION,
           COMMAND_TYPE_CANCEL_WORKFLOW_EXECUTION ->
@@ -97,7 +123,7 @@ final class PolledWorkflowTask {
       }
     }
     if (closesRun) {
-      streams.closeIfChainEnded(new RunReference(namespace, execution));
+      streams.closeIfChainEnded(getRun(namespace));
     }
   }
 }

@@ -2,16 +2,16 @@ package io.epochstream.temporal;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.DiscreteDomain;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
-import com.google.protobuf.ByteString;
 import io.temporal.api.common.v1.Payload;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A task's number within its run, and the lower tasks that may still write.
@@ -31,7 +31,8 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
 
   private static final int EVENT_ID_BITS = 27;
   private static final long MAX_EVENT_ID = (1L << EVENT_ID_BITS) - 1;
-  private static final byte FORMAT_VERSION = 2;
+  private static final String TEXT_VERSION = "3";
+  private static final byte BINARY_VERSION = 2;
 
   /** {@code activityCount} is the number of activities that earlier workflow tasks scheduled. */
   static long getWorkflowTask(long activityCount, long startedEventId) {
@@ -58,26 +59,46 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
       return Optional.empty();
     }
     ByteBuffer buffer = payload.getData().asReadOnlyByteBuffer();
-    int version = buffer.get();
+    return buffer.hasRemaining() && buffer.get() == BINARY_VERSION
+        ? Optional.of(parseBinary(buffer))
+        : HeaderValues.decodeValue(payload).map(TaskPosition::parseText);
+  }
+
+  private static TaskPosition parseText(String text) {
+    List<String> fields = Splitter.on(':').splitToList(text);
     checkArgument(
-        version == FORMAT_VERSION, "unsupported %s header version: %s", HEADER_NAME, version);
+        fields.size() == 3 && fields.get(0).equals(TEXT_VERSION),
+        "the %s header '%s' does not have version %s; upgrade this worker",
+        HEADER_NAME,
+        text,
+        TEXT_VERSION);
+    ImmutableRangeSet.Builder<Long> ranges = ImmutableRangeSet.builder();
+    Splitter.on(',')
+        .omitEmptyStrings()
+        .withKeyValueSeparator('-')
+        .split(fields.get(2))
+        .forEach(
+            (first, end) -> ranges.add(Range.closedOpen(Long.valueOf(first), Long.valueOf(end))));
+    return new TaskPosition(getActivityTask(Long.parseLong(fields.get(1))), ranges.build());
+  }
+
+  /** Reads the headers that version 0.1.0 stored in histories. */
+  private static TaskPosition parseBinary(ByteBuffer buffer) {
     long task = buffer.getLong();
     ImmutableRangeSet.Builder<Long> ranges = ImmutableRangeSet.builder();
     while (buffer.hasRemaining()) {
       ranges.add(Range.closedOpen(buffer.getLong(), buffer.getLong()));
     }
-    return Optional.of(new TaskPosition(task, ranges.build()));
+    return new TaskPosition(task, ranges.build());
   }
 
+  /** Returns an activity's header value, such as {@code 3:7:2-4,6-7} for activity number 7. */
   Payload toPayload() {
-    Set<Range<Long>> ranges = concurrentActivities.asRanges();
-    ByteBuffer buffer = ByteBuffer.allocate(1 + Long.BYTES * (1 + 2 * ranges.size()));
-    buffer.put(FORMAT_VERSION).putLong(task);
-    ranges.forEach(range -> buffer.putLong(range.lowerEndpoint()).putLong(range.upperEndpoint()));
-    return Payload.newBuilder()
-        .putMetadata("encoding", ByteString.copyFromUtf8("binary/plain"))
-        .setData(ByteString.copyFrom(buffer.flip()))
-        .build();
+    String ranges =
+        concurrentActivities.asRanges().stream()
+            .map(range -> range.lowerEndpoint() + "-" + range.upperEndpoint())
+            .collect(Collectors.joining(","));
+    return HeaderValues.encodeValue(TEXT_VERSION + ":" + (task >> EVENT_ID_BITS) + ":" + ranges);
   }
 
   List<Long> listConcurrentTasks() {

@@ -6,7 +6,6 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import io.epochstream.temporal.WorkflowTaskOutput.EarlyOutput;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
@@ -30,10 +29,7 @@ import org.jspecify.annotations.Nullable;
  * it does not affect determinism. The SDK runs one thread of an instance at a time.
  */
 final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
-  /** The only SDK class that runs workflow code before a task's started event. */
-  private static final String EARLY_RESUMPTION_CLASS =
-      "io.temporal.internal.statemachines.CancelExternalStateMachine";
-
+  private final EarlyResumption earlyResumption;
   private final OutputRegistry outputs;
   private final Function<Object, byte[]> serializer;
   private final long instanceNumber;
@@ -42,16 +38,18 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   private final RangeSet<Long> pendingActivities = TreeRangeSet.create();
 
   private @Nullable WorkflowTaskOutput taskOutput;
-  private @Nullable EarlyOutput earlyOutput;
+  private @Nullable WorkflowTaskOutput earlyOutput;
   private @Nullable WorkflowInfo info;
   private long activityCount;
   private boolean mayResumeEarly;
 
   WorkflowInterceptor(
       WorkflowInboundCallsInterceptor next,
+      EarlyResumption earlyResumption,
       OutputRegistry outputs,
       Function<Object, byte[]> serializer) {
     super(next);
+    this.earlyResumption = earlyResumption;
     this.outputs = outputs;
     this.serializer = serializer;
     this.instanceNumber = outputs.allocateInstanceNumber();
@@ -61,39 +59,19 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   public void init(WorkflowOutboundCallsInterceptor outboundCalls) {
     info = Workflow.getInfo();
     // Displaces the output of a failed execution, even if this instance writes nothing.
-    registerTaskOutput();
+    registerOutput();
     EpochStream.setWorkflowWriter(this::writeRecord);
     super.init(new OutboundInterceptor(outboundCalls));
   }
 
-  /**
-   * Detects that the SDK resumes the workflow before a task's started event, as it does when a
-   * child's cancellation is acknowledged under {@code WAIT_CANCELLATION_REQUESTED}. If a sticky
-   * task times out after that, the SDK reports replay although the code runs for the first time.
-   * Only the call stack shows such a resumption, which creates a callback thread before it runs any
-   * code.
-   */
+  /** An early resumption creates a callback thread before it runs any workflow code. */
   @Override
   public Object newCallbackThread(Runnable runnable, @Nullable String name) {
-    if (mayResumeEarly
-        && !isResumedEarly()
-        && StackWalker.getInstance()
-            .walk(
-                frames ->
-                    frames.anyMatch(
-                        frame -> frame.getClassName().equals(EARLY_RESUMPTION_CLASS)))) {
-      earlyOutput =
-          new EarlyOutput(
-              requireNonNull(info).getHistoryLength(),
-              new WorkflowTaskOutput(instanceNumber, activityCount, pendingActivities, null));
-      registerTaskOutput();
+    if (mayResumeEarly && !isOpen(earlyOutput) && earlyResumption.isInProgress()) {
+      earlyOutput = createOutput();
+      registerOutput();
     }
     return super.newCallbackThread(runnable, name);
-  }
-
-  private boolean isResumedEarly() {
-    return earlyOutput != null
-        && earlyOutput.previousStartedEventId() == requireNonNull(info).getHistoryLength();
   }
 
   @Override
@@ -137,21 +115,33 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
   /** Call it before changing {@link #pendingActivities} or {@link #activityCount}. */
   private void updateTaskOutput(Consumer<WorkflowTaskOutput> update) {
-    if (taskOutput != null && !taskOutput.isSealed()) {
-      update.accept(taskOutput);
+    if (isOpen(earlyOutput)) {
+      update.accept(requireNonNull(earlyOutput));
+    } else if (isOpen(taskOutput)) {
+      update.accept(requireNonNull(taskOutput));
     } else if (!WorkflowUnsafe.isReplaying()) {
-      taskOutput = registerTaskOutput();
+      taskOutput = createOutput();
       update.accept(taskOutput);
-    } else if (isResumedEarly()) {
-      update.accept(requireNonNull(earlyOutput).output());
+      registerOutput();
     }
   }
 
-  private WorkflowTaskOutput registerTaskOutput() {
-    var output =
-        new WorkflowTaskOutput(instanceNumber, activityCount, pendingActivities, earlyOutput);
-    outputs.setTaskOutput(requireNonNull(info).getRunId(), output);
-    return output;
+  private boolean isOpen(@Nullable WorkflowTaskOutput output) {
+    return output != null && output.isOpenAt(getLastStartedEventId());
+  }
+
+  private WorkflowTaskOutput createOutput() {
+    return new WorkflowTaskOutput(getLastStartedEventId(), activityCount, pendingActivities);
+  }
+
+  private long getLastStartedEventId() {
+    return requireNonNull(info).getHistoryLength();
+  }
+
+  private void registerOutput() {
+    outputs.setOutput(
+        requireNonNull(info).getRunId(),
+        new InstanceOutput(instanceNumber, earlyOutput, taskOutput));
   }
 
   private final class OutboundInterceptor extends WorkflowOutboundCallsInterceptorBase {
@@ -174,10 +164,10 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
           new TaskPosition(
               TaskPosition.getActivityTask(activityNumber),
               ImmutableRangeSet.copyOf(pendingActivities));
-      input.getHeader().getValues().put(TaskPosition.HEADER_NAME, position.toPayload());
       ActivityOutput<R> output = super.executeActivity(input);
       // The scheduling task's position excludes this activity, even if the task writes only later.
-      updateTaskOutput(schedulingTask -> {});
+      updateTaskOutput(
+          schedulingTask -> schedulingTask.addScheduledActivity(output.getActivityId(), position));
       activityCount = activityNumber;
       Range<Long> activity = Range.closedOpen(activityNumber, activityNumber + 1);
       pendingActivities.add(activity);
@@ -187,8 +177,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
               (result, failure) -> {
                 updateTaskOutput(
                     receivingTask -> {
-                      // A result that cannot be decoded is still a completion.
-                      if (!(failure instanceof TemporalFailure)) {
+                      if (isCompleted(failure)) {
                         receivingTask.addPredecessor(activity);
                       }
                     });
@@ -198,6 +187,11 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
                 return result;
               });
       return output;
+    }
+
+    /** A promise also fails if its result cannot be decoded, which is still a completion. */
+    private static boolean isCompleted(@Nullable RuntimeException failure) {
+      return !(failure instanceof TemporalFailure);
     }
 
     /** An abandoned activity continues and is retried after its promise has failed. */
@@ -211,18 +205,18 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     @Override
     public <R> LocalActivityOutput<R> executeLocalActivity(LocalActivityInput<R> input) {
       LocalActivityRecords records = new LocalActivityRecords();
-      input
-          .getHeader()
-          .getValues()
-          .put(TaskPosition.HEADER_NAME, outputs.registerLocalActivity(records));
+      outputs.registerLocalActivity(input.getHeader().getValues(), records);
       LocalActivityOutput<R> output = super.executeLocalActivity(input);
-      // The promise completes in the workflow task that records the marker. The marker decides,
-      // because the promise also fails if a recorded result cannot be decoded.
+      // The promise completes in the workflow task that records the marker.
       output
           .getResult()
           .handle(
               (result, failure) -> {
-                updateTaskOutput(receivingTask -> receivingTask.addLocalActivity(records));
+                if (isCompleted(failure)) {
+                  updateTaskOutput(
+                      receivingTask ->
+                          receivingTask.addLocalActivity(records.getLastAttemptOutput()));
+                }
                 return result;
               });
       return output;

@@ -1,21 +1,33 @@
 package io.epochstream.temporal;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.EpochStreamException;
+import io.epochstream.client.FencedException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.StreamInfo;
+import io.temporal.activity.ActivityInfo;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,17 +36,18 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class WorkflowStreams implements AutoCloseable {
-  /** Lower than the epoch of any real attempt, so it fences nothing. */
-  static final Epoch OWNER_REGISTRATION_EPOCH = new Epoch(0, 0, 1);
+  static final String ACTIVITY_PRODUCER_PREFIX = "activity/";
 
   private static final Logger LOG = LoggerFactory.getLogger(WorkflowStreams.class);
   private static final int BACKGROUND_THREAD_COUNT = 4;
   private static final int MAX_QUEUED_TASKS = 10_000;
+  private static final int MAX_CLAIM_RETRIES = 20;
+  private static final Duration CLAIM_RETRY_INTERVAL = Duration.ofMillis(500);
 
   private final EpochStreamClient client;
   private final HistoryReader history;
   private final TemporalOutcomeSource outcomes;
-  private final UnaryOperator<String> streamNamer;
+  private final StreamLocator locator;
   private final boolean separateChildStreams;
 
   /** The resolver repeats the work that this executor discards. */
@@ -60,49 +73,115 @@ final class WorkflowStreams implements AutoCloseable {
     this.client = client;
     this.history = history;
     this.outcomes = outcomes;
-    this.streamNamer = streamNamer;
+    this.locator = new StreamLocator(client, history, streamNamer);
     this.separateChildStreams = separateChildStreams;
   }
 
+  /** Returns the name of the stream that {@code execution} writes to, and creates that stream. */
+  String getStreamName(RunReference execution) {
+    WorkflowExecutionInfo latest =
+        history.describeRun(execution.withRunId("")).getWorkflowExecutionInfo();
+    RunReference run =
+        execution.runId().isEmpty()
+            ? execution.withRunId(latest.getExecution().getRunId())
+            : execution;
+    RunReference owner = getOwner(run);
+    // A cached name may have been deleted, and claimed by a later execution.
+    locator.invalidateName(owner);
+    boolean isChainRunning =
+        latest.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
+            && latest.getFirstRunId().equals(history.getRunInfo(run).firstRunId());
+    String name = isChainRunning ? locateRunningStream(owner) : locateEndedStream(owner);
+    // The workflow may have ended before its stream existed.
+    closeIfChainEnded(owner);
+    return name;
+  }
+
+  /** Claims with the run's start time, so that a deleted stream does not return as an empty one. */
+  private String locateEndedStream(RunReference owner) {
+    var startTime = history.describeRun(owner).getWorkflowExecutionInfo().getStartTime();
+    return locator.locateStream(owner, Timestamps.toMillis(startTime));
+  }
+
+  /** Retries, because a name stays fenced for the clock skew margin after its deletion. */
+  private String locateRunningStream(RunReference owner) {
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        return locator.locateStream(owner, System.currentTimeMillis());
+      } catch (FencedException e) {
+        if (retryCount == MAX_CLAIM_RETRIES) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(CLAIM_RETRY_INTERVAL);
+      }
+    }
+  }
+
+  /**
+   * An activity that a worker without the plugin scheduled has no position in {@code header}. It
+   * writes as a producer of its own, which the other tasks of its run do not fence.
+   */
+  AttemptWriter openActivityAttempt(
+      RunReference run, ActivityInfo activity, Map<String, Payload> header, long attemptNumber) {
+    TaskPosition position = TaskPosition.fromHeader(header).orElse(null);
+    String producer = null;
+    if (position == null) {
+      long eventId = history.getScheduledEventId(run, activity.getActivityId());
+      position = new TaskPosition(eventId, ImmutableRangeSet.of());
+      producer = ACTIVITY_PRODUCER_PREFIX + run.runId() + "/" + eventId;
+    }
+    return openAttempt(
+        run,
+        producer,
+        position,
+        attemptNumber,
+        activity.getStartedTimestamp(),
+        activity.getStartToCloseTimeout());
+  }
+
+  /** A null {@code producer} selects the producer of the chain of {@code run}. */
   AttemptWriter openAttempt(
       RunReference run,
+      @Nullable String producer,
       TaskPosition position,
       long attemptNumber,
       long startedAtMs,
       Duration timeout) {
     HistoryReader.RunInfo info = history.getRunInfo(run);
     RunReference owner = getOwner(run);
-    String stream = streamNamer.apply(owner.workflowId());
-    AttemptSpec.Builder spec =
+    String chainProducer =
+        owner.equals(run) ? AttemptId.DEFAULT_PRODUCER : "child/" + info.firstRunId();
+    return client.openAttempt(
         AttemptSpec.builder(
-                stream, new Epoch(info.runNumber(), position.task(), attemptNumber), startedAtMs)
+                locator.locateStream(owner, startedAtMs),
+                new Epoch(info.runNumber(), position.task(), attemptNumber),
+                startedAtMs)
+            .producer(producer != null ? producer : chainProducer)
             .concurrentTasks(position.listConcurrentTasks())
             .timeout(timeout)
-            .reference(run.toText());
-    if (!owner.equals(run)) {
-      registerOwner(stream, owner, startedAtMs);
-      spec.producer("child/" + info.firstRunId());
-    }
-    return client.openAttempt(spec.build());
+            .reference(history.getReference(run).toText())
+            .build());
   }
 
-  private RunReference getOwner(RunReference run) {
-    RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
-    return root == null ? run : root;
+  /** Call it when an attempt of {@code run} fails: a close may have raced with the run's reset. */
+  void invalidateName(RunReference run) {
+    locator.invalidateName(run);
   }
 
   /**
-   * Stores the root's reference with an empty attempt, so that the stream can be closed even if
-   * only children write. Once the stream has a reference, the attempt is refused and not logged.
+   * Returns the run whose stream {@code run} writes to. A child that outlives its root owns one.
    */
-  private void registerOwner(String stream, RunReference owner, long startedAtMs) {
-    abortAttempt(
-        client
-            .openAttempt(
-                AttemptSpec.builder(stream, OWNER_REGISTRATION_EPOCH, startedAtMs)
-                    .reference(owner.toText())
-                    .build())
-            .getId());
+  private RunReference getOwner(RunReference run) {
+    RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
+    if (root == null || history.findRunInfo(root).isEmpty()) {
+      return run;
+    }
+    Optional<StreamInfo> rootStream = locator.findStream(root);
+    if (rootStream.isPresent() && !rootStream.get().closed()) {
+      return root;
+    }
+    boolean outlivesRoot = rootStream.isPresent() && history.isRunning(run);
+    return outlivesRoot || locator.findStream(run).isPresent() ? run : root;
   }
 
   /** Does not wait: the successor or the resolver repeats a lost commit. */
@@ -115,12 +194,12 @@ final class WorkflowStreams implements AutoCloseable {
     logFailure(client.getAdmin().abortAttempt(attempt, 0), attempt);
   }
 
-  /** Delivers the outcome in the background, if the history of {@code run} already shows it. */
-  void settleFromHistory(RunReference run, AttemptId attempt) {
+  /** Delivers the outcome in the background, after the last completion call of {@code attempt}. */
+  void settleActivity(RunReference run, AttemptId attempt) {
     backgroundExecutor.execute(
         () -> {
           try {
-            switch (outcomes.findOutcome(run, attempt)) {
+            switch (new OutcomeReader(history).findReportedOutcome(run, attempt)) {
               case COMPLETED -> commitAttempt(attempt);
               case FAILED -> abortAttempt(attempt);
               case RUNNING, UNKNOWN -> {}
@@ -151,10 +230,10 @@ final class WorkflowStreams implements AutoCloseable {
     backgroundExecutor.execute(
         () -> {
           try {
-            // For a child that shares its root's stream, or a workflow without output, this fails
-            // with STREAM_NOT_FOUND before any call to Temporal.
-            var stream =
-                client.getAdmin().describeStream(streamNamer.apply(run.workflowId())).join();
+            StreamInfo stream = locator.findStream(run).orElse(null);
+            if (stream == null || stream.closed()) {
+              return;
+            }
             outcomes
                 .getEndReason(stream.name(), stream.reference())
                 .ifPresent(

@@ -5,8 +5,9 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +15,12 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class WorkflowTaskOutput {
-  private interface Segment {
-    List<byte[]> getRecords(Set<LocalActivityRecords.Attempt> recordedAttempts);
-  }
+  private record Segment(RecordBuffer buffer, boolean isLocalActivity) {}
 
-  /**
-   * What code wrote after the task of {@code previousStartedEventId} and before the next task's
-   * started event, while the SDK reported replay. It is new if no later task has completed, which
-   * only the polled task shows.
-   */
-  record EarlyOutput(long previousStartedEventId, WorkflowTaskOutput output) {}
+  /** The newest WorkflowTaskStarted event that the workflow instance had handled. */
+  private final long lastStartedEventId;
 
-  private final long instanceNumber;
   private final long activityCount;
-  private final @Nullable EarlyOutput earlyOutput;
   private final List<Segment> segments = new ArrayList<>();
 
   /**
@@ -37,22 +30,15 @@ final class WorkflowTaskOutput {
   private final ImmutableRangeSet<Long> pendingActivities;
 
   private final RangeSet<Long> completedActivities = TreeRangeSet.create();
+  private final Map<String, TaskPosition> positionsByActivityId = new HashMap<>();
   private @Nullable RecordBuffer lastBuffer;
   private boolean sealed;
 
   WorkflowTaskOutput(
-      long instanceNumber,
-      long activityCount,
-      RangeSet<Long> pendingActivities,
-      @Nullable EarlyOutput earlyOutput) {
-    this.instanceNumber = instanceNumber;
+      long lastStartedEventId, long activityCount, RangeSet<Long> pendingActivities) {
+    this.lastStartedEventId = lastStartedEventId;
     this.activityCount = activityCount;
     this.pendingActivities = ImmutableRangeSet.copyOf(pendingActivities);
-    this.earlyOutput = earlyOutput;
-  }
-
-  long getInstanceNumber() {
-    return instanceNumber;
   }
 
   synchronized TaskPosition getPosition(long startedEventId) {
@@ -66,46 +52,47 @@ final class WorkflowTaskOutput {
     completedActivities.add(activity);
   }
 
+  synchronized void addScheduledActivity(String activityId, TaskPosition position) {
+    positionsByActivityId.put(activityId, position);
+  }
+
+  synchronized @Nullable TaskPosition findScheduledActivity(String activityId) {
+    return positionsByActivityId.get(activityId);
+  }
+
   synchronized void addRecord(byte[] record) {
     if (lastBuffer == null) {
-      RecordBuffer buffer = new RecordBuffer();
-      segments.add(recordedAttempts -> buffer.getRecords());
-      lastBuffer = buffer;
+      lastBuffer = new RecordBuffer();
+      segments.add(new Segment(lastBuffer, false));
     }
     lastBuffer.addRecord(record);
   }
 
-  synchronized void addLocalActivity(LocalActivityRecords records) {
-    segments.add(records::getRecords);
+  synchronized void addLocalActivity(RecordBuffer buffer) {
+    segments.add(new Segment(buffer, true));
     lastBuffer = null;
   }
 
-  synchronized boolean isSealed() {
-    return sealed;
+  /** A sealed output never matches, because a discarded speculative task's event id is reused. */
+  synchronized boolean isOpenAt(long startedEventId) {
+    return !sealed && lastStartedEventId == startedEventId;
   }
 
-  /**
-   * Ends the task that follows that of {@code previousStartedEventId}, and returns its whole
-   * output.
-   */
-  synchronized WorkflowTaskOutput seal(long previousStartedEventId) {
+  synchronized void seal() {
     sealed = true;
-    if (earlyOutput == null || earlyOutput.previousStartedEventId() != previousStartedEventId) {
-      return this;
-    }
-    earlyOutput.output().addAll(segments, completedActivities);
-    return earlyOutput.output();
   }
 
-  private synchronized void addAll(List<Segment> laterSegments, RangeSet<Long> predecessors) {
-    segments.addAll(laterSegments);
-    completedActivities.addAll(predecessors);
+  /** Appends {@code later}, which must be sealed. */
+  synchronized void addAll(WorkflowTaskOutput later) {
+    segments.addAll(later.segments);
+    completedActivities.addAll(later.completedActivities);
+    positionsByActivityId.putAll(later.positionsByActivityId);
   }
 
-  /** Each local activity contributes its attempt in {@code recordedAttempts}. */
-  synchronized List<byte[]> getRecords(Set<LocalActivityRecords.Attempt> recordedAttempts) {
+  synchronized List<byte[]> getRecords(boolean includeLocalActivities) {
     return segments.stream()
-        .flatMap(segment -> segment.getRecords(recordedAttempts).stream())
+        .filter(segment -> includeLocalActivities || !segment.isLocalActivity())
+        .flatMap(segment -> segment.buffer().getRecords().stream())
         .toList();
   }
 }

@@ -6,13 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.client.WorkflowStub;
 import io.temporal.failure.ApplicationFailure;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -133,27 +130,5 @@ class RunChainTest extends TemporalTestBase {
     try (StreamReader reader = openProvisionalReader()) {
       readUntil(reader, "unfinished");
     }
-  }
-
-  private void resetToFirstTask(WorkflowStub workflow) {
-    long eventId =
-        worker
-            .getClient()
-            .streamHistory(workflowId)
-            .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
-            .findFirst()
-            .orElseThrow()
-            .getEventId();
-    worker
-        .getClient()
-        .getWorkflowServiceStubs()
-        .blockingStub()
-        .resetWorkflowExecution(
-            ResetWorkflowExecutionRequest.newBuilder()
-                .setNamespace("default")
-                .setWorkflowExecution(workflow.getExecution())
-                .setWorkflowTaskFinishEventId(eventId)
-                .setRequestId(UUID.randomUUID().toString())
-                .build());
   }
 }

@@ -11,6 +11,9 @@ import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.RecordBatch;
 import io.grpc.ClientInterceptor;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.time.Duration;
@@ -83,6 +86,32 @@ abstract class TemporalTestBase {
             .newUntypedWorkflowStub("ScriptedWorkflow", customizer.apply(options).build());
     workflow.start("main");
     return workflow;
+  }
+
+  /** Returns the new run. */
+  WorkflowExecution resetToFirstTask(WorkflowStub workflow) {
+    long eventId =
+        worker
+            .getClient()
+            .streamHistory(workflowId, workflow.getExecution().getRunId())
+            .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
+            .findFirst()
+            .orElseThrow()
+            .getEventId();
+    return resetRun(workflow.getExecution(), eventId);
+  }
+
+  WorkflowExecution resetRun(WorkflowExecution run, long taskCompletedEventId) {
+    var request =
+        ResetWorkflowExecutionRequest.newBuilder()
+            .setNamespace("default")
+            .setWorkflowExecution(run)
+            .setWorkflowTaskFinishEventId(taskCompletedEventId)
+            .setRequestId(UUID.randomUUID().toString());
+    var service = worker.getClient().getWorkflowServiceStubs().blockingStub();
+    return run.toBuilder()
+        .setRunId(service.resetWorkflowExecution(request.build()).getRunId())
+        .build();
   }
 
   /** Returns the committed records, then {@code end:} and the end marker's reason. */

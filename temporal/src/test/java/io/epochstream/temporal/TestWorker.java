@@ -8,7 +8,9 @@ import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityInterface;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.client.WorkflowClient;
+import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.RetryOptions;
 import io.temporal.internal.worker.WorkflowExecutorCache;
 import io.temporal.serviceclient.WorkflowServiceStubs;
@@ -83,6 +85,20 @@ public final class TestWorker implements AutoCloseable {
       EpochStreamPlugin plugin,
       String taskQueue,
       ClientInterceptor... interceptors) {
+    this(
+        temporalTarget,
+        plugin,
+        taskQueue,
+        WorkflowClientOptions.getDefaultInstance(),
+        interceptors);
+  }
+
+  TestWorker(
+      String temporalTarget,
+      EpochStreamPlugin plugin,
+      String taskQueue,
+      WorkflowClientOptions clientOptions,
+      ClientInterceptor... interceptors) {
     this.plugin = plugin;
     var service =
         WorkflowServiceStubs.newServiceStubs(
@@ -91,7 +107,7 @@ public final class TestWorker implements AutoCloseable {
                 .setGrpcClientInterceptors(List.of(interceptors))
                 .setPlugins(plugin)
                 .build());
-    factory = WorkerFactory.newInstance(WorkflowClient.newInstance(service));
+    factory = WorkerFactory.newInstance(WorkflowClient.newInstance(service, clientOptions));
     Worker worker =
         factory.newWorker(
             taskQueue,
@@ -132,6 +148,10 @@ public final class TestWorker implements AutoCloseable {
 
   WorkflowClient getClient() {
     return factory.getWorkflowClient();
+  }
+
+  String getStreamName(WorkflowExecution execution) {
+    return plugin.getStreamName(getClient(), execution);
   }
 
   static void runActivity(String name) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.epochstream.client.StreamAdmin;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -175,10 +176,18 @@ class WorkflowOutputTest extends TemporalTestBase {
 
   @Test
   void refusedWriteBlocksTheWorkflowTasksCompletion() {
-    startWorkflow(() -> EpochStream.write("record"));
-    assertThat(readStream()).containsExactly("record", "end:completed");
-    // Reuses the workflow id, whose stream is closed.
-    submitWorkflow(options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(2)));
+    worker.addScript("signal", () -> EpochStream.write("refused"));
+    WorkflowStub workflow =
+        startWorkflow(
+            options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(2)),
+            () -> {
+              EpochStream.write("start");
+              Workflow.await(() -> false);
+            });
+    waitForCommit("start");
+    long eventCount = worker.getClient().streamHistory(workflowId).count();
+    client.getAdmin().closeStream(workflowId, StreamAdmin.ANY_INCARNATION, "closed").join();
+    workflow.signal("runInSignal", "signal");
     await()
         .atMost(Duration.ofMinutes(1))
         .until(
@@ -186,8 +195,9 @@ class WorkflowOutputTest extends TemporalTestBase {
                 worker
                     .getClient()
                     .streamHistory(workflowId)
+                    .skip(eventCount)
                     .anyMatch(HistoryEvent::hasWorkflowTaskTimedOutEventAttributes));
-    assertThat(worker.getClient().streamHistory(workflowId))
+    assertThat(worker.getClient().streamHistory(workflowId).skip(eventCount))
         .noneMatch(HistoryEvent::hasWorkflowTaskCompletedEventAttributes);
   }
 

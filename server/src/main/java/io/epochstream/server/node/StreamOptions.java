@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 final class StreamOptions {
   @Option(
       names = "--max-name-bytes",
-      description = "Limit on a stream name, producer name or reference.")
+      description = "Limit on a stream or producer name. A reference may be 4 times as long.")
   int maxNameBytes = Limits.DEFAULT.maxNameBytes();
 
   @Option(names = "--max-record-bytes", description = "Limit on a record.")

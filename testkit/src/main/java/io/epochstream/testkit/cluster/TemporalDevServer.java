@@ -41,8 +41,11 @@ public final class TemporalDevServer implements AutoCloseable {
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, "temporal")));
   }
 
-  /** Starts the server with its output in {@code logFile}, and waits until it serves. */
-  public static TemporalDevServer start(Path logFile) throws IOException {
+  /**
+   * Starts the server with its output in {@code logFile}, and waits until it serves. Each element
+   * of {@code dynamicConfig} has the form {@code key=JSON}.
+   */
+  public static TemporalDevServer start(Path logFile, String... dynamicConfig) throws IOException {
     checkState(isInstalled(), MISSING_PROGRAM);
     int port = LoopbackPorts.reserveFreePort();
     ProcessBuilder builder =
@@ -56,6 +59,9 @@ public final class TemporalDevServer implements AutoCloseable {
                 "--dynamic-config-value=frontend.enableServerVersionCheck=false")
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile());
+    for (String setting : dynamicConfig) {
+      builder.command().add("--dynamic-config-value=" + setting);
+    }
     builder.environment().put("TEMPORAL_VERSION_CHECK_DISABLED", "1");
     TemporalDevServer server = new TemporalDevServer(builder.start(), "127.0.0.1:" + port);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close));

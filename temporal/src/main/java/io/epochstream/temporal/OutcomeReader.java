@@ -1,0 +1,152 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.ActivityInterceptor.ATTEMPTS_PER_MILLISECOND;
+
+import com.google.protobuf.util.Timestamps;
+import io.epochstream.client.Outcome;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Limits;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.PendingActivityInfo;
+import io.temporal.api.workflow.v1.PendingWorkflowTaskInfo;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Decides attempts from the state of their own run. Thread-safe. Calls block.
+ *
+ * <p>The absence of an event proves nothing, because Temporal buffers an activity's completion
+ * while a workflow task runs. A task that is being retried has no closing event either. Its earlier
+ * attempts are decided from the run's pending tasks, before they reach the limit on prepared
+ * attempts.
+ */
+record OutcomeReader(HistoryReader history) {
+  /**
+   * An activity reset makes an old attempt's token valid again. So an attempt whose worker may
+   * still send its completion stays undecided until this many retries have followed it.
+   */
+  private static final int SUPERSEDING_RETRY_COUNT =
+      Limits.DEFAULT.maxPreparedAttemptsPerTask() / 2;
+
+  /** {@code activityId} is set if the attempt belongs to an activity without a closing event. */
+  private record HistoryResult(Outcome outcome, String activityId) {}
+
+  Outcome findOutcome(RunReference run, AttemptInfo attempt) {
+    if (attempt.id().epoch().equals(StreamLocator.CLAIM_EPOCH)) {
+      return Outcome.FAILED;
+    }
+    return decideAttempt(
+        run,
+        attempt.id(),
+        activityId -> attempt.prepared() && isSuperseded(run, attempt.id(), activityId));
+  }
+
+  /** Returns the outcome of an activity attempt whose worker has made its last completion call. */
+  Outcome findReportedOutcome(RunReference run, AttemptId attempt) {
+    return decideAttempt(
+        run, attempt, activityId -> findPendingActivity(run, activityId).isPresent());
+  }
+
+  private Outcome decideAttempt(
+      RunReference run, AttemptId attempt, Predicate<String> cannotComplete) {
+    HistoryResult result = readHistory(run, attempt);
+    if (result.outcome() != Outcome.RUNNING || !cannotComplete.test(result.activityId())) {
+      return result.outcome();
+    }
+    // If the attempt completed after the first read, the pending task was a later task.
+    Outcome outcome = readHistory(run, attempt).outcome();
+    return outcome == Outcome.RUNNING ? Outcome.FAILED : outcome;
+  }
+
+  private boolean isSuperseded(RunReference run, AttemptId attempt, String activityId) {
+    long attemptNumber = attempt.epoch().attempt();
+    if (activityId.isEmpty()) {
+      PendingWorkflowTaskInfo pending = history.describeRun(run).getPendingWorkflowTask();
+      return Timestamps.toMicros(pending.getScheduledTime()) > attemptNumber
+          && Timestamps.toMicros(pending.getStartedTime()) > attemptNumber;
+    }
+    long counter = attemptNumber % ATTEMPTS_PER_MILLISECOND;
+    return findPendingActivity(run, activityId)
+        .filter(
+            pending ->
+                (pending.getAttempt() - counter) % ATTEMPTS_PER_MILLISECOND
+                    >= SUPERSEDING_RETRY_COUNT)
+        .isPresent();
+  }
+
+  private Optional<PendingActivityInfo> findPendingActivity(RunReference run, String activityId) {
+    return history.describeRun(run).getPendingActivitiesList().stream()
+        .filter(pending -> pending.getActivityId().equals(activityId))
+        .findAny();
+  }
+
+  private HistoryResult readHistory(RunReference run, AttemptId attempt) {
+    long task = attempt.epoch().task();
+    long startedEventId = isUnnumberedActivity(attempt) ? 0 : TaskPosition.getStartedEventId(task);
+    boolean isWorkflowTask = startedEventId > 0;
+    Set<Long> closedActivities = new HashSet<>();
+    boolean taskClosed = false;
+    for (Iterator<HistoryEvent> events = history.readEventsInReverse(run); events.hasNext(); ) {
+      HistoryEvent event = events.next();
+      if (CompletionStamp.isCompletionOf(event, attempt)) {
+        return new HistoryResult(Outcome.COMPLETED, "");
+      }
+      switch (event.getEventType()) {
+        case EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED,
+            EVENT_TYPE_WORKFLOW_EXECUTION_FAILED,
+            EVENT_TYPE_WORKFLOW_EXECUTION_CANCELED,
+            EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED,
+            EVENT_TYPE_WORKFLOW_EXECUTION_TIMED_OUT,
+            EVENT_TYPE_WORKFLOW_EXECUTION_CONTINUED_AS_NEW ->
+            taskClosed = true;
+        case EVENT_TYPE_WORKFLOW_TASK_COMPLETED,
+            EVENT_TYPE_WORKFLOW_TASK_FAILED,
+            EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT ->
+            taskClosed |= isWorkflowTask && event.getEventId() > startedEventId;
+        case EVENT_TYPE_ACTIVITY_TASK_COMPLETED ->
+            closedActivities.add(
+                event.getActivityTaskCompletedEventAttributes().getScheduledEventId());
+        case EVENT_TYPE_ACTIVITY_TASK_FAILED ->
+            closedActivities.add(
+                event.getActivityTaskFailedEventAttributes().getScheduledEventId());
+        case EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT ->
+            closedActivities.add(
+                event.getActivityTaskTimedOutEventAttributes().getScheduledEventId());
+        case EVENT_TYPE_ACTIVITY_TASK_CANCELED ->
+            closedActivities.add(
+                event.getActivityTaskCanceledEventAttributes().getScheduledEventId());
+        default -> {}
+      }
+      if (isWorkflowTask ? event.getEventId() <= startedEventId : isScheduleOf(event, attempt)) {
+        return taskClosed || closedActivities.contains(event.getEventId())
+            ? new HistoryResult(Outcome.FAILED, "")
+            : new HistoryResult(
+                Outcome.RUNNING,
+                isWorkflowTask
+                    ? ""
+                    : event.getActivityTaskScheduledEventAttributes().getActivityId());
+      }
+    }
+    // The history is incomplete, so the stamp may be in the missing part.
+    return new HistoryResult(Outcome.UNKNOWN, "");
+  }
+
+  private static boolean isUnnumberedActivity(AttemptId attempt) {
+    return attempt.producer().startsWith(WorkflowStreams.ACTIVITY_PRODUCER_PREFIX);
+  }
+
+  private static boolean isScheduleOf(HistoryEvent event, AttemptId attempt) {
+    long task = attempt.epoch().task();
+    if (isUnnumberedActivity(attempt)) {
+      return event.getEventId() == task;
+    }
+    return TaskPosition.fromHeader(
+            event.getActivityTaskScheduledEventAttributes().getHeader().getFieldsMap())
+        .filter(position -> position.task() == task)
+        .isPresent();
+  }
+}

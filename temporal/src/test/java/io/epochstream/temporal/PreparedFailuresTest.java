@@ -1,0 +1,126 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.TestInterceptors.rewriteRequests;
+import static io.epochstream.temporal.TestWorker.getActivityAttempt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.grpc.ClientInterceptor;
+import io.grpc.Status;
+import io.temporal.activity.ActivityOptions;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
+import io.temporal.common.RetryOptions;
+import io.temporal.workflow.Workflow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** More attempts of one task fail after {@code prepare} than a stream keeps undecided. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class PreparedFailuresTest extends TemporalTestBase {
+  private static final int FAILURE_COUNT = 66;
+
+  @TempDir private static Path directory;
+  @AutoClose private static TemporalDevServer temporal;
+
+  private final AtomicInteger completionCount = new AtomicInteger();
+
+  /** By default, Temporal delays each retry timer by up to a second. */
+  @BeforeAll
+  static void startTemporal() throws IOException {
+    temporal =
+        TemporalDevServer.start(
+            directory.resolve("temporal.log"), "history.timerProcessorMaxTimeShift=\"10ms\"");
+  }
+
+  /** A sent completion gets NOT_FOUND, as after a heartbeat timeout. A dead worker sends none. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void activityRecovers(boolean sendCompletion) {
+    connectWorker(
+        rewriteRequests(
+            RespondActivityTaskCompletedRequest.class,
+            request -> {
+              if (completionCount.incrementAndGet() <= FAILURE_COUNT) {
+                getService()
+                    .respondActivityTaskFailed(
+                        RespondActivityTaskFailedRequest.newBuilder()
+                            .setNamespace(request.getNamespace())
+                            .setTaskToken(request.getTaskToken())
+                            .build());
+                if (!sendCompletion) {
+                  throw Status.FAILED_PRECONDITION.asRuntimeException();
+                }
+              }
+              return request;
+            }));
+    worker.addScript("model", () -> EpochStream.write("attempt " + getActivityAttempt()));
+    var retries =
+        RetryOptions.newBuilder()
+            .setInitialInterval(Duration.ofMillis(1))
+            .setBackoffCoefficient(1)
+            .setMaximumAttempts(FAILURE_COUNT + 1);
+    var options =
+        ActivityOptions.newBuilder()
+            .setStartToCloseTimeout(Duration.ofMinutes(1))
+            .setRetryOptions(retries.build())
+            .build();
+
+    startWorkflow(
+            () ->
+                Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options)
+                    .runScript("model"))
+        .getResult(Void.class);
+
+    assertThat(readStream()).containsExactly("attempt " + (FAILURE_COUNT + 1), "end:completed");
+  }
+
+  /** The retries of a workflow task share their event ids, and leave no events. */
+  @Test
+  void workflowTaskRecovers() {
+    connectWorker(
+        rewriteRequests(
+            RespondWorkflowTaskCompletedRequest.class,
+            request -> {
+              if (completionCount.incrementAndGet() > FAILURE_COUNT) {
+                return request;
+              }
+              getService()
+                  .respondWorkflowTaskFailed(
+                      RespondWorkflowTaskFailedRequest.newBuilder()
+                          .setNamespace(request.getNamespace())
+                          .setTaskToken(request.getTaskToken())
+                          .build());
+              throw Status.FAILED_PRECONDITION.asRuntimeException();
+            }));
+
+    startWorkflow(() -> EpochStream.write("failure count " + completionCount.get()));
+
+    assertThat(readStream()).containsExactly("failure count " + FAILURE_COUNT, "end:completed");
+  }
+
+  private void connectWorker(ClientInterceptor interceptor) {
+    worker.close();
+    worker =
+        new TestWorker(
+            temporal.getTarget(), createPluginBuilder().build(), workflowId, interceptor);
+  }
+
+  private WorkflowServiceBlockingStub getService() {
+    return worker.getClient().getWorkflowServiceStubs().blockingStub();
+  }
+}

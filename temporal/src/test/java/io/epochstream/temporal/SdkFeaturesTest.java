@@ -1,0 +1,226 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.TestInterceptors.rewriteRequests;
+import static io.epochstream.temporal.TestInterceptors.rewriteResponses;
+import static io.epochstream.temporal.TestWorker.runLocalActivity;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.grpc.ClientInterceptor;
+import io.grpc.Status;
+import io.temporal.activity.ActivityOptions;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.client.WorkflowClientOptions;
+import io.temporal.common.RetryOptions;
+import io.temporal.common.context.ContextPropagator;
+import io.temporal.common.converter.DefaultDataConverter;
+import io.temporal.payload.storage.ExternalStorage;
+import io.temporal.payload.storage.StorageDriver;
+import io.temporal.payload.storage.StorageDriverClaim;
+import io.temporal.payload.storage.StorageDriverRetrieveContext;
+import io.temporal.payload.storage.StorageDriverStoreContext;
+import io.temporal.workflow.Workflow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** The plugin works beside the SDK's other features, and can be added to running workflows. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class SdkFeaturesTest extends TemporalTestBase {
+  private final AtomicInteger callCount = new AtomicInteger();
+
+  @Test
+  void contextPropagatorCanDecodeEveryHeaderAsAString() {
+    checkActivitiesWrite(
+        WorkflowClientOptions.newBuilder().setContextPropagators(List.of(new StringPropagator())));
+  }
+
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void externalStorageCanHoldEveryPayload() {
+    var storage =
+        ExternalStorage.newBuilder().setDriver(new MemoryDriver()).setPayloadSizeThreshold(0);
+    checkActivitiesWrite(
+        WorkflowClientOptions.newBuilder().setExternalStorage(storage.build()),
+        dropActivityCompletionResponses());
+  }
+
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void activityThatWasScheduledWithoutThePluginWrites() {
+    checkActivitiesWrite(
+        WorkflowClientOptions.newBuilder(),
+        replaceActivityHeaders(Map.of()),
+        dropActivityCompletionResponses());
+  }
+
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void activityWithABinaryHeaderWrites() {
+    Payload header =
+        Payload.newBuilder()
+            .putMetadata("encoding", ByteString.copyFromUtf8("binary/plain"))
+            .setData(ByteString.fromHex("020000000008000000"))
+            .build();
+    checkActivitiesWrite(
+        WorkflowClientOptions.newBuilder(),
+        replaceActivityHeaders(Map.of("epochstream", header)),
+        dropActivityCompletionResponses());
+  }
+
+  @Test
+  void failedHistoryReadIsRetried() {
+    checkActivitiesWrite(
+        WorkflowClientOptions.newBuilder(),
+        rewriteRequests(
+            GetWorkflowExecutionHistoryRequest.class,
+            request -> {
+              if (!request.getWaitNewEvent() && callCount.incrementAndGet() <= 2) {
+                throw Status.UNAVAILABLE.asRuntimeException();
+              }
+              return request;
+            }));
+    assertThat(callCount).hasValueGreaterThan(2);
+  }
+
+  @Test
+  void sdkWithoutTheClassThatResumesWorkflowsEarlyIsRefused() {
+    assertThatThrownBy(() -> EarlyResumption.fromSdk(ClassLoader.getPlatformClassLoader()))
+        .hasMessageContainingAll("does not support this version", "temporal-sdk:");
+  }
+
+  /** Runs an activity and a local activity, each without retries. */
+  private void checkActivitiesWrite(
+      WorkflowClientOptions.Builder clientOptions, ClientInterceptor... interceptors) {
+    worker.close();
+    worker =
+        new TestWorker(
+            servers.getTemporalTarget(),
+            createPluginBuilder().build(),
+            workflowId,
+            clientOptions.build(),
+            interceptors);
+    worker.addScript("activity", () -> EpochStream.write("activity"));
+    worker.addScript("local", () -> EpochStream.write("local"));
+    var options =
+        ActivityOptions.newBuilder()
+            .setStartToCloseTimeout(Duration.ofMinutes(1))
+            .setRetryOptions(RetryOptions.newBuilder().setMaximumAttempts(1).build())
+            .build();
+
+    startWorkflow(
+            () -> {
+              Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options)
+                  .runScript("activity");
+              runLocalActivity("local", Duration.ofMinutes(1));
+            })
+        .getResult(Void.class);
+
+    assertThat(readStream()).containsExactly("activity", "local", "end:completed");
+  }
+
+  /** Leaves the commit to the next task, which must find the activity in the history. */
+  private static ClientInterceptor dropActivityCompletionResponses() {
+    return rewriteResponses(
+        RespondActivityTaskCompletedResponse.class,
+        response -> {
+          throw Status.FAILED_PRECONDITION.asRuntimeException();
+        });
+  }
+
+  private static ClientInterceptor replaceActivityHeaders(Map<String, Payload> fields) {
+    return rewriteRequests(
+        RespondWorkflowTaskCompletedRequest.class,
+        request -> {
+          var copy = request.toBuilder();
+          for (var command : copy.getCommandsBuilderList()) {
+            if (command.hasScheduleActivityTaskCommandAttributes()) {
+              command
+                  .getScheduleActivityTaskCommandAttributesBuilder()
+                  .getHeaderBuilder()
+                  .clearFields()
+                  .putAllFields(fields);
+            }
+          }
+          return copy.build();
+        });
+  }
+
+  /** Decodes all headers, like the sample in the documentation of {@link ContextPropagator}. */
+  private static final class StringPropagator implements ContextPropagator {
+    @Override
+    public String getName() {
+      return "strings";
+    }
+
+    @Override
+    public Object getCurrentContext() {
+      return "trace";
+    }
+
+    @Override
+    public void setCurrentContext(Object context) {}
+
+    @Override
+    public Map<String, Payload> serializeContext(Object context) {
+      return Map.of(
+          "X-Trace", DefaultDataConverter.STANDARD_INSTANCE.toPayload(context).orElseThrow());
+    }
+
+    @Override
+    public Object deserializeContext(Map<String, Payload> header) {
+      return header.values().stream()
+          .map(
+              value ->
+                  DefaultDataConverter.STANDARD_INSTANCE.fromPayload(
+                      value, String.class, String.class))
+          .toList();
+    }
+  }
+
+  private static final class MemoryDriver implements StorageDriver {
+    private final Map<StorageDriverClaim, Payload> payloadsByClaim = new ConcurrentHashMap<>();
+
+    @Override
+    public String getName() {
+      return "memory";
+    }
+
+    @Override
+    public String getType() {
+      return "memory";
+    }
+
+    @Override
+    public CompletableFuture<List<StorageDriverClaim>> store(
+        StorageDriverStoreContext context, List<Payload> payloads) {
+      return CompletableFuture.completedFuture(payloads.stream().map(this::storePayload).toList());
+    }
+
+    private StorageDriverClaim storePayload(Payload payload) {
+      var claim = new StorageDriverClaim(Map.of("key", UUID.randomUUID().toString()));
+      payloadsByClaim.put(claim, payload);
+      return claim;
+    }
+
+    @Override
+    public CompletableFuture<List<Payload>> retrieve(
+        StorageDriverRetrieveContext context, List<StorageDriverClaim> claims) {
+      return CompletableFuture.completedFuture(claims.stream().map(payloadsByClaim::get).toList());
+    }
+  }
+}
