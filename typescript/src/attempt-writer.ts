@@ -1,6 +1,7 @@
 import { type AppendBatcher, MAX_BATCH_LENGTH } from "./append-batcher.js";
 import { hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
+import { stringifyJson } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
 import { DEFAULT_PRODUCER, type Outcome, StreamAdmin, type WriterId } from "./stream-admin.js";
 
@@ -72,7 +73,7 @@ export class AttemptWriter<T = unknown> {
     if (this.#state === "sealed") {
       throw new Error(`append to ${this.id.stream} after prepare or abort`);
     }
-    const json = JSON.stringify(record) as string | undefined;
+    const json = stringifyJson(record);
     if (json === undefined) {
       throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
     }

@@ -1,6 +1,7 @@
 import { createUnavailableError, EpochStreamError, type Problem, readResponseError } from "./error.js";
 import { type EventFields, EventParser } from "./event-parser.js";
 import type { StreamEvent } from "./events.js";
+import { type NumberParser, parseJson } from "./json.js";
 import { createHeaders, type NodePool, waitForBackoff } from "./node-pool.js";
 
 export interface ReadOptions {
@@ -14,6 +15,8 @@ export interface ReadOptions {
   caughtUp?: boolean;
   /** The time without any byte after which the reader reconnects. At least 300; default: 15,000. */
   idleTimeoutMs?: number;
+  /** Converts a number whose digits a double would change. Default: a `bigint` for an integer, else a double. */
+  parseNumber?: NumberParser;
   /** Ends the read, which then throws the signal's reason. */
   signal?: AbortSignal;
   /** Called before each reconnect. Reconnects never stop by themselves; throw here to end the read. */
@@ -59,7 +62,8 @@ export async function* readEvents<T>(
           failureCount = 0;
         }
         if (fields.data !== undefined) {
-          const event = { ...JSON.parse(fields.data), type: fields.event, id: fields.id } as StreamEvent<T>;
+          const data = parseJson(fields.data, options.parseNumber) as object;
+          const event = { ...data, type: fields.event, id: fields.id } as StreamEvent<T>;
           yield event;
           if (event.type === "end" && openStreams.delete(event.stream) && openStreams.size === 0) {
             return;

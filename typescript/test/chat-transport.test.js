@@ -1,32 +1,20 @@
-import { AbstractChat, simulateReadableStream, streamText } from "ai";
+import { simulateReadableStream, streamText } from "ai";
 import { MockLanguageModelV4 } from "ai/test";
-import { expect, inject, test } from "vitest";
-import { EpochStreamChatTransport } from "../src/chat-transport.js";
+import { expect, inject, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
+import { createPlainChat, describeParts } from "./support/chat.js";
 import { splitBytes, startProxy } from "./support/proxy.js";
 import { appendRecords, commitAttempt, commitRecords, stageRecords } from "./support/streams.js";
 
 const urls = inject("nodeUrls");
 const client = new EpochStreamClient({ urls });
 
-/** Creates the class behind `useChat`, with a plain object in place of a UI framework's state. */
 function createChat(stream, transportOptions = {}, chatOptions = {}) {
-  const state = {
-    status: "ready",
-    messages: [],
-    pushMessage: (message) => state.messages.push(structuredClone(message)),
-    popMessage: () => state.messages.pop(),
-    replaceMessage: (index, message) => (state.messages[index] = structuredClone(message)),
-    snapshot: (value) => structuredClone(value),
-  };
   const getAnswer = () => ({ stream });
-  const transport = new EpochStreamChatTransport({
-    client,
-    startAnswer: getAnswer,
-    findAnswer: getAnswer,
-    ...transportOptions,
-  });
-  return new AbstractChat({ state, transport, ...chatOptions });
+  return createPlainChat(
+    { client, startAnswer: getAnswer, findAnswer: getAnswer, ...transportOptions },
+    chatOptions,
+  );
 }
 
 /** Returns the chunks that `streamText` produces for a model that emits `deltas`. */
@@ -45,12 +33,6 @@ async function generateChunks(deltas, options = {}) {
     chunks.push(chunk);
   }
   return chunks;
-}
-
-function describeParts(chat) {
-  return chat.messages
-    .filter((message) => message.role === "assistant")
-    .flatMap((message) => message.parts.map((part) => part.text ?? part.type));
 }
 
 test("a retry replaces withdrawn text, and a reload or disconnect in mid-answer gives the same message", async () => {
@@ -113,7 +95,7 @@ test("a withdrawn attempt runs no tool and leaves none of its steps", async () =
     ...(await generateChunks(["Booked."], { sendStart: false })),
   ];
   await stageRecords(client, "ai/tools", [0, 1, 1], await generateAttempt("Oslo"));
-  await expect.poll(() => describeParts(chat)).toEqual(["step-start", "Oslo"]);
+  await expect.poll(() => describeParts(chat)).toEqual(["step-start", "Oslo", "tool-book", "Booked."]);
   await commitRecords(client, "ai/tools", [0, 1, 2], await generateAttempt("Rome"), { close: true });
   await request;
   expect(toolInputs).toEqual(["Rome"]);
@@ -157,4 +139,145 @@ test("resumeStream() does nothing without an answer in progress", async () => {
   const chat = createChat("ai/none", { findAnswer: () => null });
   await chat.resumeStream();
   expect([chat.status, chat.messages]).toEqual(["ready", []]);
+});
+
+const APPROVAL_MESSAGES = [
+  { id: "question-1", role: "user", parts: [{ type: "text", text: "Book it" }] },
+  {
+    id: "reply-1",
+    role: "assistant",
+    metadata: { model: "mock" },
+    parts: [
+      { type: "step-start" },
+      {
+        type: "reasoning",
+        id: "r",
+        text: "Think",
+        state: "done",
+        providerMetadata: { mock: { signature: "s" } },
+      },
+      { type: "source-url", sourceId: "s", url: "https://example.com" },
+      { type: "data-status", data: "found" },
+      {
+        type: "dynamic-tool",
+        toolName: "find",
+        toolCallId: "a",
+        state: "output-available",
+        input: {},
+        output: 1,
+      },
+      { type: "tool-pay", toolCallId: "b", state: "output-error", input: { sum: 2 }, errorText: "declined" },
+      { type: "text", text: "May I?", state: "done" },
+      {
+        type: "tool-book",
+        toolCallId: "c",
+        state: "approval-requested",
+        input: "Rome",
+        approval: { id: "ok" },
+      },
+    ],
+  },
+  { id: "question-2", role: "user", parts: [{ type: "text", text: "Weather?" }] },
+  { id: "reply-2", role: "assistant", parts: [{ type: "text", text: "Sunny", state: "done" }] },
+];
+
+test.each([
+  ["an earlier", APPROVAL_MESSAGES],
+  ["the last", APPROVAL_MESSAGES.slice(0, 2)],
+])("an approval in %s message continues that message, also after a reload", async (name, messages) => {
+  const stream = `ai/approval/${name}`;
+  let answer;
+  const backend = {
+    startAnswer: ({ continuedMessage }) => (answer = structuredClone({ stream, continuedMessage })),
+    findAnswer: () => answer,
+  };
+  const chatOptions = { messages, onToolCall: () => expect.fail("onToolCall ran for an answered call") };
+  const [unbroken, reloaded] = [1, 2].map(() => createChat(stream, backend, chatOptions));
+  await unbroken.addToolApprovalResponse({ id: "ok", approved: true });
+  const expected = structuredClone(unbroken.messages);
+  const requests = [unbroken.sendMessage()];
+  const chunks = [
+    { type: "tool-output-available", toolCallId: "c", output: "booked" },
+    ...(await generateChunks(["Done"])),
+  ];
+  const failedWriter = await stageRecords(client, stream, [0, 1, 1], chunks);
+  requests.push(reloaded.resumeStream());
+  for (const chat of [unbroken, reloaded]) {
+    await expect
+      .poll(() => chat.messages[1].parts.slice(-2))
+      .toMatchObject([{ output: "booked" }, { text: "Done" }]);
+  }
+  await failedWriter.abort();
+  await expect.poll(() => [unbroken.messages, reloaded.messages]).toEqual([expected, expected]);
+
+  await commitRecords(client, stream, [0, 1, 2], chunks, { close: true });
+  await Promise.all(requests);
+  Object.assign(expected[1].parts.at(-1), { state: "output-available", output: "booked" });
+  expected[1].parts.push({ type: "step-start" }, { type: "text", text: "Done", state: "done" });
+  expect([unbroken.messages, reloaded.messages]).toEqual([expected, expected]);
+
+  const uninformed = createChat(stream, {}, { messages });
+  await uninformed.resumeStream();
+  expect(uninformed.error.message).toContain("findAnswer must return its continuedMessage");
+});
+
+test("regenerate() leaves a preceding assistant message unchanged", async () => {
+  const messages = APPROVAL_MESSAGES.toSpliced(2, 1);
+  const chat = createChat("ai/regenerate", {}, { messages });
+  await commitRecords(client, "ai/regenerate", [0, 1, 1], await generateChunks(["Rainy"]), { close: true });
+  await chat.regenerate();
+  expect(chat.messages.slice(0, 2)).toEqual(messages.slice(0, 2));
+  expect(chat.messages[2].parts.at(-1).text).toBe("Rainy");
+});
+
+test("a large integer keeps its digits in a message that JSON.stringify accepts", async () => {
+  const chat = createChat("ai/integer");
+  const chunks = [{ type: "data-order", data: 9007199254740993n }];
+  await commitRecords(client, "ai/integer", [0, 1, 1], chunks, { close: true });
+  await chat.resumeStream();
+  expect(JSON.stringify(chat.messages)).toContain('"data":"9007199254740993"');
+});
+
+test("a deleted stream leaves no provisional text, and a trimmed answer is an error", async () => {
+  const [deleted, trimmed] = [createChat("ai/deleted"), createChat("ai/trimmed")];
+  const chunks = await generateChunks(["partial"]);
+  const request = deleted.resumeStream();
+  await stageRecords(client, "ai/deleted", [0, 1, 1], chunks);
+  await expect.poll(() => describeParts(deleted)).toContain("partial");
+  await fetch(`${urls[0]}/v1/stream/ai/deleted`, { method: "DELETE" });
+  await request;
+  expect(deleted.error.code).toMatch(/STREAM_NOT_FOUND|STREAM_REPLACED/);
+  expect(describeParts(deleted)).not.toContain("partial");
+
+  await commitRecords(client, "ai/trimmed", [0, 1, 1], [...chunks, ...chunks], { close: true });
+  const body = JSON.stringify({ stream: "ai/trimmed", offset: chunks.length });
+  await fetch(`${urls[0]}/v1/streams/trim`, {
+    method: "POST",
+    body,
+    headers: { "Content-Type": "application/json" },
+  });
+  await trimmed.resumeStream();
+  expect(trimmed.error.message).toContain(`trimmed to offset ${chunks.length}`);
+});
+
+test("startAnswer and findAnswer are repeated after transient failures, with one answerId", async () => {
+  const stream = "ai/backend";
+  await commitRecords(client, stream, [0, 1, 1], await generateChunks(["Recovered"]), { close: true });
+  const createFailingBackend = () =>
+    vi
+      .fn(() => Response.json({ stream }))
+      .mockRejectedValueOnce(new TypeError("fetch failed"))
+      .mockImplementationOnce(() => new Response("<html>").json())
+      .mockReturnValueOnce(new Response("<html>", { status: 502 }));
+  const backend = { startAnswer: createFailingBackend(), findAnswer: createFailingBackend() };
+  const [sender, reloaded] = [createChat(stream, backend), createChat(stream, backend)];
+  await Promise.all([sender.sendMessage({ text: "Question" }), reloaded.resumeStream()]);
+  expect([sender, reloaded].map((chat) => describeParts(chat).at(-1))).toEqual(["Recovered", "Recovered"]);
+  const answerIds = backend.startAnswer.mock.calls.map(([request]) => request.answerId);
+  expect(answerIds).toEqual(Array(4).fill(expect.stringContaining(answerIds[0])));
+
+  const startAnswer = vi.fn(() => new Response(null, { status: 403 }));
+  const refused = createChat(stream, { startAnswer });
+  await refused.sendMessage({ text: "Question" });
+  expect([refused.error.problem.status, startAnswer.mock.calls.length]).toEqual([403, 1]);
 });

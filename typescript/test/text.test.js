@@ -1,6 +1,7 @@
 import { expect, inject, test } from "vitest";
 import { EventParser } from "../src/event-parser.js";
 import { EpochStreamClient } from "../src/index.js";
+import { parseJson } from "../src/json.js";
 import { splitBytes, startProxy } from "./support/proxy.js";
 import { commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
 
@@ -92,4 +93,23 @@ test("the event parser yields an event only after its last byte, for every split
     expect([...parser.parseChunk(bytes.subarray(0, index))]).toEqual([]);
     expect([...parser.parseChunk(bytes.subarray(index))]).toEqual([expected]);
   }
+});
+
+test("integers beyond 2^53 keep their digits, and every other value its type", async () => {
+  const client = new EpochStreamClient({ urls: writerUrl });
+  const records = [
+    { id: 9007199254740993n, nested: [-123456789012345678901234567890n] },
+    ['\\" 9007199254740993 \\', "9007199254740993", 0.1 + 0.2, 1e20, 1e-300, Number.MAX_SAFE_INTEGER],
+    9007199254740995n,
+  ];
+  await commitRecords(client, "text/numbers", [0, 1, 1], records, { close: true });
+  expect(await (await fetch(`${readerUrl}/v1/stream/text/numbers`)).text()).toContain(
+    '"id":9007199254740993,',
+  );
+  expect(await startReader(client, "text/numbers").finished).toEqual(records);
+});
+
+test("parseNumber gets the text of each number that a double would change", () => {
+  const json = "[1.50, 0.12345678901234567890, 1e400, 12345678901234567890]";
+  expect(parseJson(json, String)).toEqual([1.5, "0.12345678901234567890", "1e400", "12345678901234567890"]);
 });

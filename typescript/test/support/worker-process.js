@@ -4,7 +4,9 @@ import { join } from "node:path";
 
 /** Runs a script of this directory with `settings` as its JSON argument, until the test ends. */
 export function startWorkerProcess(context, script, settings) {
-  const child = fork(join(import.meta.dirname, script), [JSON.stringify(settings)], { execArgv: ["--no-deprecation"] });
+  const child = fork(join(import.meta.dirname, script), [JSON.stringify(settings)], {
+    execArgv: ["--no-deprecation"],
+  });
   const messages = [];
   child.on("message", (message) => messages.push(message));
   const exited = once(child, "exit").then(([code, signal]) => signal ?? code);

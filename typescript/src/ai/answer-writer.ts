@@ -1,0 +1,101 @@
+import type { TextStreamPart, ToolSet, UIMessage, UIMessageChunk, UIMessageStreamOptions } from "ai";
+
+/** The result of `streamText`, or of an agent's `stream`. */
+export interface ModelResult<Message extends UIMessage> {
+  toUIMessageStream(options: UIMessageStreamOptions<Message>): ReadableStream<UIMessageChunk>;
+}
+
+export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessageStreamOptions<Message> {
+  /** The user's request to stop. If it has aborted the model call, the partial answer is kept. */
+  stopSignal?: AbortSignal;
+}
+
+const STOPPED_TOOL_TEXT = "The user stopped the answer before this tool call had a result.";
+
+/**
+ * Writes a model's output as `UIMessageChunk` records. Rejects unless the model finished or the user
+ * stopped it, so that the attempt fails: `streamText` itself ends normally after an error, a timeout
+ * or a truncated response.
+ */
+export async function writeAnswer<Message extends UIMessage = UIMessage>(
+  modelResult: ModelResult<NoInfer<Message>>,
+  write: (chunk: UIMessageChunk) => unknown,
+  { stopSignal, ...options }: WriteAnswerOptions<Message> = {},
+): Promise<{ isStopped: boolean }> {
+  const reader = modelResult
+    .toUIMessageStream({
+      ...options,
+      // Only this callback sees every part before its conversion, which drops a step's finish reason.
+      messageMetadata: (event) => {
+        throwIfFailed(event.part, stopSignal);
+        return options.messageMetadata?.(event);
+      },
+    })
+    .getReader();
+  const closingChunks = new Map<string, UIMessageChunk>();
+  let isStopped = false;
+  try {
+    for (let result = await reader.read(); !result.done; result = await reader.read()) {
+      const chunk = result.value;
+      trackOpenParts(chunk, closingChunks);
+      isStopped ||= chunk.type === "abort";
+      for (const record of chunk.type === "abort" ? [...closingChunks.values(), chunk] : [chunk]) {
+        await write(record);
+      }
+    }
+  } catch (error) {
+    reader.cancel(error).catch(() => {});
+    throw error;
+  }
+  return { isStopped };
+}
+
+function throwIfFailed(part: TextStreamPart<ToolSet>, stopSignal?: AbortSignal): void {
+  if (part.type === "error") {
+    throw part.error instanceof Error
+      ? part.error
+      : new Error(`the model call failed: ${JSON.stringify(part.error)}`, { cause: part.error });
+  }
+  if (part.type === "abort" && !stopSignal?.aborted) {
+    throw new Error(`the model call was aborted, but not by stopSignal: ${part.reason}`);
+  }
+  if (part.type === "finish-step") {
+    const { finishReason, rawFinishReason } = part;
+    const isTruncated = finishReason === "other" && rawFinishReason === undefined;
+    if (isTruncated || finishReason === "error" || finishReason === "interrupted") {
+      throw new Error(`the model's response is incomplete: its finishReason is ${finishReason}`);
+    }
+  }
+}
+
+/** Keeps in `closingChunks` the chunk that would end each unfinished part. */
+function trackOpenParts(chunk: UIMessageChunk, closingChunks: Map<string, UIMessageChunk>): void {
+  switch (chunk.type) {
+    case "text-start":
+    case "reasoning-start": {
+      const type = chunk.type === "text-start" ? "text-end" : "reasoning-end";
+      closingChunks.set(`${type}/${chunk.id}`, { type, id: chunk.id });
+      break;
+    }
+    case "text-end":
+    case "reasoning-end":
+      closingChunks.delete(`${chunk.type}/${chunk.id}`);
+      break;
+    // Providers refuse a conversation in which a tool call has no result.
+    case "tool-input-start":
+    case "tool-input-available":
+      closingChunks.set(`tool/${chunk.toolCallId}`, {
+        input: {},
+        ...chunk,
+        type: "tool-input-error",
+        errorText: STOPPED_TOOL_TEXT,
+      });
+      break;
+    case "tool-input-delta":
+      break;
+    default:
+      if ("toolCallId" in chunk && !("preliminary" in chunk && chunk.preliminary)) {
+        closingChunks.delete(`tool/${chunk.toolCallId}`);
+      }
+  }
+}

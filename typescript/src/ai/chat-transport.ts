@@ -1,0 +1,194 @@
+import type { ChatTransport, UIMessage } from "ai";
+import { type BackendResult, convertFailure, readBackendResult } from "../backend.js";
+import type { EpochStreamClient } from "../client.js";
+import { EpochStreamError } from "../error.js";
+import { isIntegerText } from "../json.js";
+import { waitForBackoff } from "../node-pool.js";
+import type { ReadOptions } from "../reader.js";
+import { ChunkSequencer } from "./chunk-sequencer.js";
+import { type Chunk, convertMessage, mergeDeltas } from "./chunks.js";
+
+type SendRequest<Message extends UIMessage> = Parameters<ChatTransport<Message>["sendMessages"]>[0];
+type ReconnectRequest = Parameters<ChatTransport<UIMessage>["reconnectToStream"]>[0];
+
+export type StartRequest<Message extends UIMessage> = SendRequest<Message> & {
+  /** A random id that every resend of this request repeats. The backend starts one workflow for each id. */
+  answerId: string;
+  /** The assistant message that the answer continues, after a tool approval or a tool's output. */
+  continuedMessage: Message | undefined;
+};
+
+/** A stream of `UIMessageChunk` records that holds one answer, and is closed after it. */
+export interface Answer {
+  stream: string;
+  /** The id of a new message. Default: the stream's name. */
+  messageId?: string;
+  /** From `findAnswer`: the `continuedMessage` of the request that started the answer. */
+  continuedMessage?: UIMessage | null;
+}
+
+export interface ChatTransportOptions<Message extends UIMessage> extends Pick<
+  ReadOptions,
+  "idleTimeoutMs" | "onRetry"
+> {
+  client: EpochStreamClient;
+  /** Asks the application's backend to start the workflow that writes the answer. */
+  startAnswer: (request: StartRequest<Message>) => BackendResult<Answer>;
+  /** Returns the chat's answer in progress, or null. `resumeStream()` needs it after a reload. */
+  findAnswer?: (request: ReconnectRequest) => BackendResult<Answer | null>;
+  /**
+   * Default: `provisional`, which shows an answer as it is written and removes it on a withdrawal.
+   * Version 6 of `ai` supports only `committed`.
+   */
+  view?: ReadOptions["view"];
+}
+
+/** The errors of a failed `fetch`, and of `json()` on a proxy's error page. */
+const TRANSIENT_ERROR_NAMES = ["TypeError", "TimeoutError", "SyntaxError"];
+const BACKEND_RETRY_TIMEOUT_MS = 60_000;
+
+/** Connects the AI SDK's `useChat` to answers that workflows write to epochstream. */
+export class EpochStreamChatTransport<
+  Message extends UIMessage = UIMessage,
+> implements ChatTransport<Message> {
+  readonly resumeStreamIsReplay = true;
+  readonly #options: ChatTransportOptions<Message>;
+
+  constructor(options: ChatTransportOptions<Message>) {
+    this.#options = options;
+  }
+
+  async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
+    const continuedMessage = findContinuedMessage(request);
+    const answerId = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const answer = await this.#callBackend("startAnswer", request.abortSignal, () =>
+      this.#options.startAnswer({ ...request, answerId, continuedMessage }),
+    );
+    checkAnswer("startAnswer", answer);
+    return this.#openAnswer({ ...answer, continuedMessage }, false, request.abortSignal);
+  }
+
+  async reconnectToStream(request: ReconnectRequest): Promise<ReadableStream<Chunk> | null> {
+    const findAnswer = () => this.#options.findAnswer?.(request) ?? null;
+    const answer = await this.#callBackend("findAnswer", request.abortSignal, findAnswer);
+    if (!answer) {
+      return null;
+    }
+    checkAnswer("findAnswer", answer);
+    return this.#openAnswer(answer, true, request.abortSignal);
+  }
+
+  async #callBackend(
+    optionName: string,
+    signal: AbortSignal | undefined,
+    sendRequest: () => BackendResult<Answer | null>,
+  ): Promise<Answer | null> {
+    const deadlineMs = performance.now() + BACKEND_RETRY_TIMEOUT_MS;
+    for (let failureCount = 0; ; failureCount++) {
+      try {
+        return await readBackendResult(sendRequest(), async (response) =>
+          response.status === 204 ? null : ((await response.json()) as Answer | null),
+        );
+      } catch (cause) {
+        const isTransient =
+          cause instanceof EpochStreamError
+            ? cause.isRetryable
+            : cause instanceof Error && TRANSIENT_ERROR_NAMES.includes(cause.name);
+        if (!isTransient || (failureCount > 0 && performance.now() >= deadlineMs)) {
+          throw cause;
+        }
+        this.#options.onRetry?.(convertFailure(optionName, cause));
+      }
+      await waitForBackoff(failureCount, signal);
+      signal?.throwIfAborted();
+    }
+  }
+
+  #openAnswer(
+    answer: Answer,
+    isReplay: boolean,
+    abortSignal: AbortSignal | undefined,
+  ): ReadableStream<Chunk> {
+    // Edge runtimes lack `AbortSignal.any`.
+    const cancellation = new AbortController();
+    abortSignal?.throwIfAborted();
+    abortSignal?.addEventListener("abort", () => cancellation.abort(abortSignal.reason));
+    const chunks = this.#readChunks(answer, isReplay, cancellation.signal);
+    return new ReadableStream(
+      {
+        async pull(controller) {
+          const result = await chunks.next();
+          if (result.done) {
+            controller.close();
+          } else {
+            controller.enqueue(result.value);
+          }
+        },
+        cancel: () => cancellation.abort(),
+      },
+      // A stream that fails discards its queue.
+      { highWaterMark: 0 },
+    );
+  }
+
+  async *#readChunks(
+    { stream, messageId, continuedMessage }: Answer,
+    isReplay: boolean,
+    signal: AbortSignal,
+  ): AsyncGenerator<Chunk, void> {
+    const { client, idleTimeoutMs, onRetry } = this.#options;
+    const view = await (await import("./sdk-support.js")).selectView(this.#options.view);
+    const initialChunks = continuedMessage ? convertMessage(continuedMessage) : [];
+    const sequencer = new ChunkSequencer(initialChunks);
+    yield { type: "start", messageId: continuedMessage?.id ?? messageId ?? stream };
+    // The SDK starts a replay with an empty message.
+    yield* isReplay ? initialChunks : [];
+    let isFinished = false;
+    let firstOffset: number | undefined;
+    const readOptions = { view, signal, idleTimeoutMs, onRetry, parseNumber };
+    try {
+      for await (const event of client.readEvents<Chunk>(stream, readOptions)) {
+        if ("offset" in event && (firstOffset ??= event.offset) > 0) {
+          throw new Error(`the answer in ${stream} is incomplete: it is trimmed to offset ${firstOffset}`);
+        }
+        for (const chunk of mergeDeltas(sequencer.convertEvent(event))) {
+          isFinished = chunk.type === "finish" || chunk.type === "abort";
+          yield chunk;
+        }
+        if (
+          event.type === "end" &&
+          event.reason !== "completed" &&
+          !(isFinished && event.reason === "closed")
+        ) {
+          yield {
+            type: "error",
+            errorText: `the answer in ${stream} is incomplete: the stream's end reason is ${event.reason}`,
+          };
+        }
+      }
+    } catch (error) {
+      // The outcome of the previewed attempts will never arrive.
+      yield* sequencer.convertEvent({ type: "reset", stream, id: "" });
+      throw error;
+    }
+  }
+}
+
+/** Mirrors the SDK's choice of the message that it applies the answer's chunks to. */
+function findContinuedMessage<Message extends UIMessage>(request: SendRequest<Message>): Message | undefined {
+  const message = request.messages.find(({ id }) => id === request.messageId) ?? request.messages.at(-1);
+  return request.trigger === "submit-message" && message?.role === "assistant" ? message : undefined;
+}
+
+function checkAnswer(optionName: string, answer: Answer | null): asserts answer is Answer {
+  if (typeof answer?.stream !== "string") {
+    throw new Error(
+      `${optionName} must return an object with stream, but returned ${JSON.stringify(answer)}`,
+    );
+  }
+}
+
+/** Keeps a large integer's digits in a string, since applications pass messages to `JSON.stringify`. */
+function parseNumber(text: string): string | number {
+  return isIntegerText(text) ? text : Number(text);
+}

@@ -1,0 +1,8 @@
+export { writeAnswer, type WriteAnswerOptions } from "./answer-writer.js";
+export {
+  type Answer,
+  type ChatTransportOptions,
+  EpochStreamChatTransport,
+  type StartRequest,
+} from "./chat-transport.js";
+export { isPreviewPart } from "./chunks.js";

@@ -1,0 +1,45 @@
+/** Converts the text of a JSON number whose digits a `number` would change. */
+export type NumberParser = (text: string) => unknown;
+
+/** A double keeps any 15 digits with a two-digit exponent. */
+const LONG_NUMBER = /[\d.]{16}|\d[eE][+-]?\d{3}/;
+const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d[\d.eE+-]*/g;
+
+export function isIntegerText(text: string): boolean {
+  return /^-?\d+$/.test(text);
+}
+
+function parseBigIntOrDouble(text: string): bigint | number {
+  return isIntegerText(text) ? BigInt(text) : Number(text);
+}
+
+/** Returns a prefix that no record contains. Node.js 20 has neither `JSON.rawJSON` nor a reviver's source text. */
+function createMarker(): string {
+  return `${crypto.getRandomValues(new Uint32Array(4)).join("-")}:`;
+}
+
+/** Like `JSON.parse`, but passes each number that a double cannot reproduce to `parseNumber`. */
+export function parseJson(json: string, parseNumber: NumberParser = parseBigIntOrDouble): unknown {
+  if (!LONG_NUMBER.test(json)) {
+    return JSON.parse(json);
+  }
+  const marker = createMarker();
+  let isInString = false;
+  const markedJson = json.replace(ESCAPE_QUOTE_OR_NUMBER, (token) => {
+    isInString = isInString !== (token === '"');
+    const isInexact = !isInString && LONG_NUMBER.test(token) && String(Number(token)) !== token;
+    return isInexact ? `"${marker}${token}"` : token;
+  });
+  return JSON.parse(markedJson, (_, value: unknown) =>
+    typeof value === "string" && value.startsWith(marker) ? parseNumber(value.slice(marker.length)) : value,
+  );
+}
+
+/** Like `JSON.stringify`, but writes a `bigint` as a number. */
+export function stringifyJson(value: unknown): string | undefined {
+  let marker: string | undefined;
+  const json = JSON.stringify(value, (_, member: unknown) =>
+    typeof member === "bigint" ? `${(marker ??= createMarker())}${member}` : member,
+  );
+  return marker === undefined ? json : json.replace(new RegExp(`"${marker}(-?\\d+)"`, "g"), "$1");
+}
