@@ -57,9 +57,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     if (info.isLocal()) {
       RecordBuffer buffer = new RecordBuffer();
       ActivityOutput output = executeWithSink(input, buffer::addRecord);
-      outputs
-          .findLocalActivity(header)
-          .ifPresent(records -> records.addAttempt(info.getAttempt(), buffer));
+      outputs.addLocalAttempt(getRun(info).runId(), header, info.getAttempt(), buffer);
       return output;
     }
     try {

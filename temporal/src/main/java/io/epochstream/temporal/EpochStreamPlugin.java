@@ -45,6 +45,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
 
   private EpochStreamPlugin(PluginBuilder builder) {
     super(NAME);
+    var earlyResumption = EarlyResumption.fromSdk(WorkerFactory.class.getClassLoader());
     HistoryReader history = new HistoryReader(this::getService);
     TemporalOutcomeSource outcomes = new TemporalOutcomeSource(history);
     client = builder.clientBuilder.outcomeSource(outcomes).build();
@@ -54,7 +55,8 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
             client, history, outcomes, builder.streamNamer, builder.separateChildStreams);
     OutputRegistry outputs = new OutputRegistry();
     completions = new CompletionInterceptor(streams, outputs);
-    outputInterceptor = new OutputInterceptor(streams, outputs, completions, builder.objectMapper);
+    outputInterceptor =
+        new OutputInterceptor(earlyResumption, streams, outputs, completions, builder.objectMapper);
   }
 
   /** Starts a builder for the cluster at {@code url}, with commas between several nodes. */

@@ -8,18 +8,19 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 
 /** Gives each workflow instance and each activity attempt its writer. */
 final class OutputInterceptor extends WorkerInterceptorBase {
-  private final EarlyResumption earlyResumption =
-      EarlyResumption.fromSdk(WorkerInterceptorBase.class.getClassLoader());
+  private final EarlyResumption earlyResumption;
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
   private final CompletionInterceptor completions;
   private final ObjectMapper objectMapper;
 
   OutputInterceptor(
+      EarlyResumption earlyResumption,
       WorkflowStreams streams,
       OutputRegistry outputs,
       CompletionInterceptor completions,
       ObjectMapper objectMapper) {
+    this.earlyResumption = earlyResumption;
     this.streams = streams;
     this.outputs = outputs;
     this.completions = completions;

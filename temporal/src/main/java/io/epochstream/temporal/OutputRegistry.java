@@ -1,5 +1,7 @@
 package io.epochstream.temporal;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
 import io.temporal.api.common.v1.Payload;
@@ -54,18 +56,29 @@ final class OutputRegistry {
    * Adds the entry to {@code header} with which the local activity finds {@code records}. It never
    * enters the history.
    */
-  void registerLocalActivity(Map<String, Payload> header, LocalActivityRecords records) {
-    String key = UUID.randomUUID().toString();
+  void registerLocalActivity(
+      String runId, Map<String, Payload> header, LocalActivityRecords records) {
+    String key = runId + "/" + UUID.randomUUID();
     localActivities.put(key, records);
     header.put(LOCAL_HEADER_NAME, HeaderValues.encodeValue(key));
   }
 
   /**
-   * Returns empty if the workflow instance was evicted, in which case the result is discarded too.
+   * Discards {@code output} if the workflow instance was evicted, in which case the result is
+   * discarded too.
    */
-  Optional<LocalActivityRecords> findLocalActivity(Map<String, Payload> header) {
-    return Optional.ofNullable(header.get(LOCAL_HEADER_NAME))
-        .flatMap(HeaderValues::decodeValue)
-        .map(localActivities::get);
+  void addLocalAttempt(
+      String runId, Map<String, Payload> header, int attemptNumber, RecordBuffer output) {
+    String key =
+        Optional.ofNullable(header.get(LOCAL_HEADER_NAME))
+            .flatMap(HeaderValues::decodeValue)
+            .orElse("");
+    checkState(
+        key.startsWith(runId) || output.isEmpty(),
+        "a local activity cannot write because its header %s was replaced;"
+            + " exclude that header in each context propagator and interceptor",
+        LOCAL_HEADER_NAME);
+    Optional.ofNullable(localActivities.get(key))
+        .ifPresent(records -> records.addAttempt(attemptNumber, output));
   }
 }

@@ -20,6 +20,10 @@ final class RecordBuffer {
     }
   }
 
+  synchronized boolean isEmpty() {
+    return byteCount == 0;
+  }
+
   synchronized List<byte[]> getRecords() {
     checkState(
         byteCount <= MAX_BYTES,

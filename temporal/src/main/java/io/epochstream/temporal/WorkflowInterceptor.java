@@ -205,7 +205,8 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     @Override
     public <R> LocalActivityOutput<R> executeLocalActivity(LocalActivityInput<R> input) {
       LocalActivityRecords records = new LocalActivityRecords();
-      outputs.registerLocalActivity(input.getHeader().getValues(), records);
+      outputs.registerLocalActivity(
+          requireNonNull(info).getRunId(), input.getHeader().getValues(), records);
       LocalActivityOutput<R> output = super.executeLocalActivity(input);
       // The promise completes in the workflow task that records the marker.
       output

@@ -6,16 +6,19 @@ import static io.epochstream.temporal.TestWorker.runLocalActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
 import io.temporal.activity.ActivityOptions;
+import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.client.WorkflowClientOptions;
+import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.context.ContextPropagator;
 import io.temporal.common.converter.DefaultDataConverter;
@@ -25,7 +28,13 @@ import io.temporal.payload.storage.StorageDriverClaim;
 import io.temporal.payload.storage.StorageDriverRetrieveContext;
 import io.temporal.payload.storage.StorageDriverStoreContext;
 import io.temporal.workflow.Workflow;
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -46,7 +55,8 @@ class SdkFeaturesTest extends TemporalTestBase {
   @Test
   void contextPropagatorCanDecodeEveryHeaderAsAString() {
     checkActivitiesWrite(
-        WorkflowClientOptions.newBuilder().setContextPropagators(List.of(new StringPropagator())));
+        WorkflowClientOptions.newBuilder()
+            .setContextPropagators(List.of(new StringPropagator("X-Trace"))));
   }
 
   @Test
@@ -98,9 +108,65 @@ class SdkFeaturesTest extends TemporalTestBase {
   }
 
   @Test
-  void sdkWithoutTheClassThatResumesWorkflowsEarlyIsRefused() {
-    assertThatThrownBy(() -> EarlyResumption.fromSdk(ClassLoader.getPlatformClassLoader()))
-        .hasMessageContainingAll("does not support this version", "temporal-sdk:");
+  void sdkWithoutTheClassThatResumesWorkflowsEarlyIsRefused() throws Exception {
+    try (URLClassLoader loader = createLoaderWithoutClass("CancelExternalStateMachine")) {
+      Object builder =
+          loader
+              .loadClass(EpochStreamPlugin.class.getName())
+              .getMethod("builder", String.class)
+              .invoke(null, servers.getClusterUrl());
+
+      assertThatThrownBy(() -> builder.getClass().getMethod("build").invoke(builder))
+          .cause()
+          .hasMessageContainingAll("does not support this version", "temporal-sdk:");
+    }
+  }
+
+  @Test
+  void localActivityFailsIfAPropagatorReplacesItsHeader() {
+    worker.close();
+    var clientOptions =
+        WorkflowClientOptions.newBuilder()
+            .setContextPropagators(List.of(new StringPropagator("epochstream-local")));
+    worker =
+        new TestWorker(
+            servers.getTemporalTarget(),
+            createPluginBuilder().build(),
+            workflowId,
+            clientOptions.build());
+    worker.addScript("local", () -> EpochStream.write("local"));
+    var options =
+        LocalActivityOptions.newBuilder()
+            .setStartToCloseTimeout(Duration.ofMinutes(1))
+            .setRetryOptions(RetryOptions.newBuilder().setMaximumAttempts(1).build())
+            .build();
+
+    WorkflowStub workflow =
+        startWorkflow(
+            () ->
+                Workflow.newLocalActivityStub(TestWorker.ScriptedActivity.class, options)
+                    .runScript("local"));
+
+    assertThatThrownBy(() -> workflow.getResult(Void.class))
+        .rootCause()
+        .hasMessageContaining("header epochstream-local was replaced");
+  }
+
+  private static URLClassLoader createLoaderWithoutClass(String simpleName) throws IOException {
+    List<URL> urls = new ArrayList<>();
+    for (String path :
+        Splitter.on(File.pathSeparator).split(System.getProperty("java.class.path"))) {
+      urls.add(Path.of(path).toUri().toURL());
+    }
+    return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader()) {
+      @Override
+      protected Class<?> findClass(String name) throws ClassNotFoundException {
+        if (name.endsWith("." + simpleName)) {
+          throw new ClassNotFoundException(name);
+        }
+        return super.findClass(name);
+      }
+    };
   }
 
   /** Runs an activity and a local activity, each without retries. */
@@ -161,7 +227,7 @@ class SdkFeaturesTest extends TemporalTestBase {
   }
 
   /** Decodes all headers, like the sample in the documentation of {@link ContextPropagator}. */
-  private static final class StringPropagator implements ContextPropagator {
+  private record StringPropagator(String headerName) implements ContextPropagator {
     @Override
     public String getName() {
       return "strings";
@@ -178,7 +244,7 @@ class SdkFeaturesTest extends TemporalTestBase {
     @Override
     public Map<String, Payload> serializeContext(Object context) {
       return Map.of(
-          "X-Trace", DefaultDataConverter.STANDARD_INSTANCE.toPayload(context).orElseThrow());
+          headerName, DefaultDataConverter.STANDARD_INSTANCE.toPayload(context).orElseThrow());
     }
 
     @Override

@@ -51,7 +51,7 @@ public final class AgentServer implements AutoCloseable {
     worker.registerActivitiesImplementations(new ModelActivity.Implementation());
     factory.start();
 
-    httpServer.createContext("/", new ChatHandler(factory.getWorkflowClient(), clusterUrl));
+    httpServer.createContext("/", new ChatHandler(factory.getWorkflowClient(), plugin, clusterUrl));
     httpServer.setExecutor(httpExecutor);
     httpServer.start();
   }

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.epochstream.temporal.EpochStreamPlugin;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowIdReusePolicy;
 import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowExecutionAlreadyStarted;
@@ -33,10 +35,12 @@ final class ChatHandler implements HttpHandler {
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final WorkflowClient temporal;
+  private final EpochStreamPlugin plugin;
   private final URI clusterUrl;
 
-  ChatHandler(WorkflowClient temporal, URI clusterUrl) {
+  ChatHandler(WorkflowClient temporal, EpochStreamPlugin plugin, URI clusterUrl) {
     this.temporal = temporal;
+    this.plugin = plugin;
     this.clusterUrl = clusterUrl;
   }
 
@@ -52,7 +56,7 @@ final class ChatHandler implements HttpHandler {
                 200,
                 "text/html",
                 Resources.toString(Resources.getResource(ChatHandler.class, "chat.html"), UTF_8));
-        case "GET events" -> proxyEvents(exchange, route.group(1));
+        case "GET events" -> proxyEvents(exchange, getStreamName(route.group(1)));
         case "POST ask", "POST stop" -> signalWorkflow(exchange, route.group(1), route.group(2));
         default -> sendResponse(exchange, 404, "text/plain", "unknown method or path");
       }
@@ -95,13 +99,24 @@ final class ChatHandler implements HttpHandler {
         WorkflowOptions.newBuilder()
             .setWorkflowId(workflowId)
             .setTaskQueue(AgentServer.TASK_QUEUE)
-            // The stream of an ended workflow is closed.
+            // A second execution would have another stream, which the open page does not read.
             .setWorkflowIdReusePolicy(
                 WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE)
             .build();
     temporal
         .newUntypedWorkflowStub("ChatWorkflow", options)
         .signalWithStart("askQuestion", new Object[] {question}, new Object[0]);
+  }
+
+  private String getStreamName(String workflowId) {
+    try {
+      WorkflowExecution execution =
+          temporal.newUntypedWorkflowStub(workflowId).describe().getExecution();
+      return plugin.getStreamName(temporal, execution);
+    } catch (WorkflowNotFoundException e) {
+      // The page connects before its first question. A first execution's stream has the id's name.
+      return workflowId;
+    }
   }
 
   private void proxyEvents(HttpExchange exchange, String stream)

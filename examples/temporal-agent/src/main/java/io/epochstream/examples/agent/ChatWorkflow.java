@@ -15,7 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** One conversation. Its workflow id is also its stream's name. */
+/** One conversation. */
 @WorkflowInterface
 public interface ChatWorkflow {
   @WorkflowMethod
