@@ -2,22 +2,53 @@
 
 ## Problem
 
-Shard time that runs ahead expires committed data early. Shard time that lags refuses every `open`
-as starting in the future, and gives tombstones too low a threshold. A monotonic clock avoids the
-first, but loses all downtime, and an idle shard loses the time since its last entry at each restart.
+The first release had one time per shard. It drove deadlines, and it was compared with the start times of attempts. The
+first use needs a time that never runs ahead, and the second needs one that includes downtime. That time never went
+back, so every forward error was permanent.
 
-## Options
+An audit showed both consequences. One machine was two days ahead for 7 s while a worker on it sent `open`, and 15 of 100
+streams with a TTL of 24 hours were deleted. After a majority restarted with such clocks, all were deleted, and later the
+purge horizon fenced unused names.
 
-These were compared by reasoning, and the choice is checked in `DeadlineTest`.
+## Options for one time
+
+These were compared by reasoning.
 
 | Rule | Flaw |
 | --- | --- |
 | The later of the last entry's time and the wall clock | One forward step expires data |
-| Slew toward the wall clock | At 1%, a day of downtime takes 100 days to recover |
-| Trust the wall clock unless the replica has followed a live leader | A replica cannot tell replay from live entries |
+| Slew toward the wall clock | At 1%, a day of downtime takes 100 days to recover, and deadlines are 1% early meanwhile |
 | Catch up to the wall clock as it was at start-up, plus monotonic time | Built first. A node that starts with a wrong clock and is elected expires data |
-| Catch up only as far as a second source agrees | Chosen |
+| Catch up only as far as a second source agrees: a majority, or the start time in an `open` | Released. The wrong guess was that the sources are independent. A worker shares its machine's clock, and machines share a time server |
 
-The second source is the wall clock of a majority of the voters. That alone would never follow a
-legitimate forward step, such as the first synchronization after boot, so the start time in an `open`
-counts too. Two clocks that are wrong in the same direction can still move shard time forward.
+## Decision: two times
+
+**Shard time counts only measured time.** Downtime is lost, so deletion can be late. Removing the catch-up was not
+enough: a replica's estimate only rose, so one that had measured more idle time than a restarted leader would have
+shortened that leader's deadlines on election. A follower now adopts each entry's time, even an earlier one. An idle
+shard logs an entry each minute, or daily restarts would keep its TTLs from ever passing.
+
+**The wall clock is a logged reading that may go back.** The leader compares it on each tick and logs it when its offset
+from shard time has changed by over 10 ms. A reading in every entry would have put a quorum computation on the append path.
+
+| Threshold of a delete | Flaw |
+| --- | --- |
+| The wall clock at the delete | A delete under clocks that are two days ahead fences the name for two days |
+| The shard time of the delete, converted with the current offset | Each downtime moves all thresholds forward, and a forward step fences live streams that inherited one |
+| The earlier of the two | A backward step lowers every threshold and admits zombies |
+| The earlier of the two, and a lower offset counts only once it has been stable for an hour | Chosen |
+
+The hour is a judgment. A longer one resists longer errors, but delays fixed expiries after downtime for as long, and
+the reuse of names in a cluster that was founded with wrong clocks.
+
+The start times that a stream accepted are kept apart and never lowered, so an attempt that opened stays refused under any
+clock while the tombstone exists. The tombstone is kept until that time is a grace period old, so it fences one name only.
+
+## The close time was the wrong threshold
+
+The released threshold of a closed stream was its close time, so that the name could be reused at once after the delete.
+An attempt that started between the close and the delete was refused, but its resend after the delete committed the
+deleted answer again. The threshold is now always the delete time. Entries of version 5 replay with the old rule, because
+they can hold an `open` that only the old rule accepts.
+
+Ten of the 19 cases in `DeadlineTest` failed before this change.

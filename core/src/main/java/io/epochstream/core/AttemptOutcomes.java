@@ -58,7 +58,8 @@ final class AttemptOutcomes {
   Response executeAbort(Command.Abort command, StreamState stream) {
     AttemptId id = command.attempt();
     if (command.startedAtMs() != 0
-        && command.startedAtMs() <= lifecycle.getStartThresholdMs(stream)) {
+        && command.startedAtMs() <= lifecycle.getStartThresholdMs(stream)
+        && !hasOpened(command, stream)) {
       // The threshold already fences it, and its epoch means nothing in this incarnation.
       return StreamStateMachine.DONE;
     }
@@ -77,6 +78,12 @@ final class AttemptOutcomes {
     transitions.recordWrite(stream, producer);
     lifecycle.endIfDecided(stream);
     return StreamStateMachine.DONE;
+  }
+
+  /** A threshold moves with the wall clock, so it can pass an attempt that it admitted earlier. */
+  private static boolean hasOpened(Command.Abort command, StreamState stream) {
+    Attempt attempt = stream.findAttempt(command.attempt());
+    return attempt != null && attempt.startedAtMs == command.startedAtMs();
   }
 
   private static boolean canOpen(AttemptId id, StreamState stream, ProducerState producer) {

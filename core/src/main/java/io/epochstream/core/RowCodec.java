@@ -1,6 +1,7 @@
 package io.epochstream.core;
 
 import static io.epochstream.protocol.Fields.checkFormatVersion;
+import static io.epochstream.protocol.Fields.readFormatVersion;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
@@ -11,7 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,18 @@ import org.jspecify.annotations.Nullable;
  * have equal bytes. Decoders throw {@link MalformedDataException}.
  */
 public final class RowCodec {
-  private static final int FORMAT_VERSION = 3;
+  /** The first version that distinguishes shard time from the wall clock. */
+  static final int WALL_CLOCK_VERSION = 4;
+
+  private static final int OLDEST_ROW_VERSION = 3;
+  private static final int ROW_VERSION = 4;
+  private static final int SETTINGS_VERSION = 3;
 
   private RowCodec() {}
 
   /** Returns the row of a live stream or a tombstone, or null if the name needs no row. */
   public static byte @Nullable [] encodeStream(StreamState stream) {
-    if (!stream.exists() && stream.header.startThresholdMs == 0) {
+    if (!stream.exists() && !stream.header.startThreshold.isSet()) {
       return null;
     }
     return encodeRow(stream, StreamRowFormat::writeStream);
@@ -38,7 +44,8 @@ public final class RowCodec {
   public static StreamState decodeStream(String name, byte @Nullable [] row) {
     return row == null
         ? new StreamState(name)
-        : decodeRow("stream", row, input -> StreamRowFormat.readStream(input, name));
+        : decodeRow(
+            "stream", row, (input, version) -> StreamRowFormat.readStream(input, version, name));
   }
 
   public static byte[] encodeProducer(ProducerState producer) {
@@ -46,7 +53,7 @@ public final class RowCodec {
   }
 
   public static ProducerState decodeProducer(byte[] row) {
-    return decodeRow("producer", row, ProducerRowFormat::readProducer);
+    return decodeRow("producer", row, (input, version) -> ProducerRowFormat.readProducer(input));
   }
 
   public static byte[] encodeShard(ShardState shard) {
@@ -58,28 +65,37 @@ public final class RowCodec {
     writeVarLong(output, shard.getTimeMs());
     writeVarLong(output, shard.getLastIncarnation());
     writeVarLong(output, shard.getLastAttemptNumber());
-    writeVarLong(output, shard.getPurgeHorizonMs());
+    StreamRowFormat.writeThreshold(output, shard.getPurgeHorizon());
     writeVarLong(output, shard.getPurgedIncarnation());
+    WallClockEstimate wallClock = shard.getWallClock();
+    output.writeLong(wallClock.latestOffsetMs());
+    output.writeLong(wallClock.confirmedOffsetMs());
+    output.writeLong(wallClock.candidateOffsetMs());
+    output.writeLong(wallClock.candidateSinceMs());
   }
 
   public static ShardState decodeShard(byte[] row) {
-    return decodeRow(
-        "shard",
-        row,
-        input ->
-            new ShardState(
-                readSettings(input),
-                readVarLong(input),
-                readVarLong(input),
-                readVarLong(input),
-                readVarLong(input),
-                readVarLong(input)));
+    return decodeRow("shard", row, RowCodec::readShard);
+  }
+
+  private static ShardState readShard(ByteBuf input, int version) {
+    return new ShardState(
+        readSettings(input),
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input),
+        StreamRowFormat.readThreshold(input, version),
+        readVarLong(input),
+        version < WALL_CLOCK_VERSION
+            ? WallClockEstimate.NONE
+            : new WallClockEstimate(
+                input.readLong(), input.readLong(), input.readLong(), input.readLong()));
   }
 
   /** Writes {@code settings} with their own format version, for a log entry or a row. */
   public static void writeSettings(ByteBuf output, ShardSettings settings) {
     Limits limits = settings.limits();
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(SETTINGS_VERSION);
     writeVarLong(output, limits.maxNameBytes());
     writeVarLong(output, limits.maxRecordBytes());
     writeVarLong(output, limits.maxRequestBytes());
@@ -96,7 +112,7 @@ public final class RowCodec {
   }
 
   public static ShardSettings readSettings(ByteBuf input) {
-    checkFormatVersion(input, "settings", FORMAT_VERSION);
+    checkFormatVersion(input, "settings", SETTINGS_VERSION);
     Limits limits =
         new Limits(
             readVarInt(input),
@@ -117,17 +133,17 @@ public final class RowCodec {
   }
 
   private static <T> byte[] encodeRow(T value, BiConsumer<ByteBuf, T> writer) {
-    ByteBuf output = ScratchBuffer.acquire().writeByte(FORMAT_VERSION);
+    ByteBuf output = ScratchBuffer.acquire().writeByte(ROW_VERSION);
     writer.accept(output, value);
     return ByteBufUtil.getBytes(output);
   }
 
-  private static <T> T decodeRow(String kind, byte[] row, Function<ByteBuf, T> reader) {
+  private static <T> T decodeRow(String kind, byte[] row, BiFunction<ByteBuf, Integer, T> reader) {
     ByteBuf input = Unpooled.wrappedBuffer(row);
-    checkFormatVersion(input, kind + " row", FORMAT_VERSION);
+    int version = readFormatVersion(input, kind + " row", OLDEST_ROW_VERSION, ROW_VERSION);
     T value;
     try {
-      value = reader.apply(input);
+      value = reader.apply(input, version);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new MalformedDataException(kind + " row of " + row.length + " bytes is invalid: " + e);
     }

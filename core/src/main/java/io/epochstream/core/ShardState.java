@@ -6,12 +6,13 @@ public final class ShardState {
   private long timeMs;
   private long lastIncarnation;
   private long lastAttemptNumber;
-  private long purgeHorizonMs;
+  private StartThreshold purgeHorizon;
   private long purgedIncarnation;
+  private WallClockEstimate wallClock;
 
   /** Creates the state of a shard that has applied nothing. */
   public ShardState() {
-    this(ShardSettings.DEFAULT, 0, 0, 0, 0, 0);
+    this(ShardSettings.DEFAULT, 0, 0, 0, StartThreshold.NONE, 0, WallClockEstimate.NONE);
   }
 
   ShardState(
@@ -19,20 +20,28 @@ public final class ShardState {
       long timeMs,
       long lastIncarnation,
       long lastAttemptNumber,
-      long purgeHorizonMs,
-      long purgedIncarnation) {
+      StartThreshold purgeHorizon,
+      long purgedIncarnation,
+      WallClockEstimate wallClock) {
     this.settings = settings;
     this.timeMs = timeMs;
     this.lastIncarnation = lastIncarnation;
     this.lastAttemptNumber = lastAttemptNumber;
-    this.purgeHorizonMs = purgeHorizonMs;
+    this.purgeHorizon = purgeHorizon;
     this.purgedIncarnation = purgedIncarnation;
+    this.wallClock = wallClock;
   }
 
   /** Returns an independent copy, for the leader's speculative execution or for a split. */
   public ShardState copy() {
     return new ShardState(
-        settings, timeMs, lastIncarnation, lastAttemptNumber, purgeHorizonMs, purgedIncarnation);
+        settings,
+        timeMs,
+        lastIncarnation,
+        lastAttemptNumber,
+        purgeHorizon,
+        purgedIncarnation,
+        wallClock);
   }
 
   public ShardSettings getSettings() {
@@ -43,6 +52,7 @@ public final class ShardState {
     this.settings = settings;
   }
 
+  /** Returns the shard time, which advances by measured elapsed time and drives all deadlines. */
   public long getTimeMs() {
     return timeMs;
   }
@@ -52,13 +62,22 @@ public final class ShardState {
     timeMs = Math.max(timeMs, nowMs);
   }
 
-  /** Returns the latest threshold of any folded tombstone, or 0. */
-  public long getPurgeHorizonMs() {
-    return purgeHorizonMs;
+  public WallClockEstimate getWallClock() {
+    return wallClock;
   }
 
-  void raisePurgeHorizon(long thresholdMs) {
-    purgeHorizonMs = Math.max(purgeHorizonMs, thresholdMs);
+  /** Records that the wall clock shows {@code wallClockMs} at the current shard time. */
+  public void recordWallClock(long wallClockMs) {
+    wallClock = wallClock.withReading(timeMs, wallClockMs);
+  }
+
+  /** Returns the merged thresholds of all folded tombstones. */
+  StartThreshold getPurgeHorizon() {
+    return purgeHorizon;
+  }
+
+  void raisePurgeHorizon(StartThreshold threshold) {
+    purgeHorizon = purgeHorizon.mergeWith(threshold);
   }
 
   /** Returns the highest incarnation of any folded tombstone, or 0. */

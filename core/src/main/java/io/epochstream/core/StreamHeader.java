@@ -28,11 +28,8 @@ final class StreamHeader {
   /** 0 if the stream does not exist. */
   final long incarnation;
 
-  /**
-   * Attempts that started at or before this time are refused. For an absent stream, a positive
-   * value is its tombstone.
-   */
-  final long startThresholdMs;
+  /** Fences the attempts of earlier incarnations. For an absent stream, it is the tombstone. */
+  final StartThreshold startThreshold;
 
   /** The incarnation whose deletion left this tombstone, or 0 if this is none. */
   long deletedIncarnation;
@@ -54,19 +51,22 @@ final class StreamHeader {
   /** A lower bound on the deadlines of the unprepared attempts. Maintenance makes it exact. */
   long attemptDeadlineMs = StreamState.NO_DEADLINE;
 
+  /** The shard time at which the wall clock is next compared with {@link Expiry#expiresAtMs}. */
+  long fixedExpiryDeadlineMs = StreamState.NO_DEADLINE;
+
   long retentionDeadlineMs = StreamState.NO_DEADLINE;
   @Nullable Closure closure;
 
   /** The last outcomes of a closed stream, which outlive the producer rows. */
   ImmutableList<Outcome> finalOutcomes = ImmutableList.of();
 
-  StreamHeader(long incarnation, long startThresholdMs) {
+  StreamHeader(long incarnation, StartThreshold startThreshold) {
     this.incarnation = incarnation;
-    this.startThresholdMs = startThresholdMs;
+    this.startThreshold = startThreshold;
   }
 
   StreamHeader copy() {
-    StreamHeader copy = new StreamHeader(incarnation, startThresholdMs);
+    StreamHeader copy = new StreamHeader(incarnation, startThreshold);
     copy.deletedIncarnation = deletedIncarnation;
     copy.replacesTombstone = replacesTombstone;
     copy.writeMode = writeMode;
@@ -81,6 +81,7 @@ final class StreamHeader {
     copy.undecidedAttemptCount = undecidedAttemptCount;
     copy.attemptDeadlineMs = attemptDeadlineMs;
     copy.retentionDeadlineMs = retentionDeadlineMs;
+    copy.fixedExpiryDeadlineMs = fixedExpiryDeadlineMs;
     copy.closure = closure;
     copy.finalOutcomes = finalOutcomes;
     return copy;
@@ -104,8 +105,6 @@ final class StreamHeader {
         expiry.ttlMs() == Expiry.UNSET
             ? StreamState.NO_DEADLINE
             : LongMath.saturatedAdd(ttlRenewedAtMs, expiry.ttlMs());
-    return expiry.expiresAtMs() == Expiry.UNSET
-        ? ttlDeadlineMs
-        : Math.min(ttlDeadlineMs, expiry.expiresAtMs());
+    return Math.min(ttlDeadlineMs, fixedExpiryDeadlineMs);
   }
 }

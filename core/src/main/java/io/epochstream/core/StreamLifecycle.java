@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each state hands a fence to the next, so a zombie is refused however long it was paused:
  * epochs while the stream is open, then the closed flag, then the tombstone's start time threshold,
  * and finally the shard's purge horizon.
+ *
+ * <p>Every deadline is in shard time. The wall clock can postpone a deletion, but never cause one.
  */
 final class StreamLifecycle {
   private final ShardState shard;
@@ -32,8 +34,43 @@ final class StreamLifecycle {
 
   /** Returns the time at or before which a started attempt may belong to an earlier incarnation. */
   long getStartThresholdMs(StreamState stream) {
-    long thresholdMs = stream.header.startThresholdMs;
-    return stream.exists() ? thresholdMs : Math.max(thresholdMs, shard.getPurgeHorizonMs());
+    return getStartThreshold(stream).toWallClockMs(shard.getWallClock());
+  }
+
+  private StartThreshold getStartThreshold(StreamState stream) {
+    StartThreshold threshold = stream.header.startThreshold;
+    return stream.exists() ? threshold : threshold.mergeWith(shard.getPurgeHorizon());
+  }
+
+  private long getMaxWallClockMs() {
+    return shard.getTimeMs() + shard.getWallClock().getMaxOffsetMs();
+  }
+
+  /**
+   * Returns the earliest shard time at which the wall clock may have reached {@code wallClockMs}.
+   */
+  private long toEarliestShardTimeMs(long wallClockMs) {
+    return Math.max(
+        0, LongMath.saturatedSubtract(wallClockMs, shard.getWallClock().getMaxOffsetMs()));
+  }
+
+  /**
+   * Returns the shard time at which to check again whether the wall clock has reached {@code
+   * wallClockMs}. The result is in the future unless it certainly has.
+   */
+  private long getRecheckTimeMs(long wallClockMs) {
+    return Math.min(
+        LongMath.saturatedSubtract(wallClockMs, shard.getWallClock().getMinOffsetMs()),
+        shard.getTimeMs() + WallClockEstimate.CONFIRMATION_MS);
+  }
+
+  /**
+   * Returns whether the running operation is from a log entry of version 5, which must leave the
+   * thresholds that later entries were checked against. Since version 6, a wall clock reading
+   * precedes a shard's first operation.
+   */
+  private boolean isVersion5Entry() {
+    return !shard.getWallClock().hasReading();
   }
 
   /**
@@ -42,7 +79,7 @@ final class StreamLifecycle {
    */
   @Nullable Refused checkStartTime(AttemptId id, long startedAtMs) {
     long maxFutureStartMs = shard.getSettings().maxFutureStartMs();
-    if (startedAtMs - shard.getTimeMs() <= maxFutureStartMs) {
+    if (startedAtMs - getMaxWallClockMs() <= maxFutureStartMs) {
       return null;
     }
     return Refusals.refuseAttempt(
@@ -52,8 +89,9 @@ final class StreamLifecycle {
             + startedAtMs
             + ", more than "
             + maxFutureStartMs
-            + " ms after the shard's time "
-            + shard.getTimeMs());
+            + " ms after the nodes' wall clock "
+            + getMaxWallClockMs()
+            + "; check the clock that stamped the attempt");
   }
 
   /**
@@ -63,14 +101,17 @@ final class StreamLifecycle {
   void createStream(StreamState stream, WriteMode writeMode, String contentType, Expiry expiry) {
     if (!stream.exists()) {
       StreamHeader header =
-          new StreamHeader(shard.allocateIncarnation(), getStartThresholdMs(stream));
-      header.replacesTombstone = stream.header.startThresholdMs > 0;
+          new StreamHeader(shard.allocateIncarnation(), getStartThreshold(stream));
+      header.replacesTombstone = stream.header.startThreshold.isSet();
       stream.header = header;
       stream.producers.reset(header.incarnation, 0, 0);
     }
     stream.header.writeMode = writeMode;
     stream.header.setContentType(contentType);
     stream.header.expiry = expiry;
+    if (expiry.expiresAtMs() != Expiry.UNSET) {
+      stream.header.fixedExpiryDeadlineMs = toEarliestShardTimeMs(expiry.expiresAtMs());
+    }
     transitions.recordWrite(stream);
     effects.onCreated(stream);
   }
@@ -131,19 +172,29 @@ final class StreamLifecycle {
   private void deleteStream(StreamState stream) {
     transitions.withdrawAttempts(stream, attempt -> true);
     StreamHeader deleted = stream.header;
-    ShardSettings settings = shard.getSettings();
-    long closedAtMs = deleted.closure == null ? shard.getTimeMs() : deleted.closure.closedAtMs();
-    long thresholdMs =
-        Math.max(
-            Math.max(deleted.startThresholdMs, deleted.highestStartedAtMs),
-            LongMath.saturatedAdd(closedAtMs, settings.clockSkewMarginMs()));
-    stream.header = new StreamHeader(0, thresholdMs);
+    StartThreshold threshold = deleted.startThreshold.mergeWith(computeDeleteThreshold(deleted));
+    stream.header = new StreamHeader(0, threshold);
     stream.header.deletedIncarnation = deleted.incarnation;
     stream.header.retentionDeadlineMs =
-        LongMath.saturatedAdd(thresholdMs, settings.tombstoneGraceMs());
+        LongMath.saturatedAdd(
+            toEarliestShardTimeMs(threshold.toWallClockMs(shard.getWallClock())),
+            shard.getSettings().tombstoneGraceMs());
     stream.markChanged();
     effects.onDeleted(stream, deleted.incarnation);
     stream.producers.reset(0, 0, 0);
+  }
+
+  private StartThreshold computeDeleteThreshold(StreamHeader deleted) {
+    long marginMs = shard.getSettings().clockSkewMarginMs();
+    if (isVersion5Entry()) {
+      long closedAtMs = deleted.closure == null ? shard.getTimeMs() : deleted.closure.closedAtMs();
+      return StartThreshold.ofStartTime(
+          Math.max(deleted.highestStartedAtMs, LongMath.saturatedAdd(closedAtMs, marginMs)));
+    }
+    return new StartThreshold(
+        deleted.highestStartedAtMs,
+        LongMath.saturatedAdd(getMaxWallClockMs(), marginMs),
+        LongMath.saturatedAdd(shard.getTimeMs(), marginMs));
   }
 
   Response executeTrim(Command.Trim command, StreamState stream) {
@@ -186,9 +237,9 @@ final class StreamLifecycle {
     while (stream.getNextDeadlineMs() <= nowMs) {
       stream.markChanged();
       if (!stream.exists()) {
-        shard.raisePurgeHorizon(stream.header.startThresholdMs);
-        shard.raisePurgedIncarnation(stream.header.deletedIncarnation);
-        stream.header = new StreamHeader(0, 0);
+        purgeTombstone(stream);
+      } else if (isFixedExpiryPremature(stream.header)) {
+        stream.header.fixedExpiryDeadlineMs = getRecheckTimeMs(stream.header.expiry.expiresAtMs());
       } else if (stream.hasEnded()) {
         deleteStream(stream);
       } else if (stream.getExpiryDeadlineMs() <= nowMs) {
@@ -197,6 +248,32 @@ final class StreamLifecycle {
         withdrawTimedOutAttempts(stream, nowMs);
       }
     }
+  }
+
+  private boolean isFixedExpiryPremature(StreamHeader header) {
+    return header.fixedExpiryDeadlineMs <= shard.getTimeMs()
+        && getRecheckTimeMs(header.expiry.expiresAtMs()) > shard.getTimeMs();
+  }
+
+  /**
+   * Folds the tombstone into the purge horizon, or postpones that if it would fence other names.
+   */
+  private void purgeTombstone(StreamState stream) {
+    StartThreshold threshold = stream.header.startThreshold;
+    if (!isVersion5Entry()) {
+      long recheckTimeMs =
+          getRecheckTimeMs(
+              LongMath.saturatedAdd(
+                  threshold.acceptedStartMs(), shard.getSettings().tombstoneGraceMs()));
+      if (recheckTimeMs > shard.getTimeMs()) {
+        stream.header.retentionDeadlineMs = recheckTimeMs;
+        return;
+      }
+      threshold = threshold.toPurgeHorizon(shard.getWallClock());
+    }
+    shard.raisePurgeHorizon(threshold);
+    shard.raisePurgedIncarnation(stream.header.deletedIncarnation);
+    stream.header = new StreamHeader(0, StartThreshold.NONE);
   }
 
   private void withdrawTimedOutAttempts(StreamState stream, long nowMs) {

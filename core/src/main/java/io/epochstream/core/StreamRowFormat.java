@@ -28,7 +28,7 @@ final class StreamRowFormat {
   static void writeStream(ByteBuf output, StreamState stream) {
     StreamHeader header = stream.header;
     writeVarLong(output, header.incarnation);
-    writeVarLong(output, header.startThresholdMs);
+    writeThreshold(output, header.startThreshold);
     writeOptionalTime(output, header.retentionDeadlineMs, StreamState.NO_DEADLINE);
     if (!stream.exists()) {
       writeVarLong(output, header.deletedIncarnation);
@@ -41,6 +41,9 @@ final class StreamRowFormat {
         header.contentType.equals(ContentKind.DEFAULT_CONTENT_TYPE) ? null : header.contentType);
     writeOptionalTime(output, header.expiry.ttlMs(), Expiry.UNSET);
     writeOptionalTime(output, header.expiry.expiresAtMs(), Expiry.UNSET);
+    if (header.expiry.expiresAtMs() != Expiry.UNSET) {
+      writeVarLong(output, header.fixedExpiryDeadlineMs);
+    }
     writeString(output, header.reference);
     writeOptionalString(output, header.streamSequence);
     writeVarLong(output, header.firstOffset);
@@ -65,8 +68,8 @@ final class StreamRowFormat {
     }
   }
 
-  static StreamState readStream(ByteBuf input, String name) {
-    StreamHeader header = new StreamHeader(readVarLong(input), readVarLong(input));
+  static StreamState readStream(ByteBuf input, int version, String name) {
+    StreamHeader header = new StreamHeader(readVarLong(input), readThreshold(input, version));
     header.retentionDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
     StreamState stream = new StreamState(name, header, new ProducerTable());
     if (!stream.exists()) {
@@ -81,6 +84,10 @@ final class StreamRowFormat {
     Expiry expiry =
         new Expiry(readOptionalTime(input, Expiry.UNSET), readOptionalTime(input, Expiry.UNSET));
     header.expiry = expiry.equals(Expiry.NEVER) ? Expiry.NEVER : expiry;
+    if (expiry.expiresAtMs() != Expiry.UNSET) {
+      header.fixedExpiryDeadlineMs =
+          version < RowCodec.WALL_CLOCK_VERSION ? expiry.expiresAtMs() : readVarLong(input);
+    }
     header.reference = readString(input);
     header.streamSequence = readBoolean(input) ? readString(input) : null;
     header.firstOffset = readVarLong(input);
@@ -100,6 +107,24 @@ final class StreamRowFormat {
       stream.loadProducer(ProducerRowFormat.readProducer(input));
     }
     return stream;
+  }
+
+  static void writeThreshold(ByteBuf output, StartThreshold threshold) {
+    output.writeBoolean(threshold.isSet());
+    if (threshold.isSet()) {
+      writeVarLong(output, threshold.acceptedStartMs());
+      writeVarLong(output, threshold.deleteWallClockMs());
+      writeVarLong(output, threshold.deleteShardTimeMs());
+    }
+  }
+
+  static StartThreshold readThreshold(ByteBuf input, int version) {
+    if (version < RowCodec.WALL_CLOCK_VERSION) {
+      return StartThreshold.ofStartTime(readVarLong(input));
+    }
+    return readBoolean(input)
+        ? new StartThreshold(readVarLong(input), readVarLong(input), readVarLong(input))
+        : StartThreshold.NONE;
   }
 
   private static void writeClosure(ByteBuf output, StreamHeader.Closure closure) {

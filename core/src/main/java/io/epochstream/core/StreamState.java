@@ -34,7 +34,7 @@ public final class StreamState {
 
   /** Creates the state of a name that has no row. */
   public StreamState(String name) {
-    this(name, new StreamHeader(0, 0), new ProducerTable());
+    this(name, new StreamHeader(0, StartThreshold.NONE), new ProducerTable());
   }
 
   StreamState(String name, StreamHeader header, ProducerTable producers) {

@@ -110,7 +110,7 @@ class BoundedStateTest {
   @Test
   void purgeHorizonDoesNotFenceAStreamThatAlreadyExists() {
     replica.openAttempt(createId(1, 1, 1));
-    replica.shard.raisePurgeHorizon(START_MS + 1000);
+    replica.shard.raisePurgeHorizon(StartThreshold.ofStartTime(START_MS + 1000));
 
     assertAccepted(replica.openAttempt(createId(1, 2, 1)));
   }

@@ -140,8 +140,7 @@ final class ReferenceModel {
     }
     closedAtMs = closedAtMs == 0 ? nowMs : closedAtMs;
     if (command instanceof Command.Delete) {
-      thresholdMs =
-          Math.max(highestStartMs, closedAtMs + ShardSettings.DEFAULT.clockSkewMarginMs());
+      thresholdMs = Math.max(highestStartMs, nowMs + ShardSettings.DEFAULT.clockSkewMarginMs());
       history.clear();
       committed.clear();
       exists = false;

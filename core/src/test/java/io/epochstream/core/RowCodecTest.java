@@ -41,8 +41,9 @@ class RowCodecTest {
             14,
             15,
             16,
-            17,
-            18);
+            new StartThreshold(17, 18, 19),
+            20,
+            new WallClockEstimate(-21, 22, 23, 24));
 
     assertThat(RowCodec.decodeShard(RowCodec.encodeShard(shard)))
         .usingRecursiveComparison()
@@ -71,8 +72,8 @@ class RowCodecTest {
       }
     }
     byte[] newerRow = row.clone();
-    newerRow[0] = 4;
+    newerRow[0] = 5;
     assertThatThrownBy(() -> decoder.accept(newerRow))
-        .hasMessageEndingWith("format version is 4, expected 3");
+        .hasMessageEndingWith("format version is 5, expected 3 to 4");
   }
 }

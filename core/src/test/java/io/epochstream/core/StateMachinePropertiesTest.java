@@ -130,7 +130,7 @@ class StateMachinePropertiesTest {
     inFlight.forEach(entry -> applyEntry(follower, entry));
     assertThat(follower.events).isEqualTo(standalone.events);
     assertThat(follower.producerRows).containsExactlyInAnyOrderEntriesOf(standalone.producerRows);
-    assertThat(follower.shard.getPurgeHorizonMs()).isEqualTo(standalone.shard.getPurgeHorizonMs());
+    assertThat(follower.shard.getPurgeHorizon()).isEqualTo(standalone.shard.getPurgeHorizon());
   }
 
   private static void applyEntry(TestReplica replica, LogEntry entry) {

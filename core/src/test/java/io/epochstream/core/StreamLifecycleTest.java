@@ -101,6 +101,35 @@ class StreamLifecycleTest {
   }
 
   @Test
+  void version5EntriesReplayWithTheThresholdOfTheClose() {
+    replica.shard = new ShardState();
+    replica.restart();
+    replica.writeCommitted(FIRST, "a");
+    replica.closeStream();
+    replica.advanceTime(SKEW_MARGIN_MS + 1);
+    replica.deleteStream();
+
+    replica.writeCommitted(FIRST, "reused");
+
+    assertThat(replica.committed).containsExactly("reused");
+  }
+
+  @Test
+  void abortWithdrawsAnAttemptThatTheThresholdPassedAfterItsOpen() {
+    replica.writeCommitted(FIRST, "a");
+    replica.shard.recordWallClock(START_MS + GRACE_MS);
+    replica.deleteStream();
+    replica.shard.recordWallClock(START_MS);
+    replica.advanceTime(SKEW_MARGIN_MS + 1);
+    replica.writePrepared(FIRST, "b");
+    replica.shard.recordWallClock(START_MS + GRACE_MS);
+
+    assertAccepted(replica.execute(new Command.Abort(FIRST, replica.nowMs)));
+
+    assertThat(replica.stream.getUndecidedAttemptCount()).isZero();
+  }
+
+  @Test
   void startTimeFarInTheFutureIsRefused() {
     assertRefused(replica.execute(createOpen(FIRST, Long.MAX_VALUE)), ErrorCode.INVALID_REQUEST);
     assertRefused(

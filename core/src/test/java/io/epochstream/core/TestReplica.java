@@ -37,6 +37,11 @@ final class TestReplica implements StreamEffects {
   private final Map<String, ProducerState> dirtyProducers = new LinkedHashMap<>();
   private StreamStateMachine machine = new StreamStateMachine(shard, this);
 
+  TestReplica() {
+    shard.advanceTime(START_MS);
+    shard.recordWallClock(START_MS);
+  }
+
   Response execute(Command command) {
     loadMissingProducer(command, stream);
     Response response = machine.execute(command, stream, nowMs);

@@ -13,11 +13,18 @@ public final class Fields {
 
   /** Reads the version that starts {@code subject}, and throws unless it is {@code expected}. */
   public static void checkFormatVersion(ByteBuf input, String subject, int expected) {
+    readFormatVersion(input, subject, expected, expected);
+  }
+
+  /** Reads a format version, which must be from {@code oldest} to {@code newest}. */
+  public static int readFormatVersion(ByteBuf input, String subject, int oldest, int newest) {
     long version = readVarLong(input);
-    if (version != expected) {
+    if (version < oldest || version > newest) {
+      String expected = oldest == newest ? Integer.toString(newest) : oldest + " to " + newest;
       throw new MalformedDataException(
           subject + " format version is " + version + ", expected " + expected);
     }
+    return (int) version;
   }
 
   /** Writes {@code value} as unsigned LEB128. A negative value takes ten bytes. */

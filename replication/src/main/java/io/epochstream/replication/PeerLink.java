@@ -86,20 +86,20 @@ final class PeerLink {
     }
   }
 
-  /** Consumes the header of a frame, and returns the wall clock of its sender. */
-  long readFrameHeader(ByteBuf input) {
+  /** Consumes the header of a frame, and passes its wall clock to {@code peerClock}. */
+  void readFrameHeader(ByteBuf input, PeerClock peerClock) {
     long now = loop.nanoTime();
     boolean peerLeads = input.readBoolean();
     clockOffsetNanos = input.readLong() - now;
     long echoNanos = input.readLong();
+    long wallClockMs = input.readLong();
     if (echoNanos != 0) {
       roundTripSampleNanos = now - echoNanos;
+      peerClock.recordSample(wallClockMs, roundTripSampleNanos);
     }
     detector.recordFrame();
     detector.setHeartbeatInterval(peerLeads ? HEARTBEAT_NANOS : SLOW_HEARTBEAT_NANOS);
-    long wallClockMs = input.readLong();
     fastHeartbeatDue |= input.isReadable();
-    return wallClockMs;
   }
 
   void runTick() {

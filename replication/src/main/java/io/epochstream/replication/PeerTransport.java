@@ -139,10 +139,10 @@ final class PeerTransport {
     return peer != null && peer.link != null && !peer.detector.isTimedOut();
   }
 
-  /** Returns the wall clock in the latest frame from {@code peerId}, or 0 if there was none. */
+  /** Returns the estimated wall clock of {@code peerId}, or 0 if it is unknown. */
   long getWallClockMs(int peerId) {
     Peer peer = peers.get(peerId);
-    return peer == null ? 0 : peer.wallClockMs;
+    return peer == null ? 0 : peer.clock.estimateTimeMs().orElse(0);
   }
 
   boolean isWritable(int peerId) {
@@ -219,11 +219,11 @@ final class PeerTransport {
   private final class Peer {
     final int id;
     final FailureDetector detector = new FailureDetector(failureTimeout);
+    final PeerClock clock = new PeerClock(loop);
     @Nullable PeerLink link;
     @Nullable Endpoint dial;
     long nextDialNanos = loop.nanoTime();
     long unusedNanos;
-    long wallClockMs;
     boolean refusedSimultaneousDial;
 
     Peer(int id) {
@@ -319,7 +319,7 @@ final class PeerTransport {
       } else if (link == null) {
         completeHandshake(connection, Handshake.read(frame));
       } else if (peer != null && peer.link == link) {
-        peer.wallClockMs = link.readFrameHeader(frame);
+        link.readFrameHeader(frame, peer.clock);
         dispatchMessages(peer.id, frame);
       }
     }

@@ -149,14 +149,15 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   @Override
   public long getMajorityWallClockMs() {
     Membership membership = log.getMembership();
+    long localMs = node.loop().currentTimeMillis();
     if (membership.voters().isEmpty()) {
-      return 0;
+      return localMs;
     }
-    return membership.computeQuorumValue(
-        voterId ->
-            voterId == node.nodeId()
-                ? node.loop().currentTimeMillis()
-                : node.transport().getWallClockMs(voterId));
+    long majorityMs =
+        membership.computeQuorumValue(
+            voterId ->
+                voterId == node.nodeId() ? localMs : node.transport().getWallClockMs(voterId));
+    return majorityMs == 0 ? localMs : majorityMs;
   }
 
   @Override

@@ -20,7 +20,10 @@ public interface ReplicaGroup {
    */
   void whenBatchDue(Runnable task);
 
-  /** Returns the latest time that the wall clocks of a majority of the voters have reached. */
+  /**
+   * Returns the latest time that the wall clocks of a majority of the voters have reached, or the
+   * local time until a majority of them is known.
+   */
   long getMajorityWallClockMs();
 
   /** Returns how far a leader must slow down for the other voters. */

@@ -20,13 +20,11 @@ final class AppliedState {
   final Applier applier;
   private final ScopedExecutor readExecutor;
 
-  AppliedState(
-      ShardContext context, ShardClock clock, ShardRow row, Consumer<CachedStream> loadListener) {
+  AppliedState(ShardContext context, ShardRow row, Consumer<CachedStream> loadListener) {
     this.context = context;
     route = row.route();
-    this.clock = clock;
     shard = row.state();
-    clock.advanceTo(shard.getTimeMs());
+    clock = new ShardClock(context.loop, shard.getTimeMs());
     readExecutor = new ScopedExecutor(context.readExecutor);
     cache = new StreamCache(context, readExecutor, loadListener);
     subscriptions = new Subscriptions(cache);

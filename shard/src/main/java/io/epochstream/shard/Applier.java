@@ -151,11 +151,8 @@ final class Applier {
   private boolean applyOperations(ShardEntry entry) {
     if (operationIndex == 0) {
       writer.beginEntry();
-      shard.advanceTime(entry.timeMs());
-      clock.advanceTo(entry.timeMs());
-      if (entry.settings() != null) {
-        shard.setSettings(entry.settings());
-      }
+      entry.applyHeader(shard);
+      clock.followEntry(entry.timeMs());
     }
     for (; operationIndex < entry.operations().size(); operationIndex++) {
       if (operationIndex % CachePrefetcher.BATCH_SIZE == 0) {

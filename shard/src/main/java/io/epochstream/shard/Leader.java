@@ -53,6 +53,7 @@ final class Leader {
    */
   private @Nullable StreamStateMachine machine;
 
+  private @Nullable WallClockRecorder wallClockRecorder;
   private boolean closed;
 
   /**
@@ -78,13 +79,15 @@ final class Leader {
     if (closed) {
       return;
     }
-    state.clock.catchUpAfterDowntime(group.getMajorityWallClockMs());
+    state.clock.setLeading(true);
     ShardState speculativeShard = state.shard.copy();
     ShardSettings settings = context.settings.shardSettings();
     if (!settings.equals(speculativeShard.getSettings())) {
       speculativeShard.setSettings(settings);
       proposer.changeSettings(settings);
     }
+    wallClockRecorder = new WallClockRecorder(state.clock, group, proposer, speculativeShard);
+    wallClockRecorder.recordIfDue();
     machine = new StreamStateMachine(speculativeShard, StreamEffects.NONE);
     earlyRequests.forEach(Runnable::run);
     earlyRequests.clear();
@@ -92,6 +95,7 @@ final class Leader {
 
   void close() {
     closed = true;
+    state.clock.setLeading(false);
     readExecutor.close();
     bulkReadExecutor.close();
     queryHandler.close();
@@ -103,7 +107,7 @@ final class Leader {
 
   void runTick() {
     if (machine != null) {
-      state.clock.catchUpAfterDowntime(group.getMajorityWallClockMs());
+      requireNonNull(wallClockRecorder).recordIfDue();
       deadlineScanner.runTick();
     }
   }
@@ -201,8 +205,6 @@ final class Leader {
       if (handle != null && tryAppend(append, handle, callback)) {
         return;
       }
-    } else if (command instanceof Command.Open open) {
-      catchUpClock(open.startedAtMs());
     }
     CachedStream stream = getStream(command, handle);
     if (stream.blockedRequests == null && prepareStream(stream, command)) {
@@ -235,16 +237,6 @@ final class Leader {
             ? handle.findStream(attemptCommand.attempt())
             : null;
     return stream != null ? stream : state.cache.getStream(command.stream(), command);
-  }
-
-  /** Follows a step of the wall clock once an engine's clock confirms it. */
-  private void catchUpClock(long startedAtMs) {
-    long toleratedMs =
-        proposer.getOperationTimeMs() + context.settings.shardSettings().clockSkewMarginMs();
-    if (startedAtMs > toleratedMs && context.loop.currentTimeMillis() > toleratedMs) {
-      state.clock.catchUpWith(startedAtMs);
-      proposer.sealOpenEntry();
-    }
   }
 
   /** Runs the stream's due maintenance, and {@code callback} once that is applied. */

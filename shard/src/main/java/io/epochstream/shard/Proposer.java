@@ -78,11 +78,7 @@ final class Proposer {
   /** Adds an operation that changed the speculative state at {@link #getOperationTimeMs}. */
   void addOperation(Operation operation) {
     if (openEntry == null) {
-      openEntry = new ShardEntry(timeMs, unloggedSettings, new ArrayList<>());
-      openEntry.writeHeader(openBuffer);
-      unloggedSettings = null;
-      openedCount++;
-      queueFlush();
+      openEntry = startEntry(ShardEntry.NO_WALL_CLOCK);
     }
     openEntry.operations().add(operation);
     operation.writeTo(openBuffer, state.context.settings.packsRecords());
@@ -91,10 +87,30 @@ final class Proposer {
     }
   }
 
+  /** Adds and returns an entry without operations that has the current time on both clocks. */
+  ShardEntry addWallClockEntry(long wallClockMs) {
+    sealOpenEntry();
+    timeMs = state.clock.getTimeMs();
+    ShardEntry entry = startEntry(wallClockMs);
+    openEntry = entry;
+    sealOpenEntry();
+    return entry;
+  }
+
+  private ShardEntry startEntry(long wallClockMs) {
+    ShardEntry entry = new ShardEntry(timeMs, wallClockMs, unloggedSettings, new ArrayList<>());
+    entry.writeHeader(openBuffer);
+    unloggedSettings = null;
+    openedCount++;
+    queueFlush();
+    return entry;
+  }
+
   /** Adds an entry that the replica handles itself. No operation may follow it. */
   void addFinalEntry(byte[] encoded) {
     sealOpenEntry();
-    sealedProposals.add(new Proposal(new ShardEntry(timeMs, null, List.of()), encoded));
+    sealedProposals.add(
+        new Proposal(new ShardEntry(timeMs, ShardEntry.NO_WALL_CLOCK, null, List.of()), encoded));
     openedCount++;
     queueFlush();
   }

@@ -5,49 +5,44 @@ import io.epochstream.runtime.EventLoop;
 /**
  * A replica's estimate of shard time: the time of the latest entry plus the monotonic time since.
  *
- * <p>That estimate misses the time for which the node was down, so it catches up with the wall
- * clock, but only as far as a second source agrees. One stepped clock therefore expires nothing.
+ * <p>Between any two entries, shard time advances by at most the time that really elapsed, so no
+ * deadline passes early. It reads no wall clock, and therefore misses the time that no replica
+ * measured.
  */
 final class ShardClock {
   private final EventLoop loop;
 
-  /** The wall clock minus the monotonic clock, when the node started. */
-  private final long startOffsetMs;
-
-  /** Shard time minus the monotonic clock. It only rises. */
+  /** Shard time minus the monotonic clock. */
   private long offsetMs;
 
-  /** {@code startOffsetMs} is {@link #readWallOffsetMs} at the start of the node. */
-  ShardClock(EventLoop loop, long startOffsetMs) {
-    this.loop = loop;
-    offsetMs = -getMonotonicMs();
-    this.startOffsetMs = startOffsetMs;
-  }
+  private boolean leading;
 
-  /** Returns the wall clock minus the monotonic clock. */
-  static long readWallOffsetMs(EventLoop loop) {
-    return loop.currentTimeMillis() - Math.floorDiv(loop.nanoTime(), 1_000_000);
+  ShardClock(EventLoop loop, long timeMs) {
+    this.loop = loop;
+    setTimeMs(timeMs);
   }
 
   long getTimeMs() {
     return getMonotonicMs() + offsetMs;
   }
 
-  void advanceTo(long timeMs) {
-    offsetMs = Math.max(offsetMs, timeMs - getMonotonicMs());
+  /** Sets whether the entries that are applied from now on got their time from this clock. */
+  void setLeading(boolean leading) {
+    this.leading = leading;
   }
 
   /**
-   * Catches up with the wall clock, up to {@code majorityWallClockMs} and ignoring forward steps
-   * since the node started.
+   * Adopts the time of another leader's entry, even if it is earlier. A replica that kept a later
+   * time would shorten the entry's deadlines once it is elected. An empty entry has the time 0.
    */
-  void catchUpAfterDowntime(long majorityWallClockMs) {
-    catchUpWith(Math.min(majorityWallClockMs, getMonotonicMs() + startOffsetMs));
+  void followEntry(long timeMs) {
+    if (!leading && timeMs != 0) {
+      setTimeMs(timeMs);
+    }
   }
 
-  /** Catches up with the earlier of the wall clock and {@code otherTimeMs}. */
-  void catchUpWith(long otherTimeMs) {
-    advanceTo(Math.min(loop.currentTimeMillis(), otherTimeMs));
+  void setTimeMs(long timeMs) {
+    offsetMs = timeMs - getMonotonicMs();
   }
 
   private long getMonotonicMs() {

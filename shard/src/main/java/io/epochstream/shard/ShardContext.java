@@ -31,7 +31,6 @@ public final class ShardContext {
 
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
-  final long startWallOffsetMs;
   final CachePrefetcher prefetcher = new CachePrefetcher();
   final SlabPool slabPool = new SlabPool();
   final ShardCounters counters = new ShardCounters();
@@ -76,7 +75,6 @@ public final class ShardContext {
     this.bulkReadExecutor = bulkReadExecutor;
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
-    startWallOffsetMs = ShardClock.readWallOffsetMs(loop);
     this.freeDiskBytes = freeDiskBytes;
     spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
   }

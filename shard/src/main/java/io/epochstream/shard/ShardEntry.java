@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
+import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,14 +11,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of one log entry. Its encoding is a version, the time, optional settings, and the
- * operations up to the end of the entry.
+ * The content of one log entry. Its encoding is a version, the time, flags for the optional fields,
+ * those fields, and the operations up to the end of the entry.
  *
  * @param timeMs the shard time of all the operations
+ * @param wallClockMs the wall clock of a majority at {@code timeMs}, or {@link #NO_WALL_CLOCK}
  * @param settings the settings that take effect with this entry, or null if they are unchanged
  */
-record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation> operations) {
-  private static final int VERSION = 5;
+record ShardEntry(
+    long timeMs, long wallClockMs, @Nullable ShardSettings settings, List<Operation> operations) {
+  static final long NO_WALL_CLOCK = 0;
+
+  /** Version 5 differs only in that it never has a wall clock. */
+  private static final int OLDEST_VERSION = 5;
+
+  private static final int VERSION = 6;
+  private static final int SETTINGS_FLAG = 1;
+  private static final int WALL_CLOCK_FLAG = 2;
 
   // Size the list of a decoded entry.
   private static final int USUAL_OPERATION_BYTES = 256;
@@ -26,9 +36,24 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
   void writeHeader(ByteBuf output) {
     output.writeByte(VERSION);
     Fields.writeVarLong(output, timeMs);
-    output.writeBoolean(settings != null);
+    boolean hasWallClock = wallClockMs != NO_WALL_CLOCK;
+    output.writeByte((hasWallClock ? WALL_CLOCK_FLAG : 0) | (settings != null ? SETTINGS_FLAG : 0));
+    if (hasWallClock) {
+      Fields.writeVarLong(output, wallClockMs);
+    }
     if (settings != null) {
       RowCodec.writeSettings(output, settings);
+    }
+  }
+
+  /** Applies the fields that precede the operations. */
+  void applyHeader(ShardState shard) {
+    shard.advanceTime(timeMs);
+    if (wallClockMs != NO_WALL_CLOCK) {
+      shard.recordWallClock(wallClockMs);
+    }
+    if (settings != null) {
+      shard.setSettings(settings);
     }
   }
 
@@ -43,12 +68,14 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
 
   static ShardEntry decode(byte[] encoded) {
     if (encoded.length == 0) {
-      return new ShardEntry(0, null, List.of());
+      return new ShardEntry(0, NO_WALL_CLOCK, null, List.of());
     }
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
-    Fields.checkFormatVersion(input, "log entry", VERSION);
+    Fields.readFormatVersion(input, "log entry", OLDEST_VERSION, VERSION);
     long timeMs = Fields.readVarLong(input);
-    ShardSettings settings = input.readBoolean() ? RowCodec.readSettings(input) : null;
+    int flags = input.readByte();
+    long wallClockMs = (flags & WALL_CLOCK_FLAG) != 0 ? Fields.readVarLong(input) : NO_WALL_CLOCK;
+    ShardSettings settings = (flags & SETTINGS_FLAG) != 0 ? RowCodec.readSettings(input) : null;
     List<Operation> operations =
         new ArrayList<>(
             Math.min(MAX_INITIAL_OPERATIONS, encoded.length / USUAL_OPERATION_BYTES + 1));
@@ -61,6 +88,6 @@ record ShardEntry(long timeMs, @Nullable ShardSettings settings, List<Operation>
               ? StreamOperation.readFrom(tag, input)
               : AttemptOperation.readFrom(tag, input));
     }
-    return new ShardEntry(timeMs, settings, operations);
+    return new ShardEntry(timeMs, wallClockMs, settings, operations);
   }
 }

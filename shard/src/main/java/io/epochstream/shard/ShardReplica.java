@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardReplica implements ShardService, ReplicatedStateMachine {
   private final ShardContext context;
-  private final ShardClock clock;
   private final LogGate logGate;
   private final StoreTaskQueue storeTasks;
 
@@ -46,13 +45,12 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   private @Nullable RangeListener rangeListener;
   private boolean installing;
 
-  private ShardReplica(ShardContext context, ShardClock clock, ShardRow row, boolean storeReady) {
+  private ShardReplica(ShardContext context, ShardRow row, boolean storeReady) {
     this.context = context;
-    this.clock = clock;
     this.row = row;
     this.storeReady = storeReady;
     storeTasks = new StoreTaskQueue(context.writeExecutor);
-    state = new AppliedState(context, clock, row, this::resumeAfterLoad);
+    state = new AppliedState(context, row, this::resumeAfterLoad);
     logGate = new LogGate(row.appliedIndex());
   }
 
@@ -62,8 +60,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   private static ShardReplica open(ShardContext context, ShardRow row) {
-    ShardClock clock = new ShardClock(context.loop, context.startWallOffsetMs);
-    return new ShardReplica(context, clock, row, /* storeReady= */ true);
+    return new ShardReplica(context, row, /* storeReady= */ true);
   }
 
   /** Opens all shards in the store. Blocks, on any thread. */
@@ -286,6 +283,10 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
         new SnapshotPageWriter(context.store, row), storeTasks, this::adoptInstalledRow);
   }
 
+  long getTimeMs() {
+    return state.clock.getTimeMs();
+  }
+
   void runTick() {
     state.writer.runTick();
     state.cache.runTick();
@@ -312,7 +313,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
         new ShardRow(split.getChildRoute(getRoute()), index, index, state.shard.copy());
     ShardRow parentRow =
         new ShardRow(split.getParentRoute(getRoute()), index, index, state.shard.copy());
-    ShardReplica child = new ShardReplica(context, clock, childRow, /* storeReady= */ false);
+    ShardReplica child = new ShardReplica(context, childRow, /* storeReady= */ false);
     row = parentRow;
     ShardSplit.start(
         context, this, child, requireNonNull(rangeListener, "the replica has no range listener"));
@@ -392,6 +393,6 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     state.close();
     storeTasks.startGeneration();
     row = newRow;
-    state = new AppliedState(context, clock, newRow, this::resumeAfterLoad);
+    state = new AppliedState(context, newRow, this::resumeAfterLoad);
   }
 }

@@ -12,6 +12,8 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.storage.Table;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadlineTest {
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
@@ -78,9 +80,9 @@ class DeadlineTest {
   }
 
   @Test
-  void shardTimeFollowsAStepThatTheEngineConfirms() {
-    shard.getLeader().loop.stepWallClock(10 * DAY_MS);
-    shard.execute(attempt.open(shard.nowMs + 10 * DAY_MS, 0));
+  void startTimesFollowAStepOfTheMajority() {
+    shard.stepWallClocks(10 * DAY_MS);
+    shard.execute(attempt.open(shard.nowMs, 0));
   }
 
   @Test
@@ -88,7 +90,7 @@ class DeadlineTest {
     createStreamWithTtl(DAY_MS);
     shard.nowMs += 10 * DAY_MS;
     shard.crashNode(1);
-    shard.nodes.get(1).majorityWallClockMs = TestShard.START_MS;
+    shard.nodes.get(1).majorityClockOffsetMs = -10 * DAY_MS;
     shard.electLeader(1);
     shard.runFor(1_000);
 
@@ -96,18 +98,147 @@ class DeadlineTest {
   }
 
   @Test
-  void shardTimeIncludesDowntime() {
+  void attemptThatStartedBetweenTheCloseAndTheDeleteIsRefused() {
+    shard.execute(attempt.open(), new Command.Close("chat", 0, ""));
+    shard.runFor(3_000);
+    Command retry = new TestAttempt("chat", 1, 2).open(shard.nowMs, 0);
+    assertThat(shard.getErrorCode(retry)).isEqualTo(ErrorCode.STREAM_CLOSED);
+
+    shard.execute(new Command.Delete("chat", 0));
+
+    assertThat(shard.getErrorCode(retry)).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void stepThatAWorkerSharesExpiresNothing() {
     createStreamWithTtl(DAY_MS);
-    shard.nowMs += 2 * DAY_MS;
+    shard.stepWallClocks(2 * DAY_MS);
+    shard.execute(attempt.open(shard.nowMs, 0));
+    shard.runFor(7_000);
+
+    assertThat(shard.describeStream("expiring").idleMs()).isEqualTo(7_100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryWaitsForMeasuredTimeAfterARestartWithWrongClocks(boolean fixed) {
+    createStream(
+        fixed ? new Expiry(Expiry.UNSET, shard.nowMs + DAY_MS) : new Expiry(DAY_MS, Expiry.UNSET));
+    restartWithClockStep(2 * DAY_MS);
+
+    assertExpiresAfter(DAY_MS);
+  }
+
+  @Test
+  void restartKeepsTheTimeForWhichTheShardWasIdle() {
+    createStreamWithTtl(DAY_MS);
+    shard.runFor(DAY_MS / 2);
+    restartWithClockStep(0);
+    long idleMs = shard.describeStream("expiring").idleMs();
+
+    assertThat(idleMs).isBetween(DAY_MS / 2 - 60_000, DAY_MS / 2);
+    assertExpiresAfter(DAY_MS - idleMs);
+  }
+
+  @Test
+  void replicaThatMeasuredMoreTimeThanItsLeaderExpiresNothingEarly() {
+    shard.execute(attempt.open());
+    shard.runFor(9_000);
+    shard.crashNode(0);
+    createStreamWithTtl(5_000);
+    shard.electLeader(1);
+
+    assertExpiresAfter(5_000);
+  }
+
+  @Test
+  void fixedExpirySetUnderWrongClocksWaitsForTheRealTime() {
+    long expiresAtMs = shard.nowMs + DAY_MS;
+    restartWithClockStep(2 * DAY_MS);
+    createStream(new Expiry(Expiry.UNSET, expiresAtMs));
+    shard.runFor(600_000);
+    shard.stepWallClocks(-2 * DAY_MS);
+
+    assertExpiresAfter(expiresAtMs - shard.nowMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameDeletedUnderWrongClocksIsUsableAfterTheCorrection(boolean recreated) {
+    TestAttempt writer = new TestAttempt("expiring", 1, 1);
+    createStream(Expiry.NEVER);
+    Command zombie = writer.open(shard.nowMs, 0);
+    restartWithClockStep(2 * DAY_MS);
+    shard.execute(new Command.Delete("expiring", 0));
+    if (recreated) {
+      createStream(Expiry.NEVER);
+    }
+    shard.stepWallClocks(-2 * DAY_MS);
+    shard.runFor(2_000);
+
+    assertThat(shard.getErrorCode(zombie)).isEqualTo(ErrorCode.FENCED);
+    shard.execute(writer.open(shard.nowMs, 0));
+  }
+
+  @Test
+  void wrongStartTimeFencesOnlyItsOwnNameUntilThatTime() {
+    restartWithClockStep(5 * DAY_MS);
+    Command zombie = attempt.open(shard.nowMs, 0);
+    shard.execute(zombie, new Command.Delete("chat", 0));
+    shard.stepWallClocks(-5 * DAY_MS);
+
+    for (int day = 0; day < 8; day++) {
+      shard.execute(new TestAttempt("unused" + day, 1, 1).open(shard.nowMs, 0));
+      assertThat(shard.getErrorCode(zombie)).isEqualTo(ErrorCode.FENCED);
+      shard.runFor(DAY_MS);
+    }
+    shard.execute(attempt.open(TestShard.START_MS + 5 * DAY_MS + 2_001, 0));
+  }
+
+  @Test
+  void clocksThatWereWrongForDaysFenceNoNameAnHourAfterTheCorrection() {
+    restartWithClockStep(365 * DAY_MS);
+    shard.execute(attempt.open(shard.nowMs, 0), new Command.Delete("chat", 0));
+    shard.runFor(3 * DAY_MS);
+    assertThat(shard.getLeader().dumpRows(Table.STATE)).as("the shard row").hasSize(1);
+    shard.stepWallClocks(-365 * DAY_MS);
+    shard.runFor(TimeUnit.MINUTES.toMillis(61));
+
+    shard.execute(new TestAttempt("unused", 1, 1).open(shard.nowMs, 0));
+  }
+
+  @Test
+  void backwardStepAdmitsNoZombieAndRefusesNoNewAttempt() {
+    shard.execute(attempt.open());
+    shard.runFor(10_000);
+    long startedAtMs = shard.nowMs;
+    shard.stepWallClocks(-2 * DAY_MS);
+    shard.execute(new Command.Delete("chat", 0));
+
+    assertThat(shard.getErrorCode(attempt.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
+    shard.execute(attempt.open(startedAtMs + 2_101, 0));
+  }
+
+  private void restartWithClockStep(long stepMs) {
+    shard.nowMs += stepMs;
     shard.crashNode(1);
     shard.crashNode(0);
+    shard.runUntilIdle();
+  }
 
+  private void assertExpiresAfter(long durationMs) {
+    shard.runFor(durationMs - 100);
+    assertThat(shard.getErrorCode(new Query.Describe("expiring"))).isNull();
+    shard.runFor(100);
     assertThat(shard.getErrorCode(new Query.Describe("expiring")))
         .isEqualTo(ErrorCode.STREAM_NOT_FOUND);
   }
 
   private void createStreamWithTtl(long ttlMs) {
-    Expiry expiry = new Expiry(ttlMs, Expiry.UNSET);
+    createStream(new Expiry(ttlMs, Expiry.UNSET));
+  }
+
+  private void createStream(Expiry expiry) {
     shard.execute(
         new Command.Create("expiring", TestAttempt.CONTENT_TYPE, expiry, RecordBatch.EMPTY, false));
   }

@@ -30,9 +30,7 @@ final class LogModel implements StreamEffects {
   void catchUp(List<byte[]> log) {
     for (; entryCount < log.size(); entryCount++) {
       ShardEntry entry = ShardEntry.decode(log.get(entryCount));
-      if (entry.settings() != null) {
-        shard.setSettings(entry.settings());
-      }
+      entry.applyHeader(shard);
       for (Operation operation : entry.operations()) {
         assertThat(entry.timeMs()).isGreaterThanOrEqualTo(shard.getTimeMs());
         Command command = getCommand(operation);

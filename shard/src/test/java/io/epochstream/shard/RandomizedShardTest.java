@@ -202,17 +202,20 @@ class RandomizedShardTest {
   }
 
   private void checkLeaderState() {
+    shard.runUntilIdle();
+    long timeMs = shard.getLeader().replica.getTimeMs();
+    assertThat(timeMs).isLessThanOrEqualTo(shard.nowMs);
     List<StreamState> streams =
         model.streams.values().stream().filter(StreamState::exists).toList();
     List<AttemptId> expectedAttempts = new ArrayList<>();
     for (StreamState stream : streams) {
-      assertThat(stream.getNextDeadlineMs()).isGreaterThan(shard.nowMs);
-      assertThat(shard.describeStream(stream.getName())).isEqualTo(stream.getInfo(shard.nowMs));
+      assertThat(stream.getNextDeadlineMs()).isGreaterThan(timeMs);
+      assertThat(shard.describeStream(stream.getName())).isEqualTo(stream.getInfo(timeMs));
       List<String> records = model.getCommittedRecords(stream.getIncarnation());
       assertThat(shard.readStream(stream.getName(), 5_000))
           .isEqualTo(records.subList((int) stream.getFirstOffset(), records.size()));
       for (Attempt attempt : stream.listAttempts()) {
-        AttemptId id = attempt.getInfo(stream.getName(), shard.nowMs).id();
+        AttemptId id = attempt.getInfo(stream.getName(), timeMs).id();
         expectedAttempts.add(id);
         var staged = (Response.StagedRecords) shard.call(new TestAttempt(id).readStaged(0));
         assertThat(TestAttempt.toStrings(staged.records()))

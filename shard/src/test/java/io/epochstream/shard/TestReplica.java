@@ -20,7 +20,10 @@ final class TestReplica implements ReplicaGroup {
   final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   long freeDiskBytes = Long.MAX_VALUE;
-  long majorityWallClockMs = Long.MAX_VALUE;
+
+  /** The wall clock of the majority minus this node's. */
+  long majorityClockOffsetMs;
+
   boolean receivesEntries = true;
 
   TestReplica(
@@ -59,7 +62,7 @@ final class TestReplica implements ReplicaGroup {
 
   @Override
   public long getMajorityWallClockMs() {
-    return majorityWallClockMs;
+    return loop.currentTimeMillis() + majorityClockOffsetMs;
   }
 
   long getCount(ShardCounters.Counter counter) {

@@ -124,6 +124,13 @@ final class TestShard {
     }
   }
 
+  /** Steps the wall clocks of all nodes, and runs the tick in which the leader notices that. */
+  void stepWallClocks(long stepMs) {
+    nowMs += stepMs;
+    nodes.forEach(node -> node.loop.stepWallClock(stepMs));
+    runFor(ShardContext.TICK_MS);
+  }
+
   /** Advances the clocks by {@code millis}, the last 15 s of it tick by tick. */
   void runFor(long millis) {
     long tickCount = Math.min(millis, 15_000) / ShardContext.TICK_MS;

@@ -1,0 +1,51 @@
+package io.epochstream.core;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Relates shard time to the wall clock. Each offset is a wall clock time minus a shard time.
+ *
+ * <p>A shard cannot tell downtime from a forward step of the clocks, or a correction from a
+ * backward step. After either, it keeps both the old and the new offset until the new one has been
+ * stable for {@link #CONFIRMATION_MS}. Each decision uses the one that is safe for it: deletion the
+ * minimum, and fencing the maximum.
+ *
+ * @param latestOffsetMs the offset of the latest reading
+ * @param confirmedOffsetMs the offset of the first reading, or the latest one that was stable
+ * @param candidateOffsetMs the offset near which all readings since {@code candidateSinceMs} were
+ */
+public record WallClockEstimate(
+    long latestOffsetMs, long confirmedOffsetMs, long candidateOffsetMs, long candidateSinceMs) {
+  static final long CONFIRMATION_MS = TimeUnit.HOURS.toMillis(1);
+
+  /** Exceeds the 1.8 s by which a clock that is slewed at 500 ppm moves in one hour. */
+  private static final long MAX_DRIFT_MS = 2_000;
+
+  /** The estimate before the first reading, which equates shard time with the wall clock. */
+  static final WallClockEstimate NONE = new WallClockEstimate(0, 0, 0, -1);
+
+  /** Returns whether the log has had a wall clock reading. */
+  public boolean hasReading() {
+    return candidateSinceMs >= 0;
+  }
+
+  WallClockEstimate withReading(long shardTimeMs, long wallClockMs) {
+    long offsetMs = wallClockMs - shardTimeMs;
+    if (hasReading() && Math.abs(offsetMs - candidateOffsetMs) > MAX_DRIFT_MS) {
+      return new WallClockEstimate(offsetMs, confirmedOffsetMs, offsetMs, shardTimeMs);
+    }
+    if (hasReading() && shardTimeMs - candidateSinceMs < CONFIRMATION_MS) {
+      return new WallClockEstimate(
+          offsetMs, confirmedOffsetMs, candidateOffsetMs, candidateSinceMs);
+    }
+    return new WallClockEstimate(offsetMs, offsetMs, offsetMs, shardTimeMs);
+  }
+
+  long getMinOffsetMs() {
+    return Math.min(latestOffsetMs, confirmedOffsetMs);
+  }
+
+  long getMaxOffsetMs() {
+    return Math.max(latestOffsetMs, confirmedOffsetMs);
+  }
+}
