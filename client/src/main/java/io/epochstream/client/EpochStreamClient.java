@@ -126,6 +126,11 @@ public final class EpochStreamClient implements AutoCloseable {
     return Resolver.start(delegate, options);
   }
 
+  /** Starts a resolver that divides the work with the others of the group of {@code source}. */
+  public Resolver startResolver(ResolverOptions options, ResolverSource source) {
+    return Resolver.start(delegate, options, source);
+  }
+
   /** Stops all threads. Unfinished and later operations fail with {@link UnavailableException}. */
   @Override
   public void close() {

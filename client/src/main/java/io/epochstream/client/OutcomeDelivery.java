@@ -34,6 +34,19 @@ final class OutcomeDelivery {
     this.sourceExecutor = sourceExecutor;
   }
 
+  OutcomeSource getSource() {
+    return source;
+  }
+
+  Executor getSourceExecutor() {
+    return sourceExecutor;
+  }
+
+  static boolean isRetryableRefusal(Throwable error) {
+    return unwrapFailure(error) instanceof EpochStreamException refusal
+        && refusal.getCode().isRetryable();
+  }
+
   /** Returns the exception that a dependent stage wrapped in {@code error}. */
   static Throwable unwrapFailure(Throwable error) {
     return error instanceof CompletionException && error.getCause() != null
@@ -118,7 +131,7 @@ final class OutcomeDelivery {
   }
 
   /** Runs {@code query} on the source's executor, and returns to the loop even if it fails. */
-  private <T> CompletableFuture<T> querySource(Supplier<T> query) {
+  <T> CompletableFuture<T> querySource(Supplier<T> query) {
     return CompletableFuture.completedFuture(query)
         .thenApplyAsync(call -> requireNonNull(call.get(), "OutcomeSource result"), sourceExecutor)
         .whenCompleteAsync((answer, error) -> {}, loop);

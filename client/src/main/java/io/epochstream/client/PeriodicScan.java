@@ -1,14 +1,15 @@
 package io.epochstream.client;
 
+import com.google.common.collect.Range;
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -24,9 +25,6 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A page never spans two shards. A pass therefore divides the hash space into ranges, by the
  * number of shards and the response times in the previous pass, and walks them concurrently.
- *
- * <p>An item that fails with a retryable error is processed again even if it is no longer listed,
- * because the part of its processing that succeeded may have removed it from the listing.
  */
 final class PeriodicScan<T> {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicScan.class);
@@ -37,7 +35,6 @@ final class PeriodicScan<T> {
   private static final long LIST_NANOS_PER_RANGE = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_RANGE_COUNT = 64;
   private static final int MAX_LATE_ITEMS = 1024;
-  private static final int MAX_FAILED_ITEMS = 10_000;
 
   record Page<T>(List<T> items, @Nullable ScanCursor next) {
     boolean endsShard() {
@@ -46,12 +43,13 @@ final class PeriodicScan<T> {
   }
 
   private final EventLoop loop;
+  private final Range<Long> hashes;
+  private final Executor pageExecutor;
   private final Function<ScanCursor, CompletableFuture<Page<T>>> lister;
   private final Function<T, CompletableFuture<Boolean>> processor;
   private final Function<Page<T>, Duration> pageInterval;
   private final Duration passInterval;
   private final BooleanSupplier stopCondition;
-  private final List<T> failedItems = new ArrayList<>();
   private int shardCount;
   private int previousShardCount;
   private int runningRangeCount;
@@ -61,15 +59,22 @@ final class PeriodicScan<T> {
   /**
    * The futures of {@code lister} and {@code processor} must complete on {@code loop}. {@code
    * pageInterval} returns the pause after a page, which bounds the rate of the whole pass.
+   *
+   * @param hashes the half-open range to walk. Its last page may have items beyond it
+   * @param pageExecutor starts each page on {@code loop}, possibly after a delay
    */
   PeriodicScan(
       EventLoop loop,
+      Range<Long> hashes,
+      Executor pageExecutor,
       Function<ScanCursor, CompletableFuture<Page<T>>> lister,
       Function<T, CompletableFuture<Boolean>> processor,
       Function<Page<T>, Duration> pageInterval,
       Duration passInterval,
       BooleanSupplier stopCondition) {
     this.loop = loop;
+    this.hashes = hashes;
+    this.pageExecutor = pageExecutor;
     this.lister = lister;
     this.processor = processor;
     this.pageInterval = pageInterval;
@@ -92,17 +97,24 @@ final class PeriodicScan<T> {
     listNanos = 0;
     runningRangeCount = rangeCount;
     for (int i = 0; i < rangeCount; i++) {
-      scanPage(
-          new ScanCursor(StreamHash.END * i / rangeCount, ""),
-          StreamHash.END * (i + 1) / rangeCount);
+      queuePage(
+          new ScanCursor(hashes.lowerEndpoint() + getHashCount() * i / rangeCount, ""),
+          hashes.lowerEndpoint() + getHashCount() * (i + 1) / rangeCount);
     }
+  }
+
+  private long getHashCount() {
+    return hashes.upperEndpoint() - hashes.lowerEndpoint();
+  }
+
+  private void queuePage(ScanCursor cursor, long endHash) {
+    pageExecutor.execute(() -> scanPage(cursor, endHash));
   }
 
   private void scanPage(ScanCursor cursor, long endHash) {
     if (stopCondition.getAsBoolean()) {
       return;
     }
-    retryFailedItems();
     long startNanos = loop.nanoTime();
     // Completed by the timeout or the processed page, whichever is first. A late page is still
     // processed.
@@ -139,28 +151,13 @@ final class PeriodicScan<T> {
     return processItems(page.items()).thenRun(timeout::cancel).thenRun(continuation);
   }
 
-  private void retryFailedItems() {
-    List<T> items = List.copyOf(failedItems);
-    failedItems.clear();
-    var unused = processItems(items);
-  }
-
-  private void handleItemFailure(T item, Throwable error) {
-    logFailure(item, error);
-    if (OutcomeDelivery.unwrapFailure(error) instanceof EpochStreamException failure
-        && failure.getCode().isRetryable()
-        && failedItems.size() < MAX_FAILED_ITEMS) {
-      failedItems.add(item);
-    }
-  }
-
   private void scheduleNextPage(Page<T> page, long endHash, long startNanos) {
     listNanos += loop.nanoTime() - startNanos;
     shardCount += page.endsShard() ? 1 : 0;
     Duration pause = pageInterval.apply(page).multipliedBy(runningRangeCount);
     ScanCursor next = page.next();
     if (next != null && next.hash() < endHash) {
-      loop.schedule(pause.toNanos(), () -> scanPage(next, endHash));
+      loop.schedule(pause.toNanos(), () -> queuePage(next, endHash));
     } else if (--runningRangeCount == 0) {
       loop.schedule(pause.plus(passInterval).toNanos(), this::startPass);
     }
@@ -177,7 +174,7 @@ final class PeriodicScan<T> {
         .apply(item)
         .exceptionally(
             error -> {
-              handleItemFailure(item, error);
+              logFailure(item, error);
               return false;
             })
         .thenRun(() -> runningItemCount--);
@@ -186,7 +183,7 @@ final class PeriodicScan<T> {
   /** The distance is random, so that successive passes enter the next shard at different hashes. */
   private Page<T> skipHashes(ScanCursor cursor) {
     long maxDistance =
-        Math.min(MAX_SKIPPED_HASHES, 4 * StreamHash.END / Math.max(1, previousShardCount));
+        Math.min(MAX_SKIPPED_HASHES, 4 * getHashCount() / Math.max(1, previousShardCount));
     long hash = cursor.hash() + loop.getRandom().nextLong(maxDistance / 4, maxDistance);
     return new Page<>(List.of(), hash < StreamHash.END ? new ScanCursor(hash, "") : null);
   }

@@ -11,6 +11,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -34,6 +35,17 @@ public final class StreamAdmin {
 
   public CompletableFuture<StreamInfo> describeStream(String stream) {
     return requestStreamInfo(new Query.Describe(stream));
+  }
+
+  /** Like {@link #describeStream}, but the result is empty if the stream does not exist. */
+  CompletableFuture<Optional<StreamInfo>> findStream(String stream) {
+    return describeStream(stream)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            error ->
+                OutcomeDelivery.unwrapFailure(error) instanceof StreamNotFoundException
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(error));
   }
 
   /** Refuses further writes. The end marker follows once no prepared attempt remains. */

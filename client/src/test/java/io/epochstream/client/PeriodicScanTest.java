@@ -2,8 +2,6 @@ package io.epochstream.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.netty.NettyEventLoop;
@@ -15,9 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +27,8 @@ class PeriodicScanTest {
     Set<Long> visitedHashes = new HashSet<>();
     new PeriodicScan<String>(
             loop,
+            ResolverMembership.Share.ALL.hashes(),
+            Runnable::run,
             cursor -> {
               visitedHashes.add(cursor.hash());
               long nextHash = cursor.hash() + shardWidth;
@@ -59,6 +57,8 @@ class PeriodicScanTest {
     try (NettyEventLoop loop = new NettyEventLoop("test")) {
       new PeriodicScan<String>(
               loop,
+              ResolverMembership.Share.ALL.hashes(),
+              Runnable::run,
               cursor -> {
                 if (cursor.hash() == 0 && visitedShards.size() > shardCount) {
                   secondPass.complete(
@@ -93,6 +93,8 @@ class PeriodicScanTest {
     try (NettyEventLoop loop = new NettyEventLoop("test")) {
       new PeriodicScan<String>(
               loop,
+              ResolverMembership.Share.ALL.hashes(),
+              Runnable::run,
               cursor -> {
                 long shard = cursor.hash() / shardWidth;
                 pendingShards.add(shard);
@@ -116,34 +118,6 @@ class PeriodicScanTest {
           .start();
 
       assertThat(overlap).succeedsWithin(Duration.ofSeconds(30));
-    }
-  }
-
-  @Test
-  void itemWithARetryableFailureIsProcessedAgainAfterItLeavesTheListing()
-      throws InterruptedException {
-    AtomicBoolean listed = new AtomicBoolean(true);
-    CountDownLatch calls = new CountDownLatch(3);
-    try (NettyEventLoop loop = new NettyEventLoop("test")) {
-      new PeriodicScan<String>(
-              loop,
-              cursor ->
-                  CompletableFuture.completedFuture(
-                      new PeriodicScan.Page<>(
-                          listed.getAndSet(false) ? List.of("attempt") : List.of(), null)),
-              item -> {
-                calls.countDown();
-                return calls.getCount() == 0
-                    ? CompletableFuture.completedFuture(true)
-                    : CompletableFuture.failedFuture(
-                        new UnavailableException(
-                            new Response.Refused(ErrorCode.UNAVAILABLE, "no leader")));
-              },
-              page -> Duration.ZERO,
-              Duration.ofMillis(1),
-              () -> calls.getCount() == 0)
-          .start();
-      assertThat(calls.await(30, TimeUnit.SECONDS)).isTrue();
     }
   }
 }

@@ -213,6 +213,9 @@ public final class RequestValidator {
     } else if (query instanceof Query.ListAttempts list) {
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
+    } else if (query instanceof Query.ListTailed list) {
+      checkAtLeast("minIdleMs", list.minIdleMs(), 0);
+      checkAtLeast("limit", list.limit(), 1);
     } else if (query instanceof Query.ListStreams list) {
       checkText("prefix", list.prefix());
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);

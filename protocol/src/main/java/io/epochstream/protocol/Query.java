@@ -56,4 +56,23 @@ public sealed interface Query extends Request {
   record ListStreams(
       ScanCursor cursor, String prefix, boolean includeClosed, long minIdleMs, int limit)
       implements ScanQuery {}
+
+  /**
+   * Lists what readers are waiting for, so that a resolver can prefer it. An item may be out of
+   * date.
+   */
+  record ListTailed(ScanCursor cursor, Kind kind, long minIdleMs, int limit) implements ScanQuery {
+    /** The items to list. */
+    public enum Kind {
+      /** Answered by {@link Response.AttemptPage}. */
+      OPEN_ATTEMPTS,
+      /** Answered by {@link Response.StreamPage}. */
+      OPEN_STREAMS,
+      /**
+       * Answered by {@link Response.StreamPage}. Each item has incarnation 0, and has been idle
+       * since its first reader arrived.
+       */
+      ABSENT_STREAMS
+    }
+  }
 }

@@ -19,6 +19,7 @@ import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -84,6 +85,10 @@ final class QueryHandler {
    * now, and otherwise from memory.
    */
   private void scanPage(Query.ScanQuery query, Consumer<Response> callback) {
+    if (query instanceof Query.ListTailed tailed) {
+      scanTailedPage(tailed, callback);
+      return;
+    }
     long nowMs = state.clock.getTimeMs();
     ListingScan<?> scan = Listings.createScan(state.route, query, nowMs);
     if (query instanceof Query.ListAttempts list) {
@@ -103,6 +108,28 @@ final class QueryHandler {
         scans,
         Executors.callable(() -> scan.readRows(store), true),
         result -> finishPage(scan, unwritten, stream -> stream, callback));
+  }
+
+  private void scanTailedPage(Query.ListTailed query, Consumer<Response> callback) {
+    if (query.kind() == Query.ListTailed.Kind.OPEN_ATTEMPTS) {
+      scanPage(
+          new Query.ListAttempts(query.cursor(), true, false, query.minIdleMs(), query.limit()),
+          page -> callback.accept(retainTailedAttempts((Response.AttemptPage) page)));
+      return;
+    }
+    TailedStreamScan scan = new TailedStreamScan(state, query);
+    if (scan.hasCandidates()) {
+      submitRead(scans, () -> scan.readRows(store), rows -> callback.accept(scan.createPage(rows)));
+    } else {
+      callback.accept(scan.createPage(List.of()));
+    }
+  }
+
+  private Response retainTailedAttempts(Response.AttemptPage page) {
+    Set<String> tailed = state.subscriptions.getStreamNames();
+    return new Response.AttemptPage(
+        page.attempts().stream().filter(attempt -> tailed.contains(attempt.id().stream())).toList(),
+        page.next());
   }
 
   /** {@code streamFinder} returns null for a candidate that the page cannot contain. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The subscribers of a leader's streams. They are kept apart from the stream cache, so a subscribed
@@ -22,6 +23,9 @@ final class Subscriptions {
   private final ArrayDeque<Notification> notifications = new ArrayDeque<>();
 
   private final StreamCache cache;
+
+  /** For each subscribed stream that a subscriber found absent, the shard time of that snapshot. */
+  private final Map<String, Long> absentSinceMs = new LinkedHashMap<>();
 
   /** Has the class of the other lists, so that the compiler inlines their iteration. */
   private final List<Subscription> noSubscriptions = new ArrayList<>(0);
@@ -45,6 +49,9 @@ final class Subscriptions {
       if (!cancelled) {
         subscriptionsByStream.computeIfAbsent(streamName, name -> new ArrayList<>(1)).add(this);
         invalidateCachedList(streamName);
+        if (!stream.exists()) {
+          absentSinceMs.putIfAbsent(streamName, nowMs);
+        }
         queueSnapshot(stream, nowMs);
         deliverChanges();
       }
@@ -63,6 +70,7 @@ final class Subscriptions {
       List<Subscription> siblings = subscriptionsByStream.get(streamName);
       if (siblings != null && siblings.remove(this) && siblings.isEmpty()) {
         subscriptionsByStream.remove(streamName);
+        absentSinceMs.remove(streamName);
       }
     }
 
@@ -117,6 +125,16 @@ final class Subscriptions {
     return false;
   }
 
+  /** Returns a view of the names that have a subscriber. */
+  Set<String> getStreamNames() {
+    return subscriptionsByStream.keySet();
+  }
+
+  /** The caller removes the streams that have been created since. */
+  Map<String, Long> getAbsentSinceMs() {
+    return absentSinceMs;
+  }
+
   void deliverChanges() {
     for (Notification next = notifications.poll(); next != null; next = notifications.poll()) {
       if (!next.subscription().cancelled) {
@@ -132,6 +150,7 @@ final class Subscriptions {
       siblings.clear();
     }
     subscriptionsByStream.clear();
+    absentSinceMs.clear();
     ended.forEach(Subscription::endWithNotLeader);
   }
 }

@@ -1,6 +1,7 @@
 package io.epochstream.bench.generator;
 
 import com.google.common.hash.Hashing;
+import io.epochstream.bench.backend.Feature;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.measure.Counter;
 import io.epochstream.bench.measure.Latency;
@@ -14,6 +15,7 @@ import io.epochstream.bench.schedule.Producers;
 import io.epochstream.bench.workload.EngineParameters;
 import io.epochstream.bench.workload.TimedEvent;
 import io.epochstream.bench.workload.Workload;
+import io.epochstream.client.ResolverOptions;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.testkit.engine.AttemptSchedule;
@@ -51,6 +53,9 @@ final class Partition implements EngineListener {
 
   /** Leaves time for a sweep of the resolver, which visits streams that are idle for a minute. */
   private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
+
+  /** A group needs some of its rate to poll its engine, however small its load is. */
+  private static final int MAX_RESOLVER_RATE_DIVISOR = 12;
 
   private final Workload workload;
   private final int partitionCount;
@@ -95,6 +100,10 @@ final class Partition implements EngineListener {
             createEngineOptions(workload, id, random.nextLong()),
             history,
             this);
+    if (target.getFeatures().contains(Feature.LOST_OUTCOMES)) {
+      engine.startWorkerResolvers(
+          plan.streamPrefix() + index, createResolverOptions(partitionCount));
+    }
     producers = new Producers(workload, id, plan.streamPrefix(), engine, recorder, random.split());
     ReaderContext context =
         new ReaderContext(
@@ -107,6 +116,17 @@ final class Partition implements EngineListener {
     readers = new Readers(workload, id, plan.urls(), producers, context, random.split());
     producers.preloadStreams(
         Math.max(1, target.getPreloadStepsPerServer() * plan.urls().size() / partitionCount));
+  }
+
+  /**
+   * Each partition is an engine with its own group of resolvers, so they divide the default rates.
+   */
+  private static ResolverOptions createResolverOptions(int partitionCount) {
+    ResolverOptions total = ResolverOptions.DEFAULT;
+    int divisor = Math.min(partitionCount, MAX_RESOLVER_RATE_DIVISOR);
+    return total
+        .withMaxRequestsPerSecond(total.maxRequestsPerSecond() / divisor)
+        .withSweep(total.sweepIdleThreshold(), total.sweepStreamsPerSecond() / divisor);
   }
 
   private static EngineOptions createEngineOptions(Workload workload, PartitionId id, long seed) {

@@ -26,6 +26,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -50,6 +51,14 @@ public final class RequestCodec {
   private static final int READ_STAGED = 66;
   private static final int LIST_ATTEMPTS = 67;
   private static final int LIST_STREAMS = 68;
+  private static final int LIST_TAILED = 69;
+
+  /** A kind is encoded as its index. */
+  private static final List<Query.ListTailed.Kind> TAILED_KINDS =
+      List.of(
+          Query.ListTailed.Kind.OPEN_ATTEMPTS,
+          Query.ListTailed.Kind.OPEN_STREAMS,
+          Query.ListTailed.Kind.ABSENT_STREAMS);
 
   /** Decodes the attempt of a command. */
   interface AttemptReader {
@@ -233,6 +242,12 @@ public final class RequestCodec {
       output.writeBoolean(list.includeClosed());
       writeVarLong(output, list.minIdleMs());
       writeVarLong(output, list.limit());
+    } else if (query instanceof Query.ListTailed list) {
+      output.writeByte(LIST_TAILED);
+      writeScanCursor(output, list.cursor());
+      writeVarLong(output, TAILED_KINDS.indexOf(list.kind()));
+      writeVarLong(output, list.minIdleMs());
+      writeVarLong(output, list.limit());
     } else {
       throw new IllegalArgumentException("no encoding for " + query);
     }
@@ -270,7 +285,21 @@ public final class RequestCodec {
               readBoolean(input),
               readVarLong(input),
               (int) readVarLong(input));
+      case LIST_TAILED ->
+          new Query.ListTailed(
+              readScanCursor(input),
+              readTailedKind(input),
+              readVarLong(input),
+              (int) readVarLong(input));
       default -> throw new MalformedDataException("unknown query tag " + tag);
     };
+  }
+
+  private static Query.ListTailed.Kind readTailedKind(ByteBuf input) {
+    long index = readVarLong(input);
+    if (index < 0 || index >= TAILED_KINDS.size()) {
+      throw new MalformedDataException("unknown listing kind " + index);
+    }
+    return TAILED_KINDS.get((int) index);
   }
 }

@@ -6,6 +6,7 @@ import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
@@ -101,7 +102,7 @@ public final class Listings {
 
     @Override
     public void addStreamItems(long hash, StreamState stream, ListingScan<StreamInfo> scan) {
-      if (!stream.exists() || !stream.getName().startsWith(query.prefix())) {
+      if (!stream.exists() || !ReservedNames.isListed(stream.getName(), query.prefix())) {
         return;
       }
       StreamInfo info = stream.getInfo(nowMs);

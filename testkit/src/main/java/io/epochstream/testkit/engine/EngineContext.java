@@ -25,6 +25,7 @@ final class EngineContext {
   final WorkerPool workers;
   final TimerQueue timers;
   final EngineCounters counters = new EngineCounters();
+  final EndedWorkflowList endedWorkflows = new EndedWorkflowList();
   final ExtraWrites extraWrites = new ExtraWrites(this);
 
   /**

@@ -204,6 +204,7 @@ final class StreamSteps {
     endNanos = context.loop.nanoTime();
     getWorkflows().forEach(workflow -> workflow.run.endRun(event));
     context.counters.increment(counter);
+    context.endedWorkflows.addWorkflow(stream, context.loop.currentTimeMillis());
   }
 
   private List<Workflow> getWorkflows() {

@@ -1,15 +1,21 @@
 package io.epochstream.testkit.engine;
 
 import io.epochstream.client.AsyncClient;
+import io.epochstream.client.Resolver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The engine's workers, and which of them can take an attempt. */
 final class WorkerPool {
@@ -29,6 +35,8 @@ final class WorkerPool {
   private final List<Worker> availableWorkers;
   private final ArrayDeque<AsyncClient> retiredClients = new ArrayDeque<>();
 
+  private final Map<Worker, Resolver> resolvers = new HashMap<>();
+  private Function<AsyncClient, @Nullable Resolver> resolverFactory = client -> null;
   private int preloadCount;
 
   WorkerPool(int workerCount, Supplier<AsyncClient> clientFactory) {
@@ -37,6 +45,16 @@ final class WorkerPool {
       workers.add(new Worker(clientFactory.get()));
     }
     availableWorkers = new ArrayList<>(workers);
+  }
+
+  /** Runs a resolver in each worker while it is available. */
+  void startResolvers(Function<AsyncClient, @Nullable Resolver> factory) {
+    resolverFactory = factory;
+    availableWorkers.forEach(this::startResolver);
+  }
+
+  private void startResolver(Worker worker) {
+    resolvers.computeIfAbsent(worker, key -> resolverFactory.apply(worker.client));
   }
 
   boolean hasAvailableWorker() {
@@ -61,11 +79,13 @@ final class WorkerPool {
         availableWorkers.subList(0, (int) Math.round(share * availableWorkers.size()));
     Set<Worker> suspended = new LinkedHashSet<>(chosen);
     chosen.clear();
+    suspended.stream().map(resolvers::remove).filter(Objects::nonNull).forEach(Resolver::close);
     return suspended;
   }
 
   void resumeWorkers(Set<Worker> suspended) {
     availableWorkers.addAll(suspended);
+    suspended.forEach(this::startResolver);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.epochstream.client.AsyncClient;
 import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.client.Resolver;
+import io.epochstream.client.ResolverOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
@@ -63,6 +64,16 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
             loop, options, history, listener, new WorkerPool(options.workerCount(), clientFactory));
     resolverClient = clientFactory.get();
     resolver = Resolver.start(resolverClient, options.resolver());
+  }
+
+  /**
+   * Replaces the engine's one resolver by one in each available worker, as the Temporal plugin runs
+   * them. {@code group} must be unique to this engine.
+   */
+  public void startWorkerResolvers(String group, ResolverOptions options) {
+    resolver.close();
+    var source = new EngineResolverSource(group, this, streams.keySet(), context.endedWorkflows);
+    context.workers.startResolvers(client -> Resolver.start(client, options, source));
   }
 
   /** Starts the workflow that owns {@code stream}. The stream is created by its first step. */

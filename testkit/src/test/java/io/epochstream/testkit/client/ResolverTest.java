@@ -12,6 +12,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResolverTest implements OutcomeSource {
   private final ScriptedCluster cluster = new ScriptedCluster(1);
@@ -48,7 +51,9 @@ class ResolverTest implements OutcomeSource {
             createAttempt("d", Outcome.UNKNOWN));
     cluster.script =
         request ->
-            request instanceof Query.ListAttempts ? new Response.AttemptPage(attempts, null) : null;
+            request instanceof Query.ListAttempts list
+                ? new Response.AttemptPage(list.includePrepared() ? attempts : List.of(), null)
+                : null;
     try (Resolver resolver =
         Resolver.start(client, ResolverOptions.DEFAULT.withSweep(Duration.ofMinutes(1), 0))) {
       cluster.runForMillis(500);
@@ -76,6 +81,27 @@ class ResolverTest implements OutcomeSource {
     Resolver.start(client, ResolverOptions.DEFAULT.withSweep(Duration.ofMinutes(1), 0));
     cluster.runForMillis(10_000);
     assertThat(cluster.requests).contains(new Command.Commit(attempt.id()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNAVAILABLE, 3", "FORBIDDEN, 1"})
+  void closeOfAnUnlistedAttemptIsRepeatedOnlyAfterARetryableRefusal(
+      ErrorCode code, int expectedCloseCount) {
+    cluster.script =
+        request -> {
+          if (request instanceof Query.ListAttempts list) {
+            boolean isListed =
+                list.includePrepared() && cluster.getRequests(Command.Abort.class).isEmpty();
+            return new Response.AttemptPage(
+                isListed ? List.of(createAttempt("ended", Outcome.FAILED)) : List.of(), null);
+          }
+          return request instanceof Command.Close && endReasonQueryCount < 3
+              ? new Response.Refused(code, "injected")
+              : null;
+        };
+    Resolver.start(client, ResolverOptions.DEFAULT.withSweep(Duration.ofMinutes(1), 0));
+    cluster.runForMillis(100_000);
+    assertThat(endReasonQueryCount).isEqualTo(expectedCloseCount);
   }
 
   @Test

@@ -1,0 +1,274 @@
+package io.epochstream.client;
+
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Query.ListTailed;
+import io.epochstream.protocol.ReservedNames;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The scans of one share of a resolver's work. They run independently on the client's loop, and
+ * divide the share's request rates by weight.
+ */
+final class ResolverScans {
+  private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
+  private static final long UNKNOWN_ALERT_MS = TimeUnit.MINUTES.toMillis(1);
+  private static final int PAGE_SIZE = 500;
+  private static final int TAILED_PAGE_SIZE = 256;
+
+  /** For prepared attempts and ended workflows, which most often need the resolver. */
+  private static final int URGENT_WEIGHT = 32;
+
+  private static final int TAILED_WEIGHT = 4;
+  private static final int BACKGROUND_WEIGHT = 1;
+
+  private final AsyncClient client;
+  private final EventLoop loop;
+  private final OutcomeSource source;
+  private final ResolverOptions options;
+  private final long minIdleMs;
+  private final ResolverMembership.Share share;
+  private final BooleanSupplier stopCondition;
+  private final EngineMonitor engine;
+  private final RequestScheduler engineScheduler;
+  private final RequestScheduler clusterScheduler;
+  private long nextAlertNanos;
+  private boolean stopped;
+
+  ResolverScans(
+      AsyncClient client,
+      OutcomeSource source,
+      ResolverOptions options,
+      ResolverMembership.Share share,
+      BooleanSupplier stopCondition) {
+    this.client = client;
+    this.loop = client.getLoop();
+    this.source = source;
+    this.options = options;
+    this.minIdleMs = options.idleThreshold().toMillis();
+    this.share = share;
+    this.stopCondition = stopCondition;
+    engine = new EngineMonitor(loop, source);
+    double rate = getEngineRate();
+    engineScheduler =
+        new RequestScheduler(
+            loop,
+            client.getOutcomeDelivery().getSourceExecutor(),
+            rate,
+            () -> source instanceof ResolverSource counted ? counted.getRequestCount() : 0,
+            this::isStopped);
+    clusterScheduler =
+        new RequestScheduler(
+            loop,
+            Runnable::run,
+            rate * ResolverOptions.CLUSTER_REQUEST_FACTOR,
+            () -> 0,
+            this::isStopped);
+    nextAlertNanos = loop.nanoTime();
+  }
+
+  /** Without a list of ended workflows, an idle open attempt is the first sign of a termination. */
+  void startStandaloneScans() {
+    startCommonScans(options.pollInterval());
+  }
+
+  void startGroupScans(ResolverSource groupSource, String checkpointStream) {
+    startCommonScans(options.pollInterval().multipliedBy(10));
+    startAttemptScan(
+        TAILED_WEIGHT,
+        cursor -> new ListTailed(cursor, ListTailed.Kind.OPEN_ATTEMPTS, minIdleMs, PAGE_SIZE),
+        options.pollInterval().multipliedBy(2));
+    // Ends a reader that arrives after the end of a workflow that never wrote.
+    startTailedStreamScan(
+        ListTailed.Kind.ABSENT_STREAMS,
+        minIdleMs,
+        options.pollInterval().multipliedBy(2),
+        (requests, stream) -> requests.createAndCloseIfEnded(groupSource, stream.name()));
+    if (share.listsEndedWorkflows()) {
+      new EndedWorkflowScan(
+              createRequests(URGENT_WEIGHT),
+              groupSource,
+              checkpointStream,
+              options.pollInterval(),
+              this::isStopped)
+          .start();
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  ResolverMembership.Share getShare() {
+    return share;
+  }
+
+  long getEngineSilenceNanos() {
+    return engine.getSilenceNanos();
+  }
+
+  private double getEngineRate() {
+    return options.maxRequestsPerSecond() * share.rateFraction();
+  }
+
+  private boolean isStopped() {
+    return stopped || stopCondition.getAsBoolean();
+  }
+
+  private ScanRequests createRequests(int weight) {
+    return new ScanRequests(
+        client, engine, clusterScheduler.createQueue(weight), engineScheduler.createQueue(weight));
+  }
+
+  private void startCommonScans(Duration openAttemptInterval) {
+    startAttemptScan(
+        URGENT_WEIGHT,
+        cursor -> new Query.ListAttempts(cursor, false, true, minIdleMs, PAGE_SIZE),
+        options.pollInterval());
+    startAttemptScan(
+        BACKGROUND_WEIGHT,
+        cursor -> new Query.ListAttempts(cursor, true, false, minIdleMs, PAGE_SIZE),
+        openAttemptInterval);
+    // Ends the readers of workflows that the engine's list omits or delays.
+    startTailedStreamScan(
+        ListTailed.Kind.OPEN_STREAMS,
+        5 * minIdleMs,
+        options.pollInterval().multipliedBy(5),
+        (requests, stream) -> requests.delivery.closeIfWorkflowEnded(stream));
+    if (options.sweepStreamsPerSecond() > 0) {
+      startStreamSweep();
+    }
+  }
+
+  private boolean isInShare(String stream, String reference) {
+    return share.hashes().contains(StreamHash.hashName(stream))
+        && !stream.startsWith(ReservedNames.PREFIX)
+        && (!(source instanceof ResolverSource owner) || owner.mayOwnStream(stream, reference));
+  }
+
+  private void startAttemptScan(
+      int weight, Function<ScanCursor, Query> listing, Duration passInterval) {
+    ScanRequests requests = createRequests(weight);
+    CheckQueue checks = new CheckQueue(loop, requests.engineQueue, passInterval);
+    new PeriodicScan<AttemptInfo>(
+            loop,
+            share.hashes(),
+            requests.clusterQueue,
+            cursor ->
+                client
+                    .getAdmin()
+                    .sendRequest(listing.apply(cursor), Response.AttemptPage.class)
+                    .thenApply(page -> new PeriodicScan.Page<>(page.attempts(), page.next())),
+            attempt -> {
+              if (isInShare(attempt.id().stream(), attempt.reference())) {
+                checks.offerItem(
+                    attempt.id(), attempt.idleMs(), () -> resolveAttempt(requests, attempt));
+              }
+              return CompletableFuture.completedFuture(false);
+            },
+            page -> Duration.ZERO,
+            passInterval,
+            this::isStopped)
+        .start();
+  }
+
+  private CompletableFuture<Boolean> resolveAttempt(ScanRequests requests, AttemptInfo attempt) {
+    return requests
+        .delivery
+        .settleAttempt(attempt)
+        .thenCompose(
+            outcome -> {
+              if (OutcomeDelivery.isDecided(outcome)) {
+                return requests.closeIfWorkflowEnded(attempt.id().stream());
+              }
+              if (outcome == Outcome.UNKNOWN) {
+                logUnknownOutcome(attempt);
+              }
+              return CompletableFuture.completedFuture(false);
+            });
+  }
+
+  private void logUnknownOutcome(AttemptInfo attempt) {
+    if (attempt.idleMs() > UNKNOWN_ALERT_MS && loop.nanoTime() - nextAlertNanos >= 0) {
+      nextAlertNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(UNKNOWN_ALERT_MS);
+      LOG.error(
+          "The outcome of {} (reference '{}') is still unknown after {} ms; commit or abort it manually",
+          attempt.id(),
+          attempt.reference(),
+          attempt.idleMs());
+    }
+  }
+
+  private void startTailedStreamScan(
+      ListTailed.Kind kind,
+      long streamIdleMs,
+      Duration passInterval,
+      BiFunction<ScanRequests, StreamInfo, CompletableFuture<Boolean>> check) {
+    ScanRequests requests = createRequests(TAILED_WEIGHT);
+    CheckQueue checks = new CheckQueue(loop, requests.engineQueue, passInterval);
+    // Listing much faster than the engine may be asked would only load the cluster.
+    Duration pageInterval =
+        Duration.ofMillis(Math.round(1000.0 * TAILED_PAGE_SIZE / (5 * getEngineRate())));
+    startStreamScan(
+        requests,
+        cursor -> new ListTailed(cursor, kind, streamIdleMs, TAILED_PAGE_SIZE),
+        stream -> {
+          checks.offerItem(stream.name(), stream.idleMs(), () -> check.apply(requests, stream));
+          return CompletableFuture.completedFuture(false);
+        },
+        page -> page.endsShard() ? Duration.ZERO : pageInterval,
+        passInterval);
+  }
+
+  private void startStreamSweep() {
+    ScanRequests requests = createRequests(BACKGROUND_WEIGHT);
+    int rate = Math.max(1, (int) (options.sweepStreamsPerSecond() * share.rateFraction()));
+    int pageSize = Math.min(PAGE_SIZE, rate / 10 + 1);
+    long sweepIdleMs = options.sweepIdleThreshold().toMillis();
+    startStreamScan(
+        requests,
+        cursor -> new Query.ListStreams(cursor, "", false, sweepIdleMs, pageSize),
+        requests.delivery::closeIfWorkflowEnded,
+        // A short page inside a shard counts as full, because the server has scanned many rows.
+        page ->
+            Duration.ofSeconds(page.endsShard() ? page.items().size() : pageSize).dividedBy(rate),
+        options.sweepIdleThreshold());
+  }
+
+  private void startStreamScan(
+      ScanRequests requests,
+      Function<ScanCursor, Query> listing,
+      Function<StreamInfo, CompletableFuture<Boolean>> processor,
+      Function<PeriodicScan.Page<StreamInfo>, Duration> pageInterval,
+      Duration passInterval) {
+    new PeriodicScan<StreamInfo>(
+            loop,
+            share.hashes(),
+            requests.clusterQueue,
+            cursor ->
+                client
+                    .getAdmin()
+                    .sendRequest(listing.apply(cursor), Response.StreamPage.class)
+                    .thenApply(page -> new PeriodicScan.Page<>(page.streams(), page.next())),
+            stream ->
+                isInShare(stream.name(), stream.reference())
+                    ? processor.apply(stream)
+                    : CompletableFuture.completedFuture(false),
+            pageInterval,
+            passInterval,
+            this::isStopped)
+        .start();
+  }
+}
