@@ -262,7 +262,7 @@ public final class RequestCodec {
               readVarLong(input),
               readVarLong(input),
               (int) readVarLong(input),
-              input.readBoolean());
+              readBoolean(input));
       case READ_STAGED ->
           new Query.ReadStaged(
               readString(input),
