@@ -73,9 +73,13 @@ public final class ReclaimPass {
     }
   }
 
-  /** Ends the step after this task, so that the next step finds the task's remainder. */
-  private DeadlineIndexSplit startDeadlineStep() {
+  /** Ends the step after this task. A later task would move the cursor past its remainder. */
+  private void endStepAfterTask() {
     scanCount = SCANS_PER_STEP;
+  }
+
+  private DeadlineIndexSplit startDeadlineStep() {
+    endStepAfterTask();
     return new DeadlineIndexSplit(store, route, mutations);
   }
 
@@ -101,6 +105,7 @@ public final class ReclaimPass {
     }
     if (offset < toOffset && !rows.isEmpty()) {
       mutations.add(new Garbage(stream, Garbage.Type.OFFSETS, offset, toOffset).toMutation());
+      endStepAfterTask();
     }
   }
 
