@@ -2,10 +2,12 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -20,6 +22,7 @@ import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,6 +143,23 @@ class ShardStorageTest {
     assertThat(shard.getLeader().dumpRows(Table.STATE)).as("shard and stream").hasSize(2);
     assertThat(shard.readStream("chat", 25_000))
         .containsExactly(Arrays.copyOfRange(records, 90, 100));
+  }
+
+  @Test
+  void trimIsReclaimedTogetherWithTheGarbageOfOtherStreams() {
+    for (int task = 1; task <= 50; task++) {
+      shard.execute(new TestAttempt("chat", task, 1).writeAll("record"));
+      shard.execute(new TestAttempt("other" + task, 1, 1).writeAll("record"));
+      shard.writeCheckpoints();
+    }
+
+    shard.execute(new Command.Trim("chat", 0, 50));
+    for (int task = 1; task <= 50; task++) {
+      shard.execute(new Command.Delete("other" + task, 0));
+    }
+    shard.writeCheckpoints();
+
+    assertThat(getChunkBytes(shard)).isZero();
   }
 
   @Test
@@ -266,6 +286,31 @@ class ShardStorageTest {
     assertThat(shard.listAttempts(5_000, 3))
         .containsExactlyInAnyOrderElementsOf(ids.subList(9, 30));
     assertThat(shard.listStreams("", 3)).hasSize(19).doesNotHaveDuplicates().doesNotContain("s0");
+  }
+
+  @Test
+  void listingCursorsRevealNoStreamOutsideThePrefix() {
+    TestShard target = new TestShard(1, ReplicaSettings.DEFAULT, 1);
+    List<String> names =
+        IntStream.range(0, 40_000).mapToObj(i -> (i % 4000 == 0 ? "acme/" : "other/") + i).toList();
+    for (List<String> batch : Lists.partition(names, 500)) {
+      target.execute(
+          Lists.transform(
+              batch,
+              name ->
+                  new Command.Create(name, "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false)));
+    }
+    target.writeCheckpoints();
+
+    var page =
+        (Response.StreamPage)
+            target.call(new Query.ListStreams(ScanCursor.START, "acme/", true, 0, 1000));
+
+    assertThat(page.next().position()).isEqualTo(".");
+    assertThat(page.next().hash() % (1 << 16)).isZero();
+    assertThat(target.listStreams("acme/", 1000))
+        .containsExactlyInAnyOrderElementsOf(
+            names.stream().filter(name -> name.startsWith("acme/")).toList());
   }
 
   @Test

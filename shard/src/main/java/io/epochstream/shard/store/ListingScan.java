@@ -24,6 +24,12 @@ public final class ListingScan<T> {
   /** Bounds the work for one page when few rows match. */
   private static final int MAX_SCANNED_ROWS = 16_384;
 
+  /**
+   * A page that reaches {@link #MAX_SCANNED_ROWS} ends at a multiple of this many hashes. A row's
+   * key or hash would reveal the name of a stream that the caller may not list.
+   */
+  private static final long HASH_BUCKET_SIZE = 1 << 16;
+
   private static final int MAX_PAGE_ITEMS = 1024;
   private static final HexFormat HEX = HexFormat.of();
   private static final Comparator<ScanCursor> ORDER =
@@ -99,13 +105,23 @@ public final class ListingScan<T> {
           if (end != null && ORDER.compare(toCursor(key, ""), end) >= 0) {
             return false;
           }
-          if (++scannedRowCount > MAX_SCANNED_ROWS) {
-            end = toCursor(key, "");
-            return false;
-          }
+          countScannedRow(RowKind.getHash(key) / HASH_BUCKET_SIZE);
           source.addRowItems(key, value, this);
           return true;
         });
+  }
+
+  /**
+   * Skips the first bucket, so that the page's end reveals no row's order relative to the cursor.
+   */
+  private void countScannedRow(long bucket) {
+    long endHash = (bucket + 1) * HASH_BUCKET_SIZE;
+    if (bucket > start.hash() / HASH_BUCKET_SIZE
+        && ++scannedRowCount >= MAX_SCANNED_ROWS
+        && end == null
+        && endHash < route.endHash()) {
+      end = new ScanCursor(endHash, "."); // An empty position marks the start of a shard.
+    }
   }
 
   public Response createPage() {
