@@ -11,6 +11,16 @@ import picocli.CommandLine.Parameters;
 /** Administers streams. */
 @Command(name = "stream", description = "List, describe, close, trim and delete streams.")
 final class StreamCommand {
+  /** The precondition of the commands that change a stream. */
+  static final class Precondition {
+    @Option(
+        names = "--incarnation",
+        paramLabel = "NUMBER",
+        description =
+            "Change only this incarnation, as 'stream describe' prints it. 0 is the current one.")
+    long incarnation = StreamAdmin.ANY_INCARNATION;
+  }
+
   @Command(name = "list", description = "List streams, in hash order.")
   void listStreams(
       @Mixin ClientOptions options,
@@ -39,6 +49,7 @@ final class StreamCommand {
           "Refuse further writes. The end marker follows once no prepared attempt remains.")
   void closeStream(
       @Mixin ClientOptions options,
+      @Mixin Precondition precondition,
       @Parameters(paramLabel = "NAME") String name,
       @Option(
               names = "--reason",
@@ -48,22 +59,26 @@ final class StreamCommand {
           String reason) {
     printStream(
         options,
-        options.callAdmin(admin -> admin.closeStream(name, StreamAdmin.ANY_INCARNATION, reason)));
+        options.callAdmin(admin -> admin.closeStream(name, precondition.incarnation, reason)));
   }
 
   @Command(name = "trim", description = "Drop the records below OFFSET.")
   void trimStream(
       @Mixin ClientOptions options,
+      @Mixin Precondition precondition,
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "OFFSET") long offset) {
     printStream(
         options,
-        options.callAdmin(admin -> admin.trimStream(name, StreamAdmin.ANY_INCARNATION, offset)));
+        options.callAdmin(admin -> admin.trimStream(name, precondition.incarnation, offset)));
   }
 
   @Command(name = "delete", description = "Delete a stream, including its prepared attempts.")
-  void deleteStream(@Mixin ClientOptions options, @Parameters(paramLabel = "NAME") String name) {
-    options.callAdmin(admin -> admin.deleteStream(name, StreamAdmin.ANY_INCARNATION));
+  void deleteStream(
+      @Mixin ClientOptions options,
+      @Mixin Precondition precondition,
+      @Parameters(paramLabel = "NAME") String name) {
+    options.callAdmin(admin -> admin.deleteStream(name, precondition.incarnation));
     options.printResult(Map.of("deleted", name), "deleted " + name);
   }
 

@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,10 @@ class AdminCommandsTest {
         .contains("2 records at offset 0");
     assertThat(runCommand(1, "attempt abort chat/1 --epoch=0,1,1 --writer=" + writerId))
         .startsWith("error: OUTCOME_CONFLICT");
+    for (String command : List.of("close chat/1", "trim chat/1 2", "delete chat/1")) {
+      assertThat(runCommand(1, "stream " + command + " --incarnation=999"))
+          .startsWith("error: STREAM_REPLACED");
+    }
     assertThat(runCommand(0, "stream close chat/1")).contains("ended");
     assertThat(runCommand(0, "tail chat/1").lines()).containsExactly("\"first\"", "{\"n\": 2}");
     assertThat(runCommand(0, "stream trim chat/1 1")).contains("offsets=1..2");

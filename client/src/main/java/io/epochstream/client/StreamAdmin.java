@@ -2,9 +2,11 @@ package io.epochstream.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.client.cluster.BindingGuard;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -14,16 +16,22 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * Inspects and administers streams and attempts. Thread-safe. Futures complete on the client's
  * event loop, and a refusal fails them with an {@link EpochStreamException}.
  */
 public final class StreamAdmin {
-  /** Matches every incarnation of a stream name. */
+  /**
+   * Selects the incarnation that is current during the call. Pass a described one to repeat a call
+   * safely.
+   */
   public static final long ANY_INCARNATION = 0;
 
   private static final int PAGE_SIZE = 1000;
+  private static final Response.Refused ABANDONED =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "the caller has stopped waiting");
 
   private final Executor loop;
   private final ClusterChannel channel;
@@ -96,10 +104,27 @@ public final class StreamAdmin {
   /** Sends any request whose successful response has the type {@code responseType}. */
   public <T extends Response> CompletableFuture<T> sendRequest(
       Request request, Class<T> responseType) {
+    return sendGuarded(request, responseType, Function.identity());
+  }
+
+  /** Drops an unbound command once the caller has completed the returned future. */
+  private <R extends Response, T> CompletableFuture<T> sendGuarded(
+      Request request,
+      Class<R> responseType,
+      Function<CompletableFuture<R>, CompletableFuture<T>> converter) {
     CompletableFuture<Response> response = new CompletableFuture<>();
-    return CompletableFuture.runAsync(() -> channel.send(request, response::complete), loop)
-        .thenCompose(sent -> response)
-        .thenApply(result -> requireSuccess(result, responseType));
+    CompletableFuture<T> result =
+        converter.apply(response.thenApply(reply -> requireSuccess(reply, responseType)));
+    BindingGuard guard = () -> result.isDone() ? ABANDONED : null;
+    var unused =
+        CompletableFuture.runAsync(() -> channel.send(request, guard, response::complete), loop)
+            .whenComplete(
+                (sent, error) -> {
+                  if (error != null) {
+                    response.completeExceptionally(error);
+                  }
+                });
+    return result;
   }
 
   static <T extends Response> T requireSuccess(Response response, Class<T> responseType) {
@@ -110,10 +135,11 @@ public final class StreamAdmin {
   }
 
   private CompletableFuture<StreamInfo> requestStreamInfo(Request request) {
-    return sendRequest(request, Response.Described.class).thenApply(Response.Described::stream);
+    return sendGuarded(
+        request, Response.Described.class, reply -> reply.thenApply(Response.Described::stream));
   }
 
   private CompletableFuture<Void> requestDone(Command command) {
-    return sendRequest(command, Response.Done.class).thenAccept(done -> {});
+    return sendGuarded(command, Response.Done.class, reply -> reply.thenAccept(done -> {}));
   }
 }

@@ -22,6 +22,13 @@ public interface ClusterChannel {
    */
   void send(Request request, Consumer<Response> callback);
 
+  /**
+   * Like {@link #send(Request, Consumer)}. A channel that binds incarnations asks {@code guard}.
+   */
+  default void send(Request request, BindingGuard guard, Consumer<Response> callback) {
+    send(request, callback);
+  }
+
   /** Sends the requests that wait to share a packet, because a caller now waits for them. */
   default void flush() {}
 

@@ -26,6 +26,8 @@ final class PendingRequest {
   /** Whether the {@link IncarnationBinder} chooses the command's incarnation. */
   final boolean bound;
 
+  final BindingGuard guard;
+
   // The current transmission, which NodeConnection maintains.
   @Nullable NodeConnection connection;
   long id;
@@ -52,12 +54,14 @@ final class PendingRequest {
       RequestPipeline pipeline,
       IncarnationBinder binder,
       Request request,
+      BindingGuard guard,
       Consumer<Response> callback,
       long startNanos,
       long timeoutNanos) {
     this.pipeline = pipeline;
     this.bound = IncarnationBinder.needsBinding(request);
     this.request = bound ? binder.bindCommand((IncarnationCommand) request) : request;
+    this.guard = guard;
     this.callback = callback;
     this.startNanos = startNanos;
     this.deadlineNanos = startNanos + timeoutNanos;

@@ -71,7 +71,7 @@ final class RequestPipeline {
   }
 
   /** Queues {@code request}, and returns false if it was merged into the previous one. */
-  boolean addRequest(Request request, Consumer<Response> callback) {
+  boolean addRequest(Request request, BindingGuard guard, Consumer<Response> callback) {
     PendingRequest last = requests.peekLast();
     if (last != null
         && request instanceof Command.Append append
@@ -89,6 +89,7 @@ final class RequestPipeline {
             this,
             tracker.binder,
             request,
+            guard,
             callback,
             tracker.loop.nanoTime(),
             tracker.options.requestTimeout().toNanos());
@@ -196,14 +197,16 @@ final class RequestPipeline {
   }
 
   private void rebindRequest(PendingRequest request, long incarnation) {
-    if (request.tryRebind(incarnation)) {
+    Response.Refused refusal =
+        request.tryRebind(incarnation)
+            ? request.guard.findRefusal()
+            : new Response.Refused(
+                ErrorCode.STREAM_REPLACED,
+                "the stream was deleted while the request was unanswered");
+    if (refusal == null) {
       resendNeeded = true;
     } else {
-      failRequest(
-          request,
-          new Response.Refused(
-              ErrorCode.STREAM_REPLACED,
-              "the stream was deleted while the request was unanswered"));
+      failRequest(request, refusal);
     }
   }
 

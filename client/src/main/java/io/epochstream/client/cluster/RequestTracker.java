@@ -58,9 +58,9 @@ final class RequestTracker {
     return pipelines.isEmpty();
   }
 
-  void addRequest(Request request, Consumer<Response> callback) {
+  void addRequest(Request request, BindingGuard guard, Consumer<Response> callback) {
     int payloadBytes = WireProtocol.getPayloadBytes(request);
-    Response.Refused refusal = checkAdmission(request, payloadBytes);
+    Response.Refused refusal = checkAdmission(request, guard, payloadBytes);
     if (refusal != null) {
       loop.execute(() -> callback.accept(refusal));
       return;
@@ -72,10 +72,11 @@ final class RequestTracker {
       pipelines.put(key, pipeline);
     }
     pendingBytes +=
-        payloadBytes + (pipeline.addRequest(request, callback) ? REQUEST_OVERHEAD_BYTES : 0);
+        payloadBytes + (pipeline.addRequest(request, guard, callback) ? REQUEST_OVERHEAD_BYTES : 0);
   }
 
-  private Response.@Nullable Refused checkAdmission(Request request, int payloadBytes) {
+  private Response.@Nullable Refused checkAdmission(
+      Request request, BindingGuard guard, int payloadBytes) {
     if (topology.isClosed()) {
       return RoutingChannel.CLOSED;
     }
@@ -97,7 +98,8 @@ final class RequestTracker {
       return new Response.Refused(
           ErrorCode.INVALID_REQUEST, "the stream name contains an unpaired surrogate");
     }
-    return null;
+    // The first transmission may use a cached incarnation.
+    return IncarnationBinder.needsBinding(request) ? guard.findRefusal() : null;
   }
 
   private static boolean isWellFormed(String text) {

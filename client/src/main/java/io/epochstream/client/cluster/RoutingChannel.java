@@ -53,7 +53,12 @@ public final class RoutingChannel implements ClusterChannel {
 
   @Override
   public void send(Request request, Consumer<Response> callback) {
-    requests.addRequest(request, callback);
+    send(request, BindingGuard.NONE, callback);
+  }
+
+  @Override
+  public void send(Request request, BindingGuard guard, Consumer<Response> callback) {
+    requests.addRequest(request, guard, callback);
     scheduleTick();
   }
 

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class HttpExchange {
   private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
+  private static final Response.Refused STALE_REQUEST =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE,
+          "the request was not executed, because it may have waited through a pause of this node; send it again");
 
   private final HttpGateway gateway;
   private final HttpConnection connection;
@@ -218,9 +223,30 @@ public final class HttpExchange {
   /** Checks access, and passes the cluster's response or refusal to {@code callback}. */
   void forwardRequest(Request clusterRequest, Consumer<Response> callback) {
     checkAccess(Access.of(clusterRequest));
-    gateway
-        .getChannel()
-        .send(clusterRequest, response -> runHandler(() -> callback.accept(response)));
+    Consumer<Response> handler = response -> runHandler(() -> callback.accept(response));
+    if (clusterRequest instanceof Command.IncarnationCommand) {
+      // A task runs after the current socket read, which may also deliver the client's close.
+      getLoop()
+          .execute(
+              () ->
+                  runHandler(
+                      () ->
+                          gateway
+                              .getChannel()
+                              .send(clusterRequest, this::findStaleRefusal, handler)));
+    } else {
+      gateway.getChannel().send(clusterRequest, handler);
+    }
+  }
+
+  /**
+   * Returns a refusal if the client may have stopped waiting, and otherwise null. A request without
+   * an epoch or incarnation must then not run, because it could undo the client's later requests.
+   */
+  public Response.@Nullable Refused findStaleRefusal() {
+    return getContext().channel().isActive() && !gateway.mayPredatePause(request)
+        ? null
+        : STALE_REQUEST;
   }
 
   /** Like {@link #forwardRequest(Request, Consumer)}, but sends a refusal to the client. */

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Serves the HTTP API on the connections of one I/O loop, as a user of a {@link ClusterChannel}.
@@ -38,6 +39,7 @@ public final class HttpGateway {
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private Access.Policy accessPolicy = (exchange, access) -> null;
   private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
+  private LongPredicate pauseCheck = receivedNanos -> false;
   private boolean closed;
 
   public HttpGateway(
@@ -108,6 +110,11 @@ public final class HttpGateway {
     isolationGuard.setIsolationCheck(check);
   }
 
+  /** Sets the {@link PauseDetector#mayPredatePause check} for requests of unknown age. */
+  public void setPauseCheck(LongPredicate check) {
+    pauseCheck = check;
+  }
+
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
     HttpConnection connection = new HttpConnection(this);
@@ -163,6 +170,10 @@ public final class HttpGateway {
 
   IsolationGuard getIsolationGuard() {
     return isolationGuard;
+  }
+
+  boolean mayPredatePause(IncomingRequest request) {
+    return pauseCheck.test(request.getReceivedNanos());
   }
 
   ReceiveBudget getReceiveBudget() {

@@ -23,12 +23,14 @@ public final class IncomingRequest {
   private static final QueryStringDecoder DISCARDED_TARGET = new QueryStringDecoder("/");
 
   private final HttpRequest head;
+  private final long receivedNanos;
   private QueryStringDecoder target;
   private final ByteBuf body = Unpooled.buffer(0);
   private Response.@Nullable Refused refusal;
 
-  IncomingRequest(HttpRequest head) {
+  IncomingRequest(HttpRequest head, long receivedNanos) {
     this.head = head;
+    this.receivedNanos = receivedNanos;
     this.target =
         new QueryStringDecoder(escapeNonAscii(head.uri()), UTF_8, true, Integer.MAX_VALUE, true);
   }
@@ -97,6 +99,11 @@ public final class IncomingRequest {
 
   HttpRequest getHead() {
     return head;
+  }
+
+  /** Returns when the request's head was read. */
+  long getReceivedNanos() {
+    return receivedNanos;
   }
 
   String getRawPath() {

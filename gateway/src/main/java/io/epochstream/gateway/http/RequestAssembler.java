@@ -34,7 +34,7 @@ final class RequestAssembler {
 
   void addMessage(HttpObject message) {
     if (message instanceof HttpRequest head) {
-      partialRequest = new IncomingRequest(head);
+      partialRequest = new IncomingRequest(head, gateway.getLoop().nanoTime());
       partialLineBytes = 0;
     }
     IncomingRequest request = partialRequest;

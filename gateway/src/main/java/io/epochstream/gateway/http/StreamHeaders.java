@@ -13,6 +13,7 @@ final class StreamHeaders {
   static final String UP_TO_DATE = "Stream-Up-To-Date";
   static final String CLOSED = "Stream-Closed";
   static final String CLOSE_REASON = "Stream-Close-Reason";
+  static final String INCARNATION = "Stream-Incarnation";
   static final String CURSOR = "Stream-Cursor";
   static final String SEQUENCE = "Stream-Seq";
   static final String TTL = "Stream-TTL";

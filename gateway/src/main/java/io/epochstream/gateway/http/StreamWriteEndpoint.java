@@ -30,6 +30,10 @@ final class StreamWriteEndpoint {
       throw RefusalException.invalidRequest(
           "%s is set, but forks are not supported", StreamHeaders.FORKED_FROM);
     }
+    if (request.getHeader(StreamHeaders.INCARNATION) != null) {
+      throw RefusalException.invalidRequest(
+          "%s is set, but applies only to POST and DELETE", StreamHeaders.INCARNATION);
+    }
     String contentType =
         getContentType(request).isEmpty() ? "application/octet-stream" : getContentType(request);
     var create =
@@ -59,6 +63,7 @@ final class StreamWriteEndpoint {
     var append =
         new Command.PlainAppend(
             StreamHeaders.getStreamName(exchange),
+            parseIncarnation(request),
             contentType,
             parseRecords(request, contentType),
             requestsClose(request),
@@ -74,7 +79,10 @@ final class StreamWriteEndpoint {
       }
       closeStream(
           exchange,
-          new Command.Close(append.stream(), 0, new String(reason.getBytes(ISO_8859_1), UTF_8)));
+          new Command.Close(
+              append.stream(),
+              append.incarnation(),
+              new String(reason.getBytes(ISO_8859_1), UTF_8)));
       return;
     }
     exchange.forwardRequest(
@@ -98,7 +106,8 @@ final class StreamWriteEndpoint {
 
   static void deleteStream(HttpExchange exchange) {
     exchange.forwardRequest(
-        new Command.Delete(StreamHeaders.getStreamName(exchange), 0),
+        new Command.Delete(
+            StreamHeaders.getStreamName(exchange), parseIncarnation(exchange.getRequest())),
         Response.Done.class,
         done -> exchange.sendEmpty(204));
   }
@@ -153,6 +162,18 @@ final class StreamWriteEndpoint {
 
   private static boolean requestsClose(IncomingRequest request) {
     return Boolean.parseBoolean(request.getHeader(StreamHeaders.CLOSED));
+  }
+
+  /** Accepts leading zeros, so that the first part of an offset token is a valid value. */
+  private static long parseIncarnation(IncomingRequest request) {
+    String text = request.getHeader(StreamHeaders.INCARNATION);
+    return text == null
+        ? Command.IncarnationCommand.ANY
+        : TextValues.parseInteger(
+            StreamHeaders.INCARNATION,
+            text.replaceFirst("^0+(?=[1-9])", ""),
+            1,
+            Epoch.MAX_COMPONENT);
   }
 
   private static RecordBatch parseRecords(IncomingRequest request, String contentType) {

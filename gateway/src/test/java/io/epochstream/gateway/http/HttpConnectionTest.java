@@ -101,6 +101,20 @@ class HttpConnectionTest {
     assertThat(cluster.callbacks).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"DELETE, 0", "DELETE, ''", "POST, 1_0", "PUT, 1"})
+  void invalidIncarnationPreconditionIsRefused(String method, String incarnation) {
+    assertThat(
+            sendText(
+                method
+                    + " /v1/stream/s HTTP/1.1\r\nStream-Incarnation: "
+                    + incarnation
+                    + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains("Stream-Incarnation");
+    assertThat(cluster.callbacks).isEmpty();
+  }
+
   @Test
   void slowListingEndsItsPageBeforeTheLastShard() {
     sendText("GET /v1/attempts HTTP/1.1\r\n\r\n");

@@ -66,7 +66,8 @@ final class ClusterEndpoints {
       sendRefusal(exchange, ErrorCode.INVALID_REQUEST, "the parameter 'node' must be a node id");
       return;
     }
-    shardLoop.execute(
+    executeUnlessStale(
+        exchange,
         () ->
             node.getControlPlane()
                 .setNodeState(
@@ -89,7 +90,8 @@ final class ClusterEndpoints {
   /** Only lists the blocked replicas, unless the caller accepts the risk. */
   private void recoverReplicas(HttpExchange exchange) {
     boolean forced = "true".equals(exchange.getRequest().getParameter("acceptDataLoss"));
-    shardLoop.execute(
+    executeUnlessStale(
+        exchange,
         () -> {
           List<BlockedReplica> replicas =
               node.getControlPlane().listBlockedReplicas().stream()
@@ -101,6 +103,21 @@ final class ClusterEndpoints {
           sendResult(
               exchange, new RecoveryResult(node.getDirectory().getLocalNodeId(), forced, replicas));
         });
+  }
+
+  /** Runs {@code change} on the shard loop, once the connection's close would have been read. */
+  private void executeUnlessStale(HttpExchange exchange, Runnable change) {
+    exchange
+        .getLoop()
+        .execute(
+            () -> {
+              Response.Refused refusal = exchange.findStaleRefusal();
+              if (refusal == null) {
+                shardLoop.execute(change);
+              } else {
+                exchange.sendRefusal(refusal);
+              }
+            });
   }
 
   private static void sendStatus(HttpExchange exchange, Supplier<ClusterStatus> builder) {

@@ -7,6 +7,7 @@ import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.http.HttpSettings;
+import io.epochstream.gateway.http.PauseDetector;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Limits;
 import io.epochstream.runtime.EventLoop;
@@ -56,6 +57,7 @@ final class IoWorker implements AutoCloseable {
       ServerOptions options,
       NodeSecurity security,
       Semaphore payloadBudget,
+      PauseDetector pauseDetector,
       RuntimeDecorator decorator) {
     this.loop = loop;
     this.security = security;
@@ -79,6 +81,7 @@ final class IoWorker implements AutoCloseable {
             HttpSettings.withLimits(limits));
     gateway.setReceiveBudget(security.getLimits().getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
+    gateway.setPauseCheck(pauseDetector::mayPredatePause);
     gateway.setAccessPolicy(security.createHttpPolicy());
     gateway.addRoute(
         HttpMethod.GET,

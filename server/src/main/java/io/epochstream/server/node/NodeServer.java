@@ -8,6 +8,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
+import io.epochstream.gateway.http.PauseDetector;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -123,8 +124,8 @@ public final class NodeServer implements AutoCloseable {
     node =
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
             .join();
-    startWatchdog(node, shardLoop, security);
-    listen(node, shardLoop, security);
+    EventLoop watchdogLoop = startWatchdog(node, shardLoop, security);
+    listen(node, shardLoop, security, new PauseDetector(watchdogLoop));
     runningShardLoop = shardLoop;
     LOG.info(
         "Node {} of cluster {} listens on {}",
@@ -133,12 +134,13 @@ public final class NodeServer implements AutoCloseable {
         options.getAdvertisedAddress());
   }
 
-  private void startWatchdog(Node startedNode, EventLoop shardLoop, NodeSecurity security) {
+  private EventLoop startWatchdog(Node startedNode, EventLoop shardLoop, NodeSecurity security) {
     NettyEventLoop loop = new NettyEventLoop("watchdog", failureHandler);
     resources.register(loop::close);
     Network network =
         decorator.decorateGatewayNetwork(loop, new NettyNetwork(loop, security.getTransport()));
     shardLoop.execute(() -> startedNode.getReplication().startWatchdog(loop, network));
+    return loop;
   }
 
   private BlockingExecutor createExecutor(String threadName, int threadCount, EventLoop loop) {
@@ -148,7 +150,11 @@ public final class NodeServer implements AutoCloseable {
     return executor;
   }
 
-  private void listen(Node startedNode, NettyEventLoop shardLoop, NodeSecurity security)
+  private void listen(
+      Node startedNode,
+      NettyEventLoop shardLoop,
+      NodeSecurity security,
+      PauseDetector pauseDetector)
       throws IOException {
     // Records are copied several times on their way to the store, so they get a small part of the
     // heap.
@@ -162,7 +168,15 @@ public final class NodeServer implements AutoCloseable {
       NettyEventLoop ioLoop = new NettyEventLoop("io", failureHandler);
       shardLoop.execute(() -> startedNode.getReplication().monitorLoop(ioLoop));
       IoWorker worker =
-          new IoWorker(ioLoop, startedNode, shardLoop, options, security, payloadBudget, decorator);
+          new IoWorker(
+              ioLoop,
+              startedNode,
+              shardLoop,
+              options,
+              security,
+              payloadBudget,
+              pauseDetector,
+              decorator);
       resources.register(worker::close);
       workers.add(worker);
     }

@@ -17,6 +17,7 @@ import io.epochstream.protocol.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,29 @@ class DelayedCopyTest {
     replaceStream();
     deliverCopies();
 
+    assertStreamIsUnchanged();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommands")
+  void commandIsDroppedIfItsCallerStopsWaitingBeforeItIsBound(Command command) {
+    observer.sendRequest(CREATE);
+    Response.Refused refusal = new Response.Refused(ErrorCode.UNAVAILABLE, "disconnected");
+    AtomicReference<Response.Refused> guardResult = new AtomicReference<>();
+    List<Response> responses = new ArrayList<>();
+
+    sender.loop.execute(
+        () -> {
+          channel.send(command, guardResult::get, responses::add);
+          guardResult.set(refusal);
+        });
+    cluster.awaitCondition("the response", () -> !responses.isEmpty());
+
+    assertThat(responses).containsExactly(refusal);
+    assertStreamIsUnchanged();
+  }
+
+  private void assertStreamIsUnchanged() {
     StreamInfo stream = ((Response.Described) describeStream()).stream();
     assertThat(stream.closed()).isFalse();
     assertThat(stream.firstOffset()).isZero();
