@@ -103,7 +103,7 @@ class PromisesUnderFaultsTest {
     }
     staleNodes.forEach(NodeProcess::start);
     for (NodeProcess node : staleNodes) {
-      new HttpApi(List.of(node.getUrl())).get("/healthz").requireSuccess();
+      new HttpApi(List.of(node.getUrl())).get("/v1/node").requireSuccess();
     }
     Thread.sleep(STALE_MAJORITY_DURATION.toMillis());
     pause.close();

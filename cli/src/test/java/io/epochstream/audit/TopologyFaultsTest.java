@@ -193,7 +193,7 @@ class TopologyFaultsTest {
       case POWER_LOSS -> injector.cutPower(machine, /* erasesDisks= */ false);
       case INTERRUPTED_RECOVERY -> {
         injector.cutPower(machine, /* erasesDisks= */ true).close();
-        new HttpApi(List.of(node.getUrl())).get("/healthz").requireSuccess();
+        new HttpApi(List.of(node.getUrl())).get("/v1/node").requireSuccess();
         Thread.sleep(random.nextInt(2000));
         yield random.nextBoolean()
             ? injector.cutPower(machine, /* erasesDisks= */ false)

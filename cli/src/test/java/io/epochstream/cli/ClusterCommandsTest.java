@@ -15,6 +15,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +83,7 @@ final class ClusterCommandsTest {
 
   @Test
   @Timeout(120)
-  void shardsWithoutTheFounderAreCreated(@TempDir Path directory) {
+  void shardsWithoutTheFounderAreCreated(@TempDir Path directory) throws IOException {
     runCommand(0, "init", "--data-dir=" + directory.resolve("0"), "--nodes=4");
     startNode(directory, 0);
     await()
@@ -89,7 +92,15 @@ final class ClusterCommandsTest {
             () ->
                 assertThat(runCommand(1, "status", getUrlOption()))
                     .contains("the new cluster has 1 of 4 nodes"));
-    IntStream.range(1, 4).forEach(index -> startNode(directory, index));
+    startNode(directory, 1);
+    for (NodeInfo node : nodes.subList(0, 2)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> fetchStatusCode(node, "/healthz") == 200);
+      assertThat(fetchStatusCode(node, "/readyz")).isEqualTo(503);
+    }
+    IntStream.range(2, 4).forEach(index -> startNode(directory, index));
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> servers.values().stream().allMatch(server -> server.join().isReady()));
@@ -115,6 +126,17 @@ final class ClusterCommandsTest {
             task -> new Thread(task).start());
     servers.put(index, server);
     return server;
+  }
+
+  private static int fetchStatusCode(NodeInfo node, String path) throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection)
+            URI.create("http://" + node.address() + path).toURL().openConnection(Proxy.NO_PROXY);
+    try {
+      return connection.getResponseCode();
+    } finally {
+      connection.disconnect();
+    }
   }
 
   private void stopNode(int index) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -143,6 +144,12 @@ final class PeerTransport {
   long getWallClockMs(int peerId) {
     Peer peer = peers.get(peerId);
     return peer == null ? 0 : peer.clock.estimateTimeMs().orElse(0);
+  }
+
+  void forEachPeerClock(BiConsumer<Integer, Long> action) {
+    for (Peer peer : peers.values()) {
+      peer.clock.estimateTimeMs().ifPresent(timeMs -> action.accept(peer.id, timeMs));
+    }
   }
 
   boolean isWritable(int peerId) {

@@ -269,6 +269,18 @@ public final class ReplicationService {
   }
 
   /**
+   * Passes the id and the estimated wall clock, in milliseconds, of each peer that has sent one.
+   */
+  public void forEachPeerClock(BiConsumer<Integer, Long> action) {
+    node.transport().forEachPeerClock(action);
+  }
+
+  /** Keeps a session with {@code peerId} for the next 30 s, even if it shares no group. */
+  public void retainPeer(int peerId) {
+    node.transport().retainPeer(peerId);
+  }
+
+  /**
    * Lets a recovering replica proceed without the voters that are unreachable. If its disk is old
    * or empty, entries that only those voters hold are lost.
    *

@@ -205,6 +205,9 @@ final class Topology {
   }
 
   void onReject(Response.Refused refusal) {
+    if (refusal.code().isRetryable()) {
+      return;
+    }
     // Once the cluster has accepted this client, one incompatible node is only unreachable.
     if (clusterId == null || refusal.code() == ErrorCode.UNAUTHENTICATED) {
       listener.onRejected(refusal);

@@ -11,14 +11,11 @@ import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.runtime.Service;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
-import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.storage.Disk;
-import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -35,15 +32,17 @@ final class ClusterDiscovery {
   private final Disk disk;
   private final ServerOptions options;
   private final TransportSecurity security;
+  private final NodePort port;
 
-  ClusterDiscovery(Disk disk, ServerOptions options, TransportSecurity security) {
+  ClusterDiscovery(Disk disk, ServerOptions options, TransportSecurity security, NodePort port) {
+    this.port = port;
     this.security = security;
     this.disk = disk;
     this.options = options;
   }
 
   /** Blocks until the node belongs to a cluster. */
-  NodeIdentity loadIdentity() throws IOException {
+  NodeIdentity loadIdentity() {
     NodeIdentity identity = NodeIdentity.readFrom(disk);
     if (identity == null) {
       FoundingRequest request = FoundingRequest.readFrom(disk);
@@ -69,6 +68,7 @@ final class ClusterDiscovery {
         "%s belongs to no cluster; create one with 'epochstream cluster init', or name its nodes with --join",
         options.dataDirectory);
     LOG.info("The data directory is empty; asking {} to join their cluster", options.seeds);
+    port.setProgress(() -> "the node is waiting for the nodes in --join to admit it to a cluster");
     CompletableFuture<JoinClient.Result> reply = new CompletableFuture<>();
     try (NettyEventLoop loop = new NettyEventLoop("join", reply::completeExceptionally)) {
       JoinClient.joinCluster(
@@ -77,7 +77,7 @@ final class ClusterDiscovery {
     }
   }
 
-  private NodeIdentity foundCluster(FoundingRequest request) throws IOException {
+  private NodeIdentity foundCluster(FoundingRequest request) {
     LOG.info(
         "Founding a cluster once it has {} nodes on {} machines; start the others with --join={}",
         request.nodeCount(),
@@ -91,38 +91,20 @@ final class ClusterDiscovery {
         .initializeDisk(disk, map.listRecords());
   }
 
-  private List<NodeInfo> collectNodes(FoundingRequest request) throws IOException {
+  private List<NodeInfo> collectNodes(FoundingRequest request) {
     CompletableFuture<List<NodeInfo>> nodes = new CompletableFuture<>();
     ClusterFounder founder =
         new ClusterFounder(
             describeNode(), request.nodeCount(), request.replicationFactor(), nodes::complete);
-    try (NettyEventLoop loop = new NettyEventLoop("founder", nodes::completeExceptionally)) {
-      Endpoint control =
-          Endpoint.ofFramed(
-              loop, connection -> new ControlSession(loop, connection, "", founder, null));
-      Endpoint refusing = new Endpoint(loop, socket -> socket.close());
-      Endpoint http =
-          new Endpoint(
-              loop,
-              socket ->
-                  PortListener.refuseHttpConnection(
-                      socket, "503 Service Unavailable", founder.describeProgress()));
-      PortListener listener =
-          PortListener.bind(
-              loop,
-              HostAndPort.fromParts(options.host, options.port),
-              security,
-              service -> {
-                if (service == null) {
-                  return http;
-                }
-                return service == Service.CONTROL ? control : refusing;
-              });
-      try {
-        return nodes.join();
-      } finally {
-        listener.close();
-      }
+    NettyEventLoop loop = port.getLoop();
+    port.setProgress(founder::describeProgress);
+    port.startFounding(
+        Endpoint.ofFramed(
+            loop, connection -> new ControlSession(loop, connection, "", founder, null)));
+    try {
+      return nodes.join();
+    } finally {
+      port.finishFounding();
     }
   }
 

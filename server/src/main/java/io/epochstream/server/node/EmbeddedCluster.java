@@ -99,12 +99,16 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Starts a stopped node, without waiting until it serves. */
   public void startNode(int index) throws IOException {
+    startNode(index, RuntimeDecorator.NONE);
+  }
+
+  public void startNode(int index, RuntimeDecorator decorator) throws IOException {
     checkState(!servers.containsKey(index), "node %s is already running", index);
     servers.put(
         index,
         NodeServer.start(
             nodeOptions.get(index),
-            RuntimeDecorator.NONE,
+            decorator,
             failure -> {
               LOG.error("Node {} failed", index, failure);
               firstFailure.complete(failure);

@@ -136,6 +136,8 @@ final class MetricsEndpoint {
   private void appendReplicationMetrics(StringBuilder text) {
     List<GroupStatus> groups = node.getReplication().getGroupStatuses();
     appendGauge(text, "ready", node.isReady() ? 1 : 0);
+    appendGauge(
+        text, "clock_offset_seconds", -node.getClockMonitor().getLagMs().orElse(0) / 1000.0);
     appendGauge(text, "loop_utilization", node.getReplication().getUtilizationPercent() / 100.0);
     appendShardGauge(text, "shard_term", groups, GroupStatus::term);
     appendShardGauge(

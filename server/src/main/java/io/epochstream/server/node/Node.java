@@ -18,6 +18,7 @@ import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class Node {
   private final ReplicationService replication;
   private final LocalShardDirectory directory;
   private final ControlPlane controlPlane;
+  private final ClockMonitor clockMonitor;
 
   public Node(NodeEnvironment environment, NodeSettings settings, NodeIdentity identity) {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
@@ -73,6 +75,7 @@ public final class Node {
     LocalReplicas replicas = new LocalReplicas(context, environment, log, shardContext, directory);
     replicas.startStoredReplicas(identity.createsShards());
     controlPlane = new ControlPlane(context, environment, identity, replicas);
+    clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
       NodeIdentity initialized =
           new NodeIdentity(identity.clusterId(), identity.node(), false, identity.removalVersion());
@@ -143,12 +146,22 @@ public final class Node {
     return shardContext;
   }
 
+  public ClockMonitor getClockMonitor() {
+    return clockMonitor;
+  }
+
   /**
-   * Returns whether the node is a member, and each of its voting replicas has recovered and knows
-   * its leader.
+   * Returns whether the node is a member, each of its voting replicas has recovered and knows its
+   * leader, and its wall clock agrees with its peers'.
    */
   public boolean isReady() {
-    return controlPlane.isReady();
+    return findReadinessProblem() == null;
+  }
+
+  @Nullable String findReadinessProblem() {
+    return controlPlane.isReady()
+        ? clockMonitor.findProblem()
+        : "the node is not a member, or a replica is recovering or has no leader; see 'epochstream cluster status'";
   }
 
   /** Hands over leadership and writes a checkpoint, then runs {@code callback}. */

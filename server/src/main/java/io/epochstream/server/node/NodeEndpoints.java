@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -54,10 +55,14 @@ final class NodeEndpoints {
     addRoute(
         gateway,
         "/readyz",
-        node::isReady,
-        (exchange, recovered) -> {
-          boolean ready = recovered && !gateway.isDraining();
-          exchange.sendJson(ready ? 200 : 503, Map.of("ready", ready));
+        () -> Optional.ofNullable(node.findReadinessProblem()),
+        (exchange, problem) -> {
+          if (problem.isEmpty() && !gateway.isDraining()) {
+            exchange.sendJson(200, Map.of("ready", true));
+          } else {
+            exchange.sendJson(
+                503, Map.of("ready", false, "reason", problem.orElse("the node is stopping")));
+          }
         });
     addRoute(
         gateway,

@@ -14,7 +14,6 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
-import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.ThreadBlockingExecutor;
 import io.epochstream.server.security.NodeSecurity;
@@ -53,6 +52,7 @@ public final class NodeServer implements AutoCloseable {
   private final RuntimeDecorator decorator;
   private final Consumer<Throwable> failureHandler;
   private final List<IoWorker> workers = new ArrayList<>();
+  private @Nullable NodePort port;
   private @Nullable Node node;
   private @Nullable NettyEventLoop runningShardLoop;
 
@@ -96,9 +96,17 @@ public final class NodeServer implements AutoCloseable {
     SoftHeapLimit.applyDefault(options.streamMemoryBytes);
     DataDirectory dataDirectory = new DataDirectory(options.dataDirectory);
     resources.register(dataDirectory::close);
+    // Handshakes have their own loop, so that a burst of them delays no established connection.
+    NettyEventLoop acceptLoop = new NettyEventLoop("accept", failureHandler);
+    resources.register(acceptLoop::close);
+    port =
+        new NodePort(
+            acceptLoop, HostAndPort.fromParts(options.host, options.port), security.getTransport());
+    resources.register(port::close);
     NodeIdentity identity =
-        new ClusterDiscovery(dataDirectory.getDisk(), options, security.getTransport())
+        new ClusterDiscovery(dataDirectory.getDisk(), options, security.getTransport(), port)
             .loadIdentity();
+    port.setProgress(() -> "the node is opening its data directory");
     KeyValueStore store =
         dataDirectory.openStore(
             new RocksDbStore.Settings(options.storeMemoryBytes),
@@ -124,6 +132,7 @@ public final class NodeServer implements AutoCloseable {
     node =
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
             .join();
+    security.setClockLagSource(node.getClockMonitor()::getLagMs);
     EventLoop watchdogLoop = startWatchdog(node, shardLoop, security);
     listen(node, shardLoop, security, new PauseDetector(watchdogLoop));
     runningShardLoop = shardLoop;
@@ -185,14 +194,8 @@ public final class NodeServer implements AutoCloseable {
         Endpoint.ofFramed(shardLoop, startedNode.getControlPlane()::acceptConnection);
     Iterator<IoWorker> httpWorkers = Iterators.cycle(workers);
     Iterator<IoWorker> clientWorkers = Iterators.cycle(workers);
-    // Handshakes have their own loop, so that a burst of them delays no established connection.
-    NettyEventLoop acceptLoop = new NettyEventLoop("accept", failureHandler);
-    resources.register(acceptLoop::close);
-    PortListener listener =
-        PortListener.bind(
-            acceptLoop,
-            HostAndPort.fromParts(options.host, options.port),
-            security.getTransport(),
+    requireNonNull(port)
+        .startServing(
             service -> {
               if (service == null) {
                 return httpWorkers.next().getHttpEndpoint();
@@ -203,7 +206,8 @@ public final class NodeServer implements AutoCloseable {
                 case CONTROL -> controlEndpoint;
               };
             });
-    resources.register(listener::close);
+    // Registered again, so that it closes before the workers do.
+    resources.register(port::close);
   }
 
   /** Returns whether the node runs, and every local replica has recovered and knows its leader. */

@@ -17,10 +17,12 @@ import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ public final class NodeSecurity implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setNameFormat("key-reload").setDaemon(true).build());
   private volatile Keys keys;
+  private volatile Supplier<OptionalLong> clockLagSource = () -> OptionalLong.of(0);
 
   private record Keys(List<String> clusterSecrets, TokenVerifier tokenVerifier) {}
 
@@ -69,6 +72,13 @@ public final class NodeSecurity implements AutoCloseable {
     return transport;
   }
 
+  /**
+   * {@code source} returns the milliseconds by which the local clock is behind, if that is known.
+   */
+  public void setClockLagSource(Supplier<OptionalLong> source) {
+    clockLagSource = source;
+  }
+
   public Access.Policy createHttpPolicy() {
     return new HttpAccessPolicy(
         options.hasTokenKeys() ? this::verifyToken : null, options.allowedOrigins);
@@ -86,7 +96,7 @@ public final class NodeSecurity implements AutoCloseable {
   }
 
   private TokenPermissions verifyToken(String token) {
-    return keys.tokenVerifier().verifyToken(token);
+    return keys.tokenVerifier().verifyToken(token).withClockLag(clockLagSource.get());
   }
 
   private void reloadKeys() {

@@ -8,6 +8,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The result of verifying a token. An invalid token has no grants and has always expired. */
@@ -16,19 +17,43 @@ final class TokenPermissions implements Permissions {
   private final long expiresAtMs;
   private final Response.Refused expiryRefusal;
 
-  private TokenPermissions(List<Grant> grants, long expiresAtMs, String expiryDetail) {
+  private TokenPermissions(List<Grant> grants, long expiresAtMs, Response.Refused expiryRefusal) {
     this.grants = grants;
     this.expiresAtMs = expiresAtMs;
-    this.expiryRefusal = new Response.Refused(ErrorCode.UNAUTHENTICATED, expiryDetail);
+    this.expiryRefusal = expiryRefusal;
   }
 
   static TokenPermissions ofGrants(List<Grant> grants, Instant expiresAt) {
     return new TokenPermissions(
-        grants, expiresAt.toEpochMilli(), "the access token expired at " + expiresAt);
+        grants,
+        expiresAt.toEpochMilli(),
+        new Response.Refused(
+            ErrorCode.UNAUTHENTICATED, "the access token expired at " + expiresAt));
   }
 
   static TokenPermissions ofInvalidToken(String detail) {
-    return new TokenPermissions(List.of(), Long.MIN_VALUE, detail);
+    return ofRefusal(ErrorCode.UNAUTHENTICATED, detail);
+  }
+
+  private static TokenPermissions ofRefusal(ErrorCode code, String detail) {
+    return new TokenPermissions(List.of(), Long.MIN_VALUE, new Response.Refused(code, detail));
+  }
+
+  /**
+   * Returns permissions that expire once the local clock or the cluster's has reached the expiry.
+   * The local one is {@code lagMs} behind. While that is unknown, a valid token is to be retried.
+   */
+  TokenPermissions withClockLag(OptionalLong lagMs) {
+    if (expiresAtMs == Long.MIN_VALUE) {
+      return this;
+    }
+    if (lagMs.isEmpty()) {
+      return ofRefusal(
+          ErrorCode.UNAVAILABLE,
+          "the node cannot check the token's expiry until it has compared its clock with its peers'");
+    }
+    return new TokenPermissions(
+        grants, expiresAtMs - Math.max(0, lagMs.getAsLong()), expiryRefusal);
   }
 
   @Override
