@@ -96,7 +96,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     ConnectionLog.logFailure(channel.remoteAddress(), SOCKET_LIMIT_DETAIL);
     channel.config().setAutoRead(false);
     if (service == null) {
-      PortListener.refuseHttpConnection(channel, "503 Service Unavailable", SOCKET_LIMIT_DETAIL);
+      UnavailableResponder.sendResponse(channel, received, SOCKET_LIMIT_DETAIL);
     } else {
       channel.close();
     }

@@ -16,8 +16,8 @@ import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.FramedConnection;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
-import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
+import io.epochstream.runtime.netty.UnavailableResponder;
 import io.epochstream.server.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -124,8 +124,9 @@ final class IoWorker implements AutoCloseable {
           if (security.getLimits().tryAdmitConnection(socket)) {
             gateway.installHandlers(socket.pipeline());
           } else {
-            PortListener.refuseHttpConnection(
-                socket, "503 Service Unavailable", "the node has reached --max-connections");
+            socket
+                .pipeline()
+                .addLast(new UnavailableResponder("the node has reached --max-connections"));
           }
         });
   }

@@ -64,6 +64,9 @@ class SafeDefaultsTest {
         assertThat(fetchHealth(cluster, "Host: localhost"))
             .startsWith("HTTP/1.1 503")
             .contains("--max-connections");
+        assertThat(fetchHealth(cluster, "Host: localhost\r\nAccept: text/event-stream"))
+            .startsWith("HTTP/1.1 200")
+            .endsWith("\r\n\r\nretry: 1000\n: the node has reached --max-connections\n");
       }
       await().until(() -> fetchHealth(cluster, "Host: localhost").startsWith("HTTP/1.1 200"));
     }
