@@ -117,6 +117,15 @@ public final class EpochStreamClient implements AutoCloseable {
     return delegate.createPublisher(stream, view, start, thread);
   }
 
+  /**
+   * Returns at most {@code limit} committed records and about 1 MiB, without waiting for new ones.
+   *
+   * @throws StreamNotFoundException if the stream does not exist
+   */
+  public RecordPage readRecords(String stream, TailPosition start, int limit) {
+    return thread.awaitResult(admin.readRecords(stream, start, limit));
+  }
+
   public StreamAdmin getAdmin() {
     return admin;
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.client.cluster.BindingGuard;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.PageRead;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -70,6 +72,18 @@ public final class StreamAdmin {
   /** Deletes a stream, including its prepared attempts. */
   public CompletableFuture<Void> deleteStream(String stream, long incarnation) {
     return requestDone(new Command.Delete(stream, incarnation));
+  }
+
+  CompletableFuture<RecordPage> readRecords(String stream, TailPosition start, int limit) {
+    CompletableFuture<RecordPage> page = new CompletableFuture<>();
+    var read =
+        new PageRead(
+            channel::send,
+            stream,
+            limit,
+            page::complete,
+            refusal -> page.completeExceptionally(EpochStreamException.fromRefusal(refusal)));
+    return CompletableFuture.runAsync(() -> read.start(start), loop).thenCompose(sent -> page);
   }
 
   /** Returns one page of the streams whose names start with {@code prefix}. */

@@ -211,6 +211,7 @@ public final class RequestValidator {
       checkAtLeast("sequence", read.sequence(), 0);
       checkAtLeast("maxBytes", read.maxBytes(), 0);
     } else if (query instanceof Query.ListAttempts list) {
+      checkText(list.isPrefix() ? "prefix" : "stream", list.name());
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
     } else if (query instanceof Query.ListTailed list) {

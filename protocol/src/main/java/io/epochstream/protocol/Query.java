@@ -47,10 +47,33 @@ public sealed interface Query extends Request {
       String stream, long incarnation, String producer, Epoch epoch, long sequence, int maxBytes)
       implements StreamQuery {}
 
-  /** Lists undecided attempts. Answered by {@link Response.AttemptPage}. */
+  /**
+   * Lists undecided attempts. Answered by {@link Response.AttemptPage}.
+   *
+   * @param name the name of the attempts' stream, or with {@code isPrefix} its start
+   */
   record ListAttempts(
-      ScanCursor cursor, boolean includeOpen, boolean includePrepared, long minIdleMs, int limit)
-      implements ScanQuery {}
+      ScanCursor cursor,
+      boolean includeOpen,
+      boolean includePrepared,
+      long minIdleMs,
+      int limit,
+      String name,
+      boolean isPrefix)
+      implements ScanQuery {
+    public ListAttempts(
+        ScanCursor cursor,
+        boolean includeOpen,
+        boolean includePrepared,
+        long minIdleMs,
+        int limit) {
+      this(cursor, includeOpen, includePrepared, minIdleMs, limit, "", /* isPrefix= */ true);
+    }
+
+    public boolean matchesStream(String stream) {
+      return isPrefix ? stream.startsWith(name) : stream.equals(name);
+    }
+  }
 
   /** Lists streams in hash order. Answered by {@link Response.StreamPage}. */
   record ListStreams(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A position in the committed records of a stream.
  *
  * @param incarnation the incarnation that {@code offset} belongs to, or 0 for the current one
- * @param offset the offset of the next record to deliver
+ * @param offset the offset of the next record to deliver, or a negative value from {@link #last}
  */
 public record TailPosition(long incarnation, long offset) {
   /** The earliest retained record. */
@@ -23,10 +23,24 @@ public record TailPosition(long incarnation, long offset) {
 
   public TailPosition {
     checkArgument(
-        incarnation >= 0 && offset >= (incarnation == 0 ? -1 : 0),
+        incarnation >= 0 && (offset >= 0 || incarnation == 0),
         "incarnation %s and offset %s must not be negative",
         incarnation,
         offset);
+  }
+
+  /**
+   * Returns the position of the last {@code recordCount} committed records when a read starts, or
+   * of the earliest retained record if there are fewer.
+   */
+  public static TailPosition last(long recordCount) {
+    checkArgument(recordCount >= 0, "recordCount is %s, but must not be negative", recordCount);
+    return new TailPosition(0, NOW.offset - recordCount);
+  }
+
+  /** Returns whether this is {@link #NOW} or a result of {@link #last}. */
+  public boolean isRelativeToTail() {
+    return offset < 0;
   }
 
   /** Returns the offset that this position denotes in {@code stream}. */
@@ -34,7 +48,9 @@ public record TailPosition(long incarnation, long offset) {
     if (equals(START)) {
       return stream.firstOffset();
     }
-    return equals(NOW) ? stream.nextOffset() : offset;
+    return isRelativeToTail()
+        ? Math.max(stream.firstOffset(), stream.nextOffset() - (NOW.offset - offset))
+        : offset;
   }
 
   /** Returns why {@code stream} cannot be read from this position, or null if it can. */

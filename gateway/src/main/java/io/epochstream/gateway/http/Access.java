@@ -48,6 +48,9 @@ public record Access(Action action, String stream, boolean isPrefix) {
     if (request instanceof Query.ListStreams listing) {
       return new Access(Action.ADMIN, listing.prefix(), true);
     }
+    if (request instanceof Query.ListAttempts listing) {
+      return new Access(Action.ADMIN, listing.name(), listing.isPrefix());
+    }
     if (request instanceof Command.RenewTtl renewal) {
       return new Access(Action.READ, renewal.stream());
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.Range;
 import com.google.common.io.BaseEncoding;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
@@ -32,17 +33,35 @@ final class AdminEndpoint {
 
   private static final BaseEncoding CURSOR_ENCODING = BaseEncoding.base64Url().omitPadding();
 
+  private static final Range<Long> ALL_HASHES = Range.closedOpen(0L, StreamHash.END);
+
   private AdminEndpoint() {}
 
   static void listAttempts(HttpExchange exchange) {
     String state = exchange.getRequest().getChoiceParameter("state", "open", "prepared");
     long minIdleMs = getMinIdleMs(exchange);
+    String stream = exchange.getRequest().getParameter("stream");
+    String prefix = exchange.getRequest().getParameter("prefix");
+    if (stream != null && prefix != null) {
+      throw RefusalException.invalidRequest("stream and prefix are both set; remove one of them");
+    }
+    String name =
+        stream == null
+            ? Strings.nullToEmpty(prefix)
+            : TextValues.checkStreamName(stream, exchange.getSettings().limits());
     new Listing(
             exchange,
             "attempts",
+            stream == null ? ALL_HASHES : Range.singleton(StreamHash.hashName(stream)),
             (cursor, limit) ->
                 new Query.ListAttempts(
-                    cursor, !state.equals("prepared"), !state.equals("open"), minIdleMs, limit))
+                    cursor,
+                    !state.equals("prepared"),
+                    !state.equals("open"),
+                    minIdleMs,
+                    limit,
+                    name,
+                    stream == null))
         .start();
   }
 
@@ -53,6 +72,7 @@ final class AdminEndpoint {
     new Listing(
             exchange,
             "streams",
+            ALL_HASHES,
             (cursor, limit) ->
                 new Query.ListStreams(cursor, prefix, includeClosed, minIdleMs, limit))
         .start();
@@ -124,6 +144,7 @@ final class AdminEndpoint {
   /** Fills one page from consecutive shards, so that a short listing takes one request. */
   private static final class Listing {
     private final HttpExchange exchange;
+    private final Range<Long> hashes;
     private final BiFunction<ScanCursor, Integer, Query> queryFactory;
     private final ObjectNode reply = JsonReplies.createObject();
     private final ArrayNode items;
@@ -133,8 +154,10 @@ final class AdminEndpoint {
     Listing(
         HttpExchange exchange,
         String fieldName,
+        Range<Long> hashes,
         BiFunction<ScanCursor, Integer, Query> queryFactory) {
       this.exchange = exchange;
+      this.hashes = hashes;
       this.queryFactory = queryFactory;
       this.startNanos = exchange.getLoop().nanoTime();
       this.items = reply.putArray(fieldName);
@@ -147,10 +170,11 @@ final class AdminEndpoint {
 
     void start() {
       String cursor = exchange.getRequest().getParameter("cursor");
-      sendQuery(cursor == null ? ScanCursor.START : parseCursor(cursor));
+      sendQuery(cursor == null ? new ScanCursor(hashes.lowerEndpoint(), "") : parseCursor(cursor));
     }
 
-    private void continueFrom(@Nullable ScanCursor cursor) {
+    private void continueFrom(@Nullable ScanCursor next) {
+      ScanCursor cursor = next != null && hashes.contains(next.hash()) ? next : null;
       if (cursor == null
           || items.size() >= limit
           || exchange.getLoop().nanoTime() - startNanos > PAGE_TIME_LIMIT_NANOS) {

@@ -72,8 +72,8 @@ final class EventsResponse {
 
   void start(TailHub hub) {
     IncomingRequest request = exchange.getRequest();
-    var initialEntry =
-        new EventId.Entry(TextValues.parseOffset(request.getParameter("offset")), false);
+    TextValues.checkNoLimit(request);
+    var initialEntry = new EventId.Entry(TextValues.parseStart(request), false);
     String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
     lastEventId =
         header != null ? header : Strings.emptyToNull(request.getParameter("lastEventId"));

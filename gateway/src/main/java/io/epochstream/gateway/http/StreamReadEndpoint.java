@@ -1,27 +1,26 @@
 package io.epochstream.gateway.http;
 
+import com.google.common.primitives.Ints;
+import io.epochstream.client.RecordPage;
+import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
-import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ContentKind;
-import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Serves GET and HEAD of the Durable Streams protocol, over the committed view. */
 final class StreamReadEndpoint {
-  private static final int PAGE_BYTES = 1 << 20;
   private static final long MAX_LONG_POLL_TIMEOUT_MS = 300_000;
 
   private final TailHub hub;
@@ -57,12 +56,14 @@ final class StreamReadEndpoint {
     IncomingRequest request = exchange.getRequest();
     String name = StreamHeaders.getStreamName(exchange);
     String mode = request.getChoiceParameter("live", "long-poll", "sse");
-    String offset = request.getParameter("offset");
-    if (offset == null && !mode.isEmpty()) {
-      throw RefusalException.invalidRequest("live=%s needs an offset parameter", mode);
+    if (!mode.isEmpty()
+        && request.getParameter("offset") == null
+        && request.getParameter("last") == null) {
+      throw RefusalException.invalidRequest("live=%s needs an offset parameter or last", mode);
     }
-    TailPosition start = TextValues.parseOffset(offset);
+    TailPosition start = TextValues.parseStart(request);
     if (mode.equals("sse")) {
+      TextValues.checkNoLimit(request);
       new StreamSseResponse(exchange, sseContext).start(hub, name, start);
       return;
     }
@@ -83,7 +84,7 @@ final class StreamReadEndpoint {
         page -> {
           exchange.renewTtl(page.stream());
           if (mode.isEmpty()) {
-            sendPage(exchange, page, !start.equals(TailPosition.NOW));
+            sendPage(exchange, page, !start.isRelativeToTail());
           } else if (page.records().getRecordCount() > 0 || page.stream().hasEnded()) {
             sendLongPollPage(exchange, page);
           } else {
@@ -92,67 +93,28 @@ final class StreamReadEndpoint {
         });
   }
 
-  private record Page(StreamInfo stream, long offset, RecordBatch records) {
-    long getNextOffset() {
-      return offset + records.getRecordCount();
-    }
-
-    boolean isUpToDate() {
-      return getNextOffset() == stream.nextOffset();
-    }
-
-    boolean isLast() {
-      return isUpToDate() && stream.hasEnded();
-    }
-
-    String getEntityTag() {
-      String suffix = isLast() ? ":end" : isUpToDate() ? ":tail" : "";
-      return "\"%s:%s:%s%s\"".formatted(stream.incarnation(), offset, getNextOffset(), suffix);
-    }
-  }
-
   private static void readPage(
-      HttpExchange exchange, String name, TailPosition start, Consumer<Page> onPage) {
-    if (start.equals(TailPosition.NOW)) {
-      exchange.forwardRequest(
-          new Query.Describe(name),
-          Response.Described.class,
-          described ->
-              onPage.accept(
-                  new Page(
-                      described.stream(), described.stream().nextOffset(), RecordBatch.EMPTY)));
-      return;
-    }
-    exchange.forwardRequest(
-        new Query.Read(name, start.incarnation(), start.offset(), PAGE_BYTES),
-        response -> {
-          if (response instanceof Response.Records records) {
-            Response.Refused refusal = start.findRefusal(records.stream());
-            if (refusal != null) {
-              throw new RefusalException(refusal);
-            }
-            List<RecordBatch> batches =
-                records.ranges().stream().map(CommittedRecords::records).toList();
-            onPage.accept(new Page(records.stream(), start.offset(), RecordBatch.concat(batches)));
-            return;
-          }
-          Response.Refused refusal = (Response.Refused) response;
-          StreamInfo stream = refusal.stream();
-          if (refusal.code() == ErrorCode.OFFSET_TRIMMED
-              && stream != null
-              && start.equals(TailPosition.START)) {
-            readPage(
-                exchange,
-                name,
-                new TailPosition(stream.incarnation(), stream.firstOffset()),
-                onPage);
-          } else {
-            exchange.sendRefusal(refusal);
-          }
-        });
+      HttpExchange exchange, String name, TailPosition start, Consumer<RecordPage> onPage) {
+    long limit =
+        exchange
+            .getRequest()
+            .getIntegerParameter("limit", Epoch.MAX_COMPONENT, 1, Epoch.MAX_COMPONENT);
+    new PageRead(
+            exchange::forwardRequest,
+            name,
+            Ints.saturatedCast(limit),
+            onPage,
+            exchange::sendRefusal)
+        .start(start);
   }
 
-  private static void sendLongPollPage(HttpExchange exchange, Page page) {
+  private static String getEntityTag(RecordPage page) {
+    String suffix = page.isLast() ? ":end" : page.isUpToDate() ? ":tail" : "";
+    return "\"%s:%s:%s%s\""
+        .formatted(page.stream().incarnation(), page.offset(), page.getNextOffset(), suffix);
+  }
+
+  private static void sendLongPollPage(HttpExchange exchange, RecordPage page) {
     if (!page.isLast()) {
       exchange
           .getResponseHeaders()
@@ -166,13 +128,13 @@ final class StreamReadEndpoint {
     }
   }
 
-  private static void sendPage(HttpExchange exchange, Page page, boolean cacheable) {
+  private static void sendPage(HttpExchange exchange, RecordPage page, boolean cacheable) {
     setPosition(exchange, page);
     // A text/html stream must not run scripts in this origin when a browser opens it.
     HttpHeaders headers =
         exchange.getResponseHeaders().set("Content-Security-Policy", "sandbox; default-src 'none'");
     if (cacheable) {
-      String entityTag = page.getEntityTag();
+      String entityTag = getEntityTag(page);
       headers.set("ETag", entityTag).set("Cache-Control", "private, no-cache");
       String knownTags = exchange.getRequest().getHeader("If-None-Match");
       if (knownTags != null && knownTags.contains(entityTag)) {
@@ -189,7 +151,7 @@ final class StreamReadEndpoint {
             : RecordFormats.concatenate(page.records()));
   }
 
-  private static void setPosition(HttpExchange exchange, Page page) {
+  private static void setPosition(HttpExchange exchange, RecordPage page) {
     StreamHeaders.setPosition(
         exchange.getResponseHeaders(), page.stream(), page.getNextOffset(), page.isLast());
     if (page.isUpToDate()) {

@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import io.epochstream.client.tail.TailPosition;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Limits;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +23,27 @@ final class TextValues {
           "%s is \"%s\", expected a decimal integer from %d to %d", name, text, min, max);
     }
     return value;
+  }
+
+  /** Parses the parameter {@code offset} or {@code last}. */
+  static TailPosition parseStart(IncomingRequest request) {
+    String offset = request.getParameter("offset");
+    String last = request.getParameter("last");
+    if (last == null) {
+      return parseOffset(offset);
+    }
+    if (offset != null) {
+      throw RefusalException.invalidRequest(
+          "offset and last both set the start; remove one of them");
+    }
+    return TailPosition.last(parseInteger("last", last, 0, Epoch.MAX_COMPONENT));
+  }
+
+  static void checkNoLimit(IncomingRequest request) {
+    if (request.getParameter("limit") != null) {
+      throw RefusalException.invalidRequest(
+          "limit does not apply to server-sent events; use last, or GET /v1/stream/{name}?limit=N");
+    }
   }
 
   /** Parses an offset token, {@code -1} or {@code now}. No text means the start. */

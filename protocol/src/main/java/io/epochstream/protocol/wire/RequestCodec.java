@@ -50,6 +50,7 @@ public final class RequestCodec {
   private static final int READ = 65;
   private static final int READ_STAGED = 66;
   private static final int LIST_ATTEMPTS = 67;
+  private static final int LIST_ATTEMPTS_BY_NAME = 70;
   private static final int LIST_STREAMS = 68;
   private static final int LIST_TAILED = 69;
 
@@ -229,12 +230,17 @@ public final class RequestCodec {
       writeVarLong(output, read.sequence());
       writeVarLong(output, read.maxBytes());
     } else if (query instanceof Query.ListAttempts list) {
-      output.writeByte(LIST_ATTEMPTS);
+      boolean hasName = !list.name().isEmpty() || !list.isPrefix();
+      output.writeByte(hasName ? LIST_ATTEMPTS_BY_NAME : LIST_ATTEMPTS);
       writeScanCursor(output, list.cursor());
       output.writeBoolean(list.includeOpen());
       output.writeBoolean(list.includePrepared());
       writeVarLong(output, list.minIdleMs());
       writeVarLong(output, list.limit());
+      if (hasName) {
+        writeString(output, list.name());
+        output.writeBoolean(list.isPrefix());
+      }
     } else if (query instanceof Query.ListStreams list) {
       output.writeByte(LIST_STREAMS);
       writeScanCursor(output, list.cursor());
@@ -271,13 +277,15 @@ public final class RequestCodec {
               readEpoch(input),
               readVarLong(input),
               (int) readVarLong(input));
-      case LIST_ATTEMPTS ->
+      case LIST_ATTEMPTS, LIST_ATTEMPTS_BY_NAME ->
           new Query.ListAttempts(
               readScanCursor(input),
               readBoolean(input),
               readBoolean(input),
               readVarLong(input),
-              (int) readVarLong(input));
+              (int) readVarLong(input),
+              tag == LIST_ATTEMPTS ? "" : readString(input),
+              tag == LIST_ATTEMPTS || readBoolean(input));
       case LIST_STREAMS ->
           new Query.ListStreams(
               readScanCursor(input),

@@ -78,6 +78,9 @@ public final class Listings {
 
     private void addAttempt(
         byte[] key, String streamName, Attempt attempt, ListingScan<AttemptInfo> scan) {
+      if (!query.matchesStream(streamName)) {
+        return;
+      }
       HexFormat hex = HexFormat.of();
       Epoch epoch = attempt.getEpoch();
       String suffix =

@@ -1,0 +1,82 @@
+package io.epochstream.client.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.client.RecordPage;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A read of at most {@code limit} committed records and about 1 MiB, without a subscription. */
+public record PageRead(
+    BiConsumer<Query, Consumer<Response>> sender,
+    String stream,
+    int limit,
+    Consumer<RecordPage> onPage,
+    Consumer<Response.Refused> onRefusal) {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  public PageRead {
+    checkArgument(limit > 0, "limit is %s, but must be positive", limit);
+  }
+
+  public void start(TailPosition start) {
+    if (start.isRelativeToTail()) {
+      sender.accept(new Query.Describe(stream), response -> handleResponse(start, start, response));
+    } else {
+      readRecords(start, start);
+    }
+  }
+
+  private void resolveStart(TailPosition start, StreamInfo info) {
+    long offset = start.resolveOffset(info);
+    if (offset == info.nextOffset()) {
+      onPage.accept(new RecordPage(info, offset, RecordBatch.EMPTY));
+    } else {
+      readRecords(start, new TailPosition(info.incarnation(), offset));
+    }
+  }
+
+  private void readRecords(TailPosition start, TailPosition position) {
+    sender.accept(
+        new Query.Read(stream, position.incarnation(), position.offset(), PAGE_BYTES),
+        response -> handleResponse(start, position, response));
+  }
+
+  private void handleResponse(TailPosition start, TailPosition position, Response response) {
+    if (response instanceof Response.Described described) {
+      resolveStart(start, described.stream());
+    } else if (response instanceof Response.Records records) {
+      deliverPage(position, records);
+    } else {
+      Response.Refused refusal = (Response.Refused) response;
+      boolean followsTrim = start.isRelativeToTail() || start.equals(TailPosition.START);
+      if (followsTrim && refusal.code() == ErrorCode.OFFSET_TRIMMED && refusal.stream() != null) {
+        resolveStart(start, refusal.stream());
+      } else {
+        onRefusal.accept(refusal);
+      }
+    }
+  }
+
+  private void deliverPage(TailPosition position, Response.Records response) {
+    Response.Refused refusal = position.findRefusal(response.stream());
+    if (refusal != null) {
+      onRefusal.accept(refusal);
+      return;
+    }
+    RecordBatch records =
+        RecordBatch.concat(response.ranges().stream().map(CommittedRecords::records).toList());
+    onPage.accept(
+        new RecordPage(
+            response.stream(),
+            position.offset(),
+            records.getRecordCount() > limit ? records.slice(0, limit) : records));
+  }
+}
