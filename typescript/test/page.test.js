@@ -113,6 +113,76 @@ test("one page follows 20 streams on one connection, and each resumes at its own
   expect(eventResponseCount).toBe(2);
 });
 
+test("a missing stream is not live, and a deleted one does not stop the others", async (context) => {
+  const page = await openPage(context, `${urls[0]}/#stream=page/deleted&stream=page/kept`);
+  await waitForTexts(page, ".view .badge", ["does not exist yet", "does not exist yet"]);
+  await commitRecords(client, "page/deleted", [0, 1, 1], ["old"]);
+  await commitRecords(client, "page/kept", [0, 1, 1], ["first"]);
+  await waitForTexts(page, ".view .badge", ["live", "live"]);
+
+  const streamUrl = `${urls[0]}/v1/stream/page/deleted`;
+  await fetch(streamUrl, { method: "DELETE" });
+  await waitForTexts(page, ".view .badge", ["deleted (STREAM_NOT_FOUND)", "live"]);
+  await commitRecords(client, "page/kept", [0, 2, 1], ["second"]);
+  await fetch(streamUrl, { method: "PUT", body: "new" });
+  await waitForTexts(page, ".records", ["new", "first", "second"]);
+});
+
+test("a record keeps the digits of its numbers, and the fields beside its delta", async (context) => {
+  const records = [
+    { id: 9007199254740993n },
+    { id: 1, delta: "a" },
+    { id: 1, delta: "b" },
+    { id: 9007199254740995n, delta: "c" },
+    null,
+  ];
+  await commitRecords(client, "page/fields", [0, 1, 1], records);
+  const page = await openPage(context, `${urls[0]}/#stream=page/fields`);
+  await waitForTexts(page, ".records", ['{"id":9007199254740993}\n{"id":1}ab{"id":9007199254740995}cnull\n']);
+});
+
+test("the view of a long stream holds only its last records", async (context) => {
+  const records = Array.from({ length: 50_000 }, (_, index) => `${index} `);
+  await commitRecords(client, "page/long", [0, 1, 1], records);
+  const page = await openPage(context, `${urls[0]}/#stream=page/long`);
+  await waitForTexts(page, ".committed", [records.slice(-2000).join("")]);
+  await commitRecords(client, "page/long", [0, 2, 1], ["new"]);
+  await waitForTexts(page, ".committed", [`${records.slice(-1999).join("")}new`]);
+  await waitForTexts(page, ".view .note", [expect.stringContaining("Committed records: 50001 ")]);
+});
+
+test("a stream that is clicked at the end of a long list opens on screen", async (context) => {
+  const streams = Array.from({ length: 40 }, (_, index) => `page/list/${10 + index}`);
+  await Promise.all(streams.map((stream) => commitRecords(client, stream, [0, 1, 1], ["text"])));
+  const page = await openPage(context, urls[0]);
+  await page.getByLabel("Stream name or prefix").fill("page/list/");
+  await waitForTexts(page, "#streams a", streams);
+  await page.getByRole("link", { name: streams.at(-1) }).click();
+  const { y } = await page.locator(".records").boundingBox();
+  expect(y).toSatisfy((top) => top > 0 && top < page.viewportSize().height);
+});
+
+test("the page explains the loss of its node, links to the others and recovers", async (context) => {
+  await commitRecords(client, "page/outage", [0, 1, 1], ["before"]);
+  let isDown = false;
+  const proxy = await startProxy(urls[0], async function* (chunks) {
+    yield* isDown ? [] : chunks;
+  });
+  const page = await openPage(context, `${proxy.url}/#stream=page/outage`);
+  await waitForTexts(page, "#health", [expect.stringMatching(/^healthy/)]);
+  isDown = true;
+  proxy.closeConnections();
+  await waitForTexts(page, "#outage", [expect.stringContaining("which does not answer")]);
+  await waitForTexts(page, ".view .badge", ["connection lost, reconnecting"]);
+  expect(await page.locator(`#outage a[href="//${new URL(urls[1]).host}/#stream=page/outage"]`).count()).toBe(
+    1,
+  );
+  await commitRecords(client, "page/outage", [0, 2, 1], ["during"]);
+  isDown = false;
+  await waitForTexts(page, ".records", ["before", "during"]);
+  await waitForTexts(page, "#outage", [""]);
+});
+
 test("the built package writes and reads in a browser without a bundler", async (context) => {
   const page = await openPage(context, urls[0]);
   await page.route("**/dist/*.js", (route) =>

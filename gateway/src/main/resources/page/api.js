@@ -1,5 +1,7 @@
 // The page's state is in the URL fragment (`#stream=a&stream=b&token=t`), which browsers never send.
 const REQUEST_TIMEOUT_MS = 10_000;
+const KEEP_ALIVE_MS = 1500;
+const IDLE_TIMEOUT_MS = 5000;
 
 function parseFragment() {
   return new URLSearchParams(location.hash.slice(1));
@@ -22,25 +24,68 @@ export function createFragment(streams) {
   return `#${parameters}`;
 }
 
-/** Returns a successful response, or throws an error with the problem's code and detail. */
-export async function fetchResponse(url) {
+function getHeaders() {
   const token = parseFragment().get("token");
-  const response = await fetch(url, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
+  return token ? { Authorization: `Bearer ${token}` } : {};
+}
+
+function getTokenHint() {
+  if (parseFragment().has("token")) {
+    return "Replace the token in this page's URL.";
+  }
+  return `Add ${location.href.includes("#") ? "&" : "#"}token=TOKEN to the end of this page's URL.`;
+}
+
+function createProblemError({ status, code, detail }) {
+  const hint = status === 401 ? `. ${getTokenHint()}` : "";
+  return Object.assign(new Error(`${code}: ${detail}${hint}`), { status, code });
+}
+
+/** Returns a successful response, or throws an error with the problem's status, code and detail. */
+export async function fetchResponse(url, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
+  const response = await fetch(url, { headers: getHeaders(), signal });
   if (response.ok) {
     return response;
   }
-  const { code, detail } = await response
-    .json()
-    .catch(() => ({ code: response.status, detail: response.statusText }));
-  const hint = response.status === 401 ? ". Add #token=TOKEN to this page's URL." : "";
-  throw Object.assign(new Error(`${code}: ${detail}${hint}`), { status: response.status });
+  const problem = await response.json().catch(() => ({}));
+  const { status, statusText } = response;
+  throw createProblemError({ status, code: status, detail: statusText, ...problem });
 }
 
-/** `url` must have a query. An EventSource cannot send an Authorization header. */
-export function openEventSource(url) {
-  const token = parseFragment().get("token");
-  return new EventSource(token ? `${url}&access_token=${encodeURIComponent(token)}` : url);
+/** Yields the `id`, `type` and `data` of one response's events. Throws if the node reports a failure or is silent. */
+export async function* fetchEvents(query, signal) {
+  const idleTimeout = new AbortController();
+  const startTimer = () => setTimeout(() => idleTimeout.abort(), IDLE_TIMEOUT_MS);
+  let timer = startTimer();
+  const url = `v1/events?${query}&keepAliveMs=${KEEP_ALIVE_MS}`;
+  const response = await fetchResponse(url, AbortSignal.any([signal, idleTimeout.signal]));
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let partialEvent = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    clearTimeout(timer);
+    timer = startTimer();
+    const texts = (partialEvent + chunk.value).split("\n\n");
+    partialEvent = texts.pop();
+    yield* texts.map(parseEvent).filter((event) => event.id !== undefined);
+  }
+}
+
+function parseEvent(text) {
+  const lines = text.split("\n");
+  const getField = (name) => lines.find((line) => line.startsWith(`${name}: `))?.slice(name.length + 2);
+  const data = JSON.parse(getField("data") ?? "null", keepNumberText);
+  if (getField("event") === "failure") {
+    throw createProblemError(data);
+  }
+  return { id: getField("id"), type: getField("event"), data };
+}
+
+/** Makes `JSON.stringify` print a number as the record has it. A browser without `rawJSON` marks a rounded one. */
+function keepNumberText(_, value, context) {
+  if (typeof value !== "number" || context?.source === String(value)) {
+    return value;
+  }
+  return (
+    JSON.rawJSON?.(context.source) ?? (Math.abs(value) > Number.MAX_SAFE_INTEGER ? `about ${value}` : value)
+  );
 }

@@ -1,7 +1,7 @@
 import { createFragment, fetchResponse, getSelectedStreams } from "./api.js";
 import { createElement, setBadge, setRows } from "./dom.js";
 import { StreamView } from "./stream-view.js";
-import { subscribeViews } from "./subscription.js";
+import { Subscription } from "./subscription.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_LISTED_STREAMS = 50;
@@ -9,15 +9,17 @@ const MAX_LISTED_STREAMS = 50;
 const MAX_LISTING_PAGES = 64;
 
 const prefixInput = document.querySelector("#prefix");
-let cancelSubscription;
+let subscription;
+/** The nodes of the last successful poll. */
+let knownNodes = [];
 
 function showSelectedStreams() {
-  cancelSubscription?.();
+  subscription?.cancel();
   const streams = getSelectedStreams();
   const closeStream = (stream) => (location.hash = createFragment(streams.filter((name) => name !== stream)));
   const views = new Map(streams.map((stream) => [stream, new StreamView(stream, () => closeStream(stream))]));
   document.querySelector("#views").replaceChildren(...Array.from(views.values(), (view) => view.element));
-  cancelSubscription = views.size > 0 ? subscribeViews(views) : undefined;
+  subscription = new Subscription(views);
 }
 
 function describeHealth(cluster) {
@@ -33,18 +35,39 @@ function describeHealth(cluster) {
   return ["ok", cluster.settled ? "healthy" : "healthy, rebalancing"];
 }
 
+/** Explains that the page's own node is unreachable, which says nothing about the others. */
+function showOutage() {
+  const links = knownNodes
+    .filter(({ address }) => address !== location.host)
+    .map(({ address }) => createElement("a", { href: `//${address}/${location.hash}` }, address));
+  document
+    .querySelector("#outage")
+    .replaceChildren(
+      `This page gets its data from ${location.host}, which does not answer. The cluster may still be healthy. The page keeps retrying.`,
+      ...links.flatMap((link, index) => [index === 0 ? " Other nodes: " : ", ", link]),
+    );
+}
+
 async function refreshCluster() {
   const health = document.querySelector("#health");
   const note = document.querySelector("#cluster-note");
   let nodes = [];
+  let isReachable = true;
   try {
     const cluster = await (await fetchResponse("v1/cluster")).json();
-    nodes = cluster.nodes;
+    nodes = knownNodes = cluster.nodes;
     setBadge(health, ...describeHealth(cluster));
     note.textContent = `Shards: ${cluster.shards.length}, plus one for the controller`;
   } catch (error) {
     setBadge(health, "warning", "health unknown");
     note.textContent = error.message;
+    // A proxy reports an unreachable node with 502 or 504.
+    isReachable = ![undefined, 502, 504].includes(error.status);
+  }
+  if (isReachable) {
+    document.querySelector("#outage").replaceChildren();
+  } else {
+    showOutage();
   }
   setRows(
     document.querySelector("#nodes"),
@@ -99,6 +122,8 @@ async function refreshStreams() {
 function followStream(event, stream) {
   event.preventDefault();
   location.hash = createFragment([stream, ...getSelectedStreams()]);
+  // The stream's view comes first.
+  window.scrollTo({ top: 0 });
 }
 
 async function startPolling(refreshSection) {
@@ -110,7 +135,12 @@ async function startPolling(refreshSection) {
 
 document.querySelector("#search").onsubmit = (event) => followStream(event, prefixInput.value);
 prefixInput.oninput = refreshStreams;
-window.onhashchange = showSelectedStreams;
+window.onhashchange = () => {
+  showSelectedStreams();
+  // The token and its hint depend on the fragment.
+  refreshCluster();
+  refreshStreams();
+};
 showSelectedStreams();
 startPolling(refreshCluster);
 startPolling(refreshStreams);

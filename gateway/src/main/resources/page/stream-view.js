@@ -1,13 +1,23 @@
 import { getTextField } from "./api.js";
 import { createElement, setBadge } from "./dom.js";
 
-/** Older committed attempts are removed from the document. */
-const MAX_ATTEMPT_COUNT = 1000;
+/** The most committed records that a view holds, and the most of each undecided attempt. Layout time grows with it. */
+export const MAX_RECORD_COUNT = 2000;
 
-/** Shows a string, or an object's `textField`, as running text, and any other record as a line of JSON. */
-function formatRecord(record, textField) {
-  const text = typeof record === "string" ? record : record?.[textField];
-  return typeof text === "string" ? text : `${JSON.stringify(record)}\n`;
+/**
+ * Shows a string, or an object's `textField`, as running text, and any other record as a line of JSON.
+ * The object's other fields precede its text, unless they equal `previousFields`.
+ */
+function createRecordElement(record, textField, previousFields) {
+  const { [textField]: text, ...otherFields } =
+    typeof record === "string" ? { [textField]: record } : Object(record);
+  if (typeof text !== "string") {
+    return createElement("span", { className: "json" }, `${JSON.stringify(record)}\n`);
+  }
+  const fields = JSON.stringify(otherFields);
+  const label =
+    fields === (previousFields ?? "{}") ? [] : [createElement("span", { className: "fields" }, fields)];
+  return createElement("span", { fields }, ...label, text);
 }
 
 /** Identifies an attempt within its stream. */
@@ -24,19 +34,32 @@ function createAttemptRow(label) {
 
 function appendRecords(row, records) {
   const textField = getTextField();
-  row.querySelector(".records").append(records.map((record) => formatRecord(record, textField)).join(""));
+  const container = row.querySelector(".records");
+  for (const record of records.slice(-MAX_RECORD_COUNT)) {
+    container.append(createRecordElement(record, textField, container.lastChild?.fields));
+  }
+}
+
+/** Removes all but the last MAX_RECORD_COUNT records below `element`, and the rows that become empty. */
+function removeOldRecords(element) {
+  for (const record of [...element.querySelectorAll(".records > *")].slice(0, -MAX_RECORD_COUNT)) {
+    (record.nextSibling ? record : record.closest(".attempt")).remove();
+  }
 }
 
 /** The live view of one stream: a row for each committed attempt, then one for each undecided attempt. */
 export class StreamView {
   element = document.querySelector("#view-template").content.firstElementChild.cloneNode(true);
   hasEnded = false;
+  /** Whether the stream is known to exist. */
+  exists = false;
+  #hasExisted = false;
   #committed = this.element.querySelector(".committed");
   #provisionalRows = new Map();
   #recordCount = 0;
   #withdrawalCount = 0;
   #followsTail = true;
-  #isScrollScheduled = false;
+  #isRenderScheduled = false;
 
   constructor(stream, onClose) {
     this.element.querySelector("h2").textContent = stream;
@@ -56,7 +79,34 @@ export class StreamView {
     }
   }
 
+  setExistence(exists) {
+    this.exists = exists;
+    this.#hasExisted ||= exists;
+    if (exists) {
+      this.setStatus("ok", "live");
+    } else if (this.#hasExisted) {
+      this.setStatus("error", "deleted (STREAM_NOT_FOUND)");
+    } else {
+      this.setStatus("warning", "does not exist yet");
+    }
+  }
+
+  startConnection({ isResume }) {
+    if (!isResume) {
+      this.exists = false;
+      this.#recordCount = 0;
+      this.#committed.replaceChildren();
+      this.applyEvent("reset");
+    }
+    if (this.exists) {
+      this.setExistence(true);
+    }
+  }
+
   applyEvent(type, event) {
+    if (type !== "reset" && !this.exists) {
+      this.setExistence(true);
+    }
     if (type === "reset" || type === "end") {
       this.#provisionalRows.forEach((row) => row.remove());
       this.#provisionalRows.clear();
@@ -67,9 +117,7 @@ export class StreamView {
       this.setStatus("neutral", `ended: ${event.reason}`);
       this.hasEnded = true;
     }
-    this.element.querySelector(".note").textContent =
-      `Committed records: ${this.#recordCount}. Withdrawals seen: ${this.#withdrawalCount}.`;
-    this.#scheduleScroll();
+    this.#scheduleRender();
   }
 
   #applyAttemptEvent(type, event) {
@@ -89,32 +137,36 @@ export class StreamView {
       this.#withdrawalCount++;
     } else if (type === "commit") {
       this.#committed.append(row);
-      this.#recordCount += event.recordCount;
+      this.#recordCount = event.offset + event.recordCount;
     } else {
       // A large attempt arrives in several `records` events.
       if (this.#committed.lastElementChild?.dataset.label !== label) {
         this.#committed.append(createAttemptRow(label));
       }
       appendRecords(this.#committed.lastElementChild, event.records);
-      this.#recordCount += event.records.length;
-    }
-    if (this.#committed.childElementCount > MAX_ATTEMPT_COUNT) {
-      this.#committed.firstElementChild.remove();
+      this.#recordCount = event.offset + event.records.length;
     }
   }
 
   /** Reading `scrollHeight` forces a layout, so it happens once per frame and not once per event. */
-  #scheduleScroll() {
-    if (this.#isScrollScheduled) {
-      return;
+  #scheduleRender() {
+    if (!this.#isRenderScheduled) {
+      this.#isRenderScheduled = true;
+      // A hidden page gets no frames.
+      (document.hidden ? setTimeout : requestAnimationFrame)(() => this.#renderChanges());
     }
-    this.#isScrollScheduled = true;
-    requestAnimationFrame(() => {
-      this.#isScrollScheduled = false;
-      const attempts = this.element.querySelector(".attempts");
-      if (this.#followsTail) {
-        attempts.scrollTop = attempts.scrollHeight;
-      }
-    });
+  }
+
+  #renderChanges() {
+    this.#isRenderScheduled = false;
+    [this.#committed, ...this.#provisionalRows.values()].forEach(removeOldRecords);
+    const limitNote =
+      this.#recordCount > MAX_RECORD_COUNT ? ` (at most the last ${MAX_RECORD_COUNT} are shown)` : "";
+    this.element.querySelector(".note").textContent =
+      `Committed records: ${this.#recordCount}${limitNote}. Withdrawals seen: ${this.#withdrawalCount}.`;
+    const attempts = this.element.querySelector(".attempts");
+    if (this.#followsTail) {
+      attempts.scrollTop = attempts.scrollHeight;
+    }
   }
 }
