@@ -1,4 +1,5 @@
 import { EpochStreamError } from "./error.js";
+import { getUtf8Length } from "./json.js";
 import type { NodePool } from "./node-pool.js";
 
 interface PendingAppend {
@@ -9,8 +10,12 @@ interface PendingAppend {
 
 const BATCH_INTERVAL_MS = 5;
 const MAX_OPERATION_COUNT = 1000;
-/** In UTF-16 code units, each at most 3 bytes, so a request stays far below the limit. */
-export const MAX_BATCH_LENGTH = 1 << 19;
+/** A request stays below 1 MiB, which is the default limit of nginx, unless a single record exceeds that. */
+export const MAX_BATCH_BYTES = 1 << 19;
+
+/** These runtimes cancel the timers and requests of a finished invocation, so invocations cannot share them. */
+const ISOLATES_INVOCATIONS =
+  globalThis.navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
 
 /**
  * Lets the appends of a client's attempts share requests, since a `fetch` costs far more than a record.
@@ -20,7 +25,7 @@ export const MAX_BATCH_LENGTH = 1 << 19;
 export class AppendBatcher {
   readonly #pool: NodePool;
   #pending: PendingAppend[] = [];
-  #pendingLength = 0;
+  #pendingBytes = 0;
   #lastSendMs = -Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -30,17 +35,18 @@ export class AppendBatcher {
 
   /** Resolves once the append is acknowledged. An attempt must have only one in progress. */
   sendAppend(fields: string): Promise<unknown> {
-    if (fields.length >= MAX_BATCH_LENGTH / 2) {
+    const sizeBytes = getUtf8Length(fields);
+    if (ISOLATES_INVOCATIONS || sizeBytes >= MAX_BATCH_BYTES / 2) {
       return this.#sendAlone(fields);
     }
     return new Promise((settle) => {
       this.#pending.push({ fields, settle });
-      this.#pendingLength += fields.length;
+      this.#pendingBytes += sizeBytes;
       const delayMs = this.#lastSendMs + BATCH_INTERVAL_MS - performance.now();
       if (
         delayMs <= 0 ||
         this.#pending.length >= MAX_OPERATION_COUNT ||
-        this.#pendingLength >= MAX_BATCH_LENGTH
+        this.#pendingBytes >= MAX_BATCH_BYTES
       ) {
         this.#sendPending();
       } else {
@@ -52,7 +58,7 @@ export class AppendBatcher {
   #sendPending(): void {
     const appends = this.#pending;
     this.#pending = [];
-    this.#pendingLength = 0;
+    this.#pendingBytes = 0;
     this.#lastSendMs = performance.now();
     clearTimeout(this.#timer);
     this.#timer = undefined;

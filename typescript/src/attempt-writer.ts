@@ -1,7 +1,7 @@
-import { type AppendBatcher, MAX_BATCH_LENGTH } from "./append-batcher.js";
+import { type AppendBatcher, MAX_BATCH_BYTES } from "./append-batcher.js";
 import { hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
-import { stringifyJson } from "./json.js";
+import { getUtf8Length, stringifyJson } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
 import { DEFAULT_PRODUCER, type Outcome, StreamAdmin, type WriterId } from "./stream-admin.js";
 
@@ -35,10 +35,10 @@ export class AttemptWriter<T = unknown> {
   readonly #batcher: AppendBatcher;
   readonly #options: AttemptOptions;
   /** The last batch, as long as it can take more records. */
-  #openBatch: { records: string[]; length: number } | undefined;
+  #openBatch: { records: string[]; sizeBytes: number } | undefined;
   /** Settles when all batches are acknowledged or one has failed. */
   #lastRequest: Promise<void> = Promise.resolve();
-  #unacknowledgedLength = 0;
+  #unacknowledgedBytes = 0;
   #recordCount = 0;
   /** The attempts of other producers that were prepared when this one opened. */
   #otherProducersAttempts: PreparedAttempt[] = [];
@@ -77,14 +77,15 @@ export class AttemptWriter<T = unknown> {
     if (json === undefined) {
       throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
     }
-    if (this.#openBatch === undefined || this.#openBatch.length + json.length > MAX_BATCH_LENGTH) {
+    const sizeBytes = getUtf8Length(json) + ",".length;
+    if (this.#openBatch === undefined || this.#openBatch.sizeBytes + sizeBytes > MAX_BATCH_BYTES) {
       this.#openBatch = this.#scheduleBatch();
     }
     this.#openBatch.records.push(json);
-    this.#openBatch.length += json.length;
-    this.#unacknowledgedLength += json.length;
+    this.#openBatch.sizeBytes += sizeBytes;
+    this.#unacknowledgedBytes += sizeBytes;
     this.#recordCount++;
-    if (this.#unacknowledgedLength > 2 * MAX_BATCH_LENGTH) {
+    if (this.#unacknowledgedBytes > 2 * MAX_BATCH_BYTES) {
       await this.flush();
     }
   }
@@ -134,14 +135,14 @@ export class AttemptWriter<T = unknown> {
   }
 
   #scheduleBatch() {
-    const batch = { records: [] as string[], length: 0 };
+    const batch = { records: [] as string[], sizeBytes: 0 };
     const fields = JSON.stringify({ ...this.id, sequence: this.#recordCount }).slice(1, -1);
     this.#lastRequest = this.#lastRequest.then(async () => {
       if (this.#openBatch === batch) {
         this.#openBatch = undefined;
       }
       await this.#batcher.sendAppend(`${fields},"records":[${batch.records.join(",")}]`);
-      this.#unacknowledgedLength -= batch.length;
+      this.#unacknowledgedBytes -= batch.sizeBytes;
     });
     this.#lastRequest.catch(() => (this.#state = "failed"));
     return batch;

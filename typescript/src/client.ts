@@ -3,6 +3,7 @@ import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 import type { StreamEvent } from "./events.js";
 import { type ClientOptions, NodePool } from "./node-pool.js";
 import { readEvents, type ReadOptions } from "./reader.js";
+import { type PageOptions, readRecords, type RecordPage } from "./record-page.js";
 import { type OutcomeSource, type ResolverOptions, runResolver } from "./resolver.js";
 import { StreamAdmin } from "./stream-admin.js";
 
@@ -26,6 +27,11 @@ export class EpochStreamClient {
   /** Delivers lost outcomes and closes the streams of ended workflows, until `options.signal` aborts. */
   runResolver(source: OutcomeSource, options: ResolverOptions = {}): Promise<void> {
     return runResolver(this.admin, source, options);
+  }
+
+  /** Returns one page of a JSON stream's committed records, without waiting for new ones. */
+  readRecords<T = unknown>(stream: string, options: PageOptions = {}): Promise<RecordPage<T>> {
+    return readRecords(this.#pool, stream, options);
   }
 
   /**

@@ -39,13 +39,16 @@ export function createUnavailableError(detail: string, cause?: unknown): EpochSt
 
 /** Consumes an error response, which may come from a proxy and not from a node. */
 export async function readResponseError(response: Response): Promise<EpochStreamError> {
+  const { status } = response;
+  const detail = `${response.url} returned status ${status} with Content-Type ${response.headers.get("Content-Type")}`;
   if (response.headers.get("Content-Type")?.startsWith("application/problem+json")) {
-    return new EpochStreamError((await response.json()) as Problem);
+    return new EpochStreamError({
+      code: "UNEXPECTED_RESPONSE",
+      detail,
+      ...((await response.json()) as object),
+      status,
+    });
   }
   await response.body?.cancel();
-  return new EpochStreamError({
-    status: response.status,
-    code: "UNEXPECTED_RESPONSE",
-    detail: `${response.url} returned status ${response.status} with Content-Type ${response.headers.get("Content-Type")}`,
-  });
+  return new EpochStreamError({ status, code: "UNEXPECTED_RESPONSE", detail });
 }

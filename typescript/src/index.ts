@@ -4,6 +4,7 @@ export { EpochStreamError } from "./error.js";
 export type { AttemptId, Epoch, PreparedAttempt, StreamEvent } from "./events.js";
 export type { ClientOptions } from "./node-pool.js";
 export type { ReadOptions } from "./reader.js";
+export type { PageOptions, RecordPage } from "./record-page.js";
 export type { OutcomeSource, ResolverOptions } from "./resolver.js";
 export type {
   AttemptDescription,

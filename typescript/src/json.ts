@@ -43,3 +43,7 @@ export function stringifyJson(value: unknown): string | undefined {
   );
   return marker === undefined ? json : json.replace(new RegExp(`"${marker}(-?\\d+)"`, "g"), "$1");
 }
+
+export function getUtf8Length(text: string): number {
+  return /[^ -~]/.test(text) ? new TextEncoder().encode(text).length : text.length;
+}

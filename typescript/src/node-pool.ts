@@ -1,10 +1,13 @@
-import { createUnavailableError, EpochStreamError, readResponseError } from "./error.js";
+import { type BackendResult, convertFailure } from "./backend.js";
+import { type EpochStreamError, readResponseError } from "./error.js";
+import { getUtf8Length } from "./json.js";
+import { TokenCache } from "./token-cache.js";
 
 export interface ClientOptions {
   /** Base URLs of nodes or proxies. The client starts with the first and moves on when one fails. */
   urls: string | readonly string[];
-  /** A token, or a function that is called for the first token and again after each 401. */
-  token?: string | (() => string | Promise<string>);
+  /** A token, or a function that is called for the first token, after each 401 and after its own failure. */
+  token?: string | (() => BackendResult<string>);
   /** How long a write is resent before it fails. Default: 30,000. */
   writeTimeoutMs?: number;
 }
@@ -15,8 +18,16 @@ export interface Target {
   token: string | undefined;
 }
 
-/** Longer than the 5 s after which a node reports `UNAVAILABLE` itself. */
-const REQUEST_TIMEOUT_MS = 10_000;
+/**
+ * A request's timeout starts short and grows slowly, because a proxy may send several resends in a row
+ * to the same silent node. The maximum exceeds the 5 s after which a node reports `UNAVAILABLE` itself.
+ */
+const MIN_REQUEST_TIMEOUT_MS = 1_500;
+const MAX_REQUEST_TIMEOUT_MS = 10_000;
+const TIMEOUT_GROWTH = 1.25;
+/** A timeout starts at this multiple of the last latency, so a slow cluster gets no extra resends. */
+const LATENCIES_PER_TIMEOUT = 3;
+const MIN_UPLOAD_BYTES_PER_MS = 100;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2_000;
 
@@ -24,63 +35,58 @@ const MAX_BACKOFF_MS = 2_000;
 export class NodePool {
   readonly writeTimeoutMs: number;
   readonly #urls: string[];
-  readonly #tokenSource: ClientOptions["token"];
-  #token: string | undefined;
-  #pendingToken: Promise<string> | undefined;
+  readonly #token: TokenCache | string | undefined;
+  #lastLatencyMs = 0;
+  #hasReachedNode = false;
 
   constructor({ urls, token, writeTimeoutMs = 30_000 }: ClientOptions) {
     this.#urls = [urls].flat().map(parseBaseUrl);
     if (this.#urls.length === 0) {
       throw new TypeError("urls must contain at least one URL");
     }
-    this.#tokenSource = token;
+    if (typeof token === "string" && /[^ -~]/.test(token.trim())) {
+      throw new TypeError("token has characters that an Authorization header cannot carry");
+    }
+    this.#token = typeof token === "function" ? new TokenCache(token) : token;
     this.writeTimeoutMs = writeTimeoutMs;
   }
 
-  async getTarget(): Promise<Target> {
-    const token = await this.#getToken();
+  async getTarget(signal?: AbortSignal): Promise<Target> {
+    const token = this.#token instanceof TokenCache ? await this.#token.getToken(signal) : this.#token;
     return { url: this.#urls[0]!, token };
   }
 
-  async #getToken(): Promise<string | undefined> {
-    if (typeof this.#tokenSource !== "function") {
-      return this.#tokenSource;
-    }
-    if (this.#token === undefined) {
-      this.#pendingToken ??= Promise.resolve(this.#tokenSource()).finally(() => {
-        this.#pendingToken = undefined;
-      });
-      this.#token = await this.#pendingToken;
-    }
-    return this.#token;
+  /** Records a node's answer, which proves that `urls` is right. */
+  handleSuccess(): void {
+    this.#hasReachedNode = true;
   }
 
   /**
-   * Changes the node or token after a failed request. Returns the error if a resend may succeed, and
-   * otherwise throws it. A second 401 in a row is final, since its token was new.
+   * Changes the node or token after a failed request, which has no `target` if the token function failed.
+   * Returns the error if a resend may succeed, and otherwise throws it.
    */
   handleFailure(
-    target: Target,
+    target: Target | undefined,
     cause: unknown,
     previousError: EpochStreamError | undefined,
   ): EpochStreamError {
-    const error =
-      cause instanceof EpochStreamError
-        ? cause
-        : createUnavailableError(`request to ${target.url} failed: ${String(cause)}`, cause);
-    if (error.problem.status === 401 && typeof this.#tokenSource === "function") {
-      if (this.#token === target.token) {
-        this.#token = undefined;
-      }
-      if (previousError?.problem.status !== 401) {
+    const error = convertFailure(target ? `request to ${target.url}` : "the token function", cause);
+    const { status } = error.problem;
+    if (status === 401 && target && this.#token instanceof TokenCache) {
+      this.#token.discardToken(target.token);
+      // A second 401 in a row is final, since its token was new. An empty token is a backend's error body.
+      if (previousError?.problem.status !== 401 || target.token === "") {
         return error;
       }
     }
-    if (!error.isRetryable) {
+    // A proxy without a live upstream may serve its default page or 404.
+    const isMisrouted =
+      this.#hasReachedNode && error.code === "UNEXPECTED_RESPONSE" && (status < 400 || status === 404);
+    if (!error.isRetryable && !isMisrouted) {
       throw error;
     }
     // Concurrent failures of one node must rotate the list only once.
-    if (this.#urls[0] === target.url) {
+    if (this.#urls[0] === target?.url) {
       this.#urls.push(this.#urls.shift()!);
     }
     return error;
@@ -97,27 +103,61 @@ export class NodePool {
   }
 
   async #requestJson<Reply>(method: string, path: string, body?: string): Promise<Reply> {
+    return JSON.parse((await this.sendRequest(method, path, body)).text) as Reply;
+  }
+
+  /** Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response. */
+  async sendRequest(
+    method: string,
+    path: string,
+    body?: string,
+  ): Promise<{ headers: Headers; text: string }> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
+    const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
+    let timeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS + uploadMs, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
-    for (let failureCount = 0; ; failureCount++) {
-      const target = await this.getTarget();
-      const headers = createHeaders(target, { "Content-Type": "application/json" });
+    for (let failureCount = 0; ; failureCount++, timeoutMs *= TIMEOUT_GROWTH) {
+      let target: Target | undefined;
       try {
-        const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+        target = await this.getTarget();
+        const headers = createHeaders(target, { "Content-Type": "application/json" });
+        const signal = AbortSignal.timeout(Math.ceil(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
+        const startMs = performance.now();
         const response = await fetch(target.url + path, { method, headers, body, signal });
-        if (!response.ok) {
+        if (!response.ok || !isNodeResponse(response)) {
           throw await readResponseError(response);
         }
-        return (await response.json()) as Reply;
+        const text = await response.text();
+        this.#lastLatencyMs = performance.now() - startMs;
+        this.handleSuccess();
+        return { headers: response.headers, text };
       } catch (cause) {
         error = this.handleFailure(target, cause, error);
       }
-      if (performance.now() >= deadlineMs) {
+      // A process that was frozen past the deadline, as serverless ones are, still gets one resend.
+      if (failureCount > 0 && performance.now() >= deadlineMs) {
         throw error;
       }
       await waitForBackoff(failureCount);
     }
   }
+}
+
+function isNodeResponse({ status, headers }: Response): boolean {
+  return (
+    status === 204 ||
+    headers.has("Stream-Next-Offset") ||
+    /^application\/json/.test(headers.get("Content-Type") ?? "")
+  );
+}
+
+export function createQuery<Name extends string>(
+  options: Partial<Record<NoInfer<Name>, string | number | boolean>>,
+  names: Name[],
+): URLSearchParams {
+  return new URLSearchParams(
+    names.filter((name) => options[name] !== undefined).map((name) => [name, String(options[name])]),
+  );
 }
 
 function parseBaseUrl(text: string): string {

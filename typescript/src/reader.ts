@@ -2,18 +2,20 @@ import { createUnavailableError, EpochStreamError, type Problem, readResponseErr
 import { type EventFields, EventParser } from "./event-parser.js";
 import type { StreamEvent } from "./events.js";
 import { type NumberParser, parseJson } from "./json.js";
-import { createHeaders, type NodePool, waitForBackoff } from "./node-pool.js";
+import { createHeaders, createQuery, type NodePool, type Target, waitForBackoff } from "./node-pool.js";
 
 export interface ReadOptions {
   /** Default: `committed`. */
   view?: "committed" | "provisional";
   /** An offset token or `now`. Default: the earliest retained record. */
   offset?: string;
-  /** The `id` of an event from a read of the same streams. It overrides `offset`. */
+  /** Instead of `offset`: starts with the last N committed records of each stream. */
+  last?: number;
+  /** The `id` of an event from a read of the same streams. It overrides `offset` and `last`. */
   lastEventId?: string;
   /** Adds a `caught-up` event for each stream on each connection. */
   caughtUp?: boolean;
-  /** The time without any byte after which the reader reconnects. At least 300; default: 15,000. */
+  /** The time without any byte after which the reader reconnects. At least 300; default: 2,100. */
   idleTimeoutMs?: number;
   /** Converts a number whose digits a double would change. Default: a `bigint` for an integer, else a double. */
   parseNumber?: NumberParser;
@@ -23,7 +25,13 @@ export interface ReadOptions {
   onRetry?: (error: EpochStreamError) => void;
 }
 
-const KEEP_ALIVES_PER_TIMEOUT = 3;
+/** Leaves 900 ms to catch up through another node within 3 s of a failure. */
+const DEFAULT_IDLE_TIMEOUT_MS = 2_100;
+const KEEP_ALIVES_PER_TIMEOUT = 1.5;
+/** The wait for a response doubles up to this, which a slow network or an overloaded node may need. */
+const MAX_RESPONSE_TIMEOUT_MS = 16_000;
+const MAX_KEEP_ALIVE_MS = 300_000;
+const READ_GRACE_MS = 50;
 const MIN_IDLE_TIMEOUT_MS = 300;
 const MAX_IDLE_TIMEOUT_MS = 900_000;
 
@@ -32,19 +40,23 @@ export async function* readEvents<T>(
   streams: readonly string[],
   options: ReadOptions,
 ): AsyncGenerator<StreamEvent<T>, void> {
-  const { idleTimeoutMs = 15_000, signal } = options;
-  const query = createQuery(streams, options, idleTimeoutMs);
+  const { idleTimeoutMs = DEFAULT_IDLE_TIMEOUT_MS, signal } = options;
+  const query = createEventsQuery(streams, options, idleTimeoutMs);
   const openStreams = new Set(streams);
   let error: EpochStreamError | undefined;
   let failureCount = 0;
+  let failedUrl: string | undefined;
   for (;;) {
-    const target = await pool.getTarget();
-    const headers = createHeaders(target, { Accept: "text/event-stream" });
     signal?.throwIfAborted();
+    let target: Target | undefined;
     try {
+      target = await pool.getTarget(signal);
+      signal?.throwIfAborted();
+      const headers = createHeaders(target, { Accept: "text/event-stream" });
+      const responseTimeoutMs = getResponseTimeoutMs(idleTimeoutMs, failureCount, target.url === failedUrl);
       const url = `${target.url}/v1/events?${query}`;
       let lastEventType: string | undefined;
-      for await (const fields of fetchEvents(url, headers, idleTimeoutMs, signal)) {
+      for await (const fields of fetchEvents(url, headers, { responseTimeoutMs, idleTimeoutMs }, signal)) {
         signal?.throwIfAborted();
         if (fields === "no-content") {
           return;
@@ -52,6 +64,7 @@ export async function* readEvents<T>(
         if (fields.event === "failure") {
           throw new EpochStreamError(JSON.parse(fields.data!) as Problem);
         }
+        pool.handleSuccess();
         error = undefined;
         lastEventType = fields.event;
         if (fields.id !== undefined) {
@@ -77,13 +90,20 @@ export async function* readEvents<T>(
     } catch (cause) {
       signal?.throwIfAborted();
       error = pool.handleFailure(target, cause, error);
+      failedUrl = error.problem.status === 401 ? undefined : target?.url;
       options.onRetry?.(error);
       await waitForBackoff(failureCount++, signal);
     }
   }
 }
 
-function createQuery(
+/** The first retry of the same URL is brief, because a proxy may route it to the same silent node. */
+function getResponseTimeoutMs(idleTimeoutMs: number, failureCount: number, isSameUrl: boolean): number {
+  const doublingCount = failureCount === 0 ? 0 : failureCount - (isSameUrl ? 3 : 1);
+  return Math.min(idleTimeoutMs * 2 ** doublingCount, Math.max(idleTimeoutMs, MAX_RESPONSE_TIMEOUT_MS));
+}
+
+function createEventsQuery(
   streams: readonly string[],
   options: ReadOptions,
   idleTimeoutMs: number,
@@ -93,13 +113,12 @@ function createQuery(
       `idleTimeoutMs is ${idleTimeoutMs}, but must be from ${MIN_IDLE_TIMEOUT_MS} to ${MAX_IDLE_TIMEOUT_MS}`,
     );
   }
-  const query = new URLSearchParams(streams.map((stream) => ["stream", stream]));
-  query.set("keepAliveMs", String(Math.floor(idleTimeoutMs / KEEP_ALIVES_PER_TIMEOUT)));
-  for (const name of ["view", "offset", "lastEventId", "caughtUp"] as const) {
-    if (options[name] !== undefined) {
-      query.set(name, String(options[name]));
-    }
-  }
+  const query = createQuery(options, ["view", "offset", "last", "lastEventId", "caughtUp"]);
+  streams.forEach((stream) => query.append("stream", stream));
+  query.set(
+    "keepAliveMs",
+    String(Math.min(MAX_KEEP_ALIVE_MS, Math.floor(idleTimeoutMs / KEEP_ALIVES_PER_TIMEOUT))),
+  );
   return query;
 }
 
@@ -107,21 +126,25 @@ function createQuery(
 async function* fetchEvents(
   url: string,
   headers: Headers,
-  idleTimeoutMs: number,
+  { responseTimeoutMs, idleTimeoutMs }: { responseTimeoutMs: number; idleTimeoutMs: number },
   signal: AbortSignal | undefined,
 ): AsyncGenerator<EventFields | "no-content"> {
   const controller = new AbortController();
   const abortRequest = () => controller.abort();
   // The timer runs only during network waits, so a slow consumer does not cause a reconnect.
-  const awaitWithTimeout = <Result>(promise: Promise<Result>) => {
-    const timer = setTimeout(() => {
-      controller.abort(createUnavailableError(`${new URL(url).origin} sent nothing for ${idleTimeoutMs} ms`));
-    }, idleTimeoutMs);
+  const awaitWithTimeout = <Result>(promise: Promise<Result>, timeoutMs = idleTimeoutMs) => {
+    const failRequest = () =>
+      controller.abort(createUnavailableError(`${new URL(url).origin} sent nothing for ${timeoutMs} ms`));
+    // If this thread was blocked, the second timer lets it read the bytes that arrived meanwhile.
+    let timer = setTimeout(() => (timer = setTimeout(failRequest, READ_GRACE_MS)), timeoutMs - READ_GRACE_MS);
     return promise.finally(() => clearTimeout(timer));
   };
   signal?.addEventListener("abort", abortRequest);
   try {
-    const response = await awaitWithTimeout(fetch(url, { headers, signal: controller.signal }));
+    const response = await awaitWithTimeout(
+      fetch(url, { headers, signal: controller.signal }),
+      responseTimeoutMs,
+    );
     if (response.status === 204) {
       yield "no-content";
       return;

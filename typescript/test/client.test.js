@@ -191,6 +191,50 @@ describe("the reader", () => {
     expect(types).toEqual(["provisional", "commit", "end"]);
   });
 
+  test("starts with the last records, and pages with limit", async () => {
+    const stream = "reader/last";
+    const early = startReader(client, stream, { last: 1, caughtUp: true });
+    await expect.poll(() => early.events.length).toBe(1);
+    await commitRecords(client, stream, [0, 1, 1], [0, 1, 2]);
+    await commitRecords(client, stream, [0, 2, 1], [3, 4]);
+    const writer = await stageRecords(client, stream, [0, 3, 1], [5, 6, 7, 8]);
+    const proxy = await startProxy(urls[0], splitBytes);
+    const tail = startReader(new EpochStreamClient({ urls: proxy.url }), stream, {
+      last: 3,
+      view: "provisional",
+    });
+    await expect.poll(() => tail.state.getRecords()).toEqual([2, 3, 4, 5, 6, 7, 8]);
+    proxy.closeConnections();
+    await commitAttempt(writer, { close: true });
+    expect(await tail.finished).toEqual([2, 3, 4, 5, 6, 7, 8]);
+    expect(await early.finished).toHaveLength(9);
+
+    const page = await client.readRecords(stream, { last: 5, limit: 2 });
+    expect(page).toMatchObject({ records: [4, 5], isUpToDate: false, isLast: false });
+    expect(await client.readRecords(stream, { offset: page.nextOffset, limit: 3 })).toMatchObject({
+      records: [6, 7, 8],
+      isUpToDate: true,
+      isLast: true,
+    });
+    await fetch(`${urls[0]}/v1/streams/trim`, {
+      method: "POST",
+      body: JSON.stringify({ stream, offset: 6 }),
+    });
+    const readRecords = async (options) => (await client.readRecords(stream, options)).records;
+    expect(await Promise.all([{ last: 100 }, { last: 0 }, { limit: 1 }].map(readRecords))).toEqual([
+      [6, 7, 8],
+      [],
+      [6],
+    ]);
+    const readText = async (query) => (await fetch(`${urls[0]}/v1/stream/${stream}?${query}`)).text();
+    expect(await readText("last=2&limit=1&live=long-poll")).toBe("[7]");
+    expect(await readText("last=2&live=sse")).toContain("data:[7,8]");
+    expect(await readText("last=2&limit=1&live=sse")).toContain("limit does not apply");
+    await expect(readRecords({ last: 1, offset: "now" })).rejects.toThrow("remove one of them");
+    await expect(readRecords({ limit: 0 })).rejects.toThrow('limit is "0"');
+    await expect(startReader(client, stream, { last: -1 }).finished).rejects.toThrow('last is "-1"');
+  });
+
   test("throws when its stream is deleted or its signal aborts", async () => {
     await commitRecords(client, "reader/deleted", [0, 1, 1], ["a"]);
     const controller = new AbortController();
@@ -202,4 +246,56 @@ describe("the reader", () => {
     await fetch(`${urls[0]}/v1/stream/reader/deleted`, { method: "DELETE" });
     await expect(deleted.finished).rejects.toThrow(/STREAM_NOT_FOUND|STREAM_REPLACED/);
   });
+});
+
+test("the listing of attempts filters by stream and by prefix, across pages", async () => {
+  for (const stream of ["listed/a", "listed/ab", "listed/b"]) {
+    await stageRecords(client, stream, [0, 1, 1], []);
+    await stageRecords(client, stream, [0, 1, 1], [], { producer: "child" });
+  }
+  const listStreams = async (query, cursor = "") => {
+    const page = await (await fetch(`${urls[0]}/v1/attempts?limit=1&${query}${cursor}`)).json();
+    const remaining = page.nextCursor ? await listStreams(query, `&cursor=${page.nextCursor}`) : [];
+    return [...page.attempts.map(({ stream }) => stream), ...remaining].sort();
+  };
+  expect(await listStreams("stream=listed/a")).toEqual(["listed/a", "listed/a"]);
+  expect(await listStreams("prefix=listed/a")).toEqual(["listed/a", "listed/a", "listed/ab", "listed/ab"]);
+  expect(await listStreams("stream=listed/")).toEqual([]);
+});
+
+test("a proxy's default page is an error at first, and transient once a node has answered", async () => {
+  const failures = [];
+  const proxy = await startProxy(urls[0], async function* (chunks) {
+    for await (const chunk of chunks) {
+      if (failures.length > 0) {
+        yield `HTTP/1.1 ${failures.shift()} X\r\nContent-Type: text/html\r\nConnection: close\r\n\r\n<html>`;
+        return;
+      }
+      yield chunk;
+    }
+  });
+  const proxiedClient = new EpochStreamClient({ urls: proxy.url });
+  failures.push(404);
+  await expect(startReader(proxiedClient, "proxy/default").finished).rejects.toThrow("status 404");
+  const writer = await stageRecords(proxiedClient, "proxy/default", [0, 1, 1], ["a"]);
+  failures.push(404, 200, 502);
+  await commitAttempt(writer, { close: true });
+  failures.push(404, 200, 502);
+  expect(await startReader(proxiedClient, "proxy/default").finished).toEqual(["a"]);
+});
+
+test("a write survives a proxy that sends it to a silent node four times in a row", async () => {
+  let silentCount = 4;
+  const proxy = await startProxy(urls[0], async function* (chunks) {
+    for await (const chunk of chunks) {
+      yield* silentCount-- > 0 ? [] : [chunk];
+    }
+  });
+  const result = await commitRecords(
+    new EpochStreamClient({ urls: proxy.url }),
+    "proxy/silent",
+    [0, 1, 1],
+    ["a"],
+  );
+  expect(result).toEqual({ offset: 0, recordCount: 1 });
 });

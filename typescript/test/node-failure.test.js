@@ -2,6 +2,7 @@ import { beforeAll, expect, test } from "vitest";
 import { startLocalCluster } from "../../conformance/local-cluster.js";
 import { EpochStreamClient } from "../src/index.js";
 import { openPage } from "./support/browser.js";
+import { startShippedNginx } from "./support/nginx.js";
 import { appendRecords, commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
 
 let cluster;
@@ -18,7 +19,6 @@ test("a reader detects a paused node by its silence and moves to another", async
   const writerClient = new EpochStreamClient({ urls: urls.slice(1) });
   const reader = startReader(new EpochStreamClient({ urls }), stream, {
     view: "provisional",
-    idleTimeoutMs: 3000,
   });
   await commitRecords(writerClient, stream, [0, 1, 1], ["a"]);
   const writer = await stageRecords(writerClient, stream, [0, 2, 1], ["b"]);
@@ -32,7 +32,7 @@ test("a reader detects a paused node by its silence and moves to another", async
     process.kill(cluster.nodes[0].pid, "SIGCONT");
   }
   expect(await reader.finished).toEqual(["a", "b", "c"]);
-  expect(reader.retryErrors[0].message).toContain(`${urls[0]} sent nothing for 3000 ms`);
+  expect(reader.retryErrors[0].message).toContain(`${urls[0]} sent nothing for 2100 ms`);
 });
 
 test("attempts that share requests with zombies keep their own records while a node is paused", async () => {
@@ -58,6 +58,21 @@ test("attempts that share requests with zombies keep their own records while a n
     await Promise.all(Array.from({ length: 100 }, (_, index) => writeStream(index)));
   } finally {
     process.kill(cluster.nodes[2].pid, "SIGCONT");
+  }
+});
+
+test("behind the shipped nginx configuration, a paused node fails no attempt and no reader", async (context) => {
+  const client = new EpochStreamClient({ urls: await startShippedNginx(context, urls) });
+  const writeStream = async (_, index) => {
+    const reader = startReader(client, `failure/nginx/${index}`);
+    await commitRecords(client, `failure/nginx/${index}`, [0, 1, 1], [index], { close: true });
+    expect(await reader.finished).toEqual([index]);
+  };
+  process.kill(cluster.nodes[1].pid, "SIGSTOP");
+  try {
+    await Promise.all(Array.from({ length: 100 }, writeStream));
+  } finally {
+    process.kill(cluster.nodes[1].pid, "SIGCONT");
   }
 });
 

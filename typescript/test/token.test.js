@@ -44,6 +44,32 @@ test("a reader gets a new token when its token expires, and misses nothing", asy
   expect(reader.retryErrors[0].code).toBe("UNAUTHENTICATED");
 });
 
+test("readers and writers outlast failures of the token's backend, but not its refusal", async () => {
+  const createClient = () => {
+    const token = vi
+      .fn(async () => new Response(await createPrefixToken("write")))
+      .mockRejectedValueOnce(new TypeError("fetch failed"))
+      .mockResolvedValueOnce("<html>\r\n502 Bad Gateway")
+      .mockResolvedValueOnce(new Response(null, { status: 503 }))
+      .mockResolvedValueOnce("")
+      .mockResolvedValueOnce("");
+    return new EpochStreamClient({ urls, token });
+  };
+  const reader = startReader(createClient(), "chat/backend");
+  await commitRecords(createClient(), "chat/backend", [0, 1, 1], ["text"], { close: true });
+  expect(await reader.finished).toEqual(["text"]);
+
+  const loggedOut = new EpochStreamClient({ urls, token: () => new Response(null, { status: 401 }) });
+  await expect(startReader(loggedOut, "chat/backend").finished).rejects.toThrow("status 401");
+});
+
+test("an admin grant lists only the attempts under its prefix", async () => {
+  await stageRecords(writerClient, "chat/listed", [0, 1, 1], []);
+  const { admin } = new EpochStreamClient({ urls, token: await createPrefixToken("admin") });
+  expect((await admin.listAttempts({ prefix: "chat/l" }).next()).value.stream).toBe("chat/listed");
+  await expect(admin.listAttempts({ prefix: "c" }).next()).rejects.toMatchObject({ code: "FORBIDDEN" });
+});
+
 test("a token allows only its action and stream", async () => {
   await commitRecords(writerClient, "chat/own", [0, 1, 1], ["text"], { close: true });
   const token = await createToken({
@@ -76,7 +102,16 @@ test.each([
 test("the page asks for a token, and takes it from the URL fragment", async (context) => {
   await commitRecords(writerClient, "chat/page", [0, 1, 1], ["private"]);
   const page = await openPage(context, `${urls[0]}/#stream=chat/page`);
-  await expect.poll(() => page.locator(".view .badge").textContent()).toContain("#token=TOKEN");
+  await expect.poll(() => page.locator(".view .badge").textContent()).toContain("Add &token=TOKEN");
   await page.goto(`${page.url()}&token=${await createPrefixToken("read")}`);
   await expect.poll(() => page.locator(".records").allTextContents()).toEqual(["private"]);
+});
+
+test("on the page, a stream without a grant does not stop the others", async (context) => {
+  await commitRecords(writerClient, "chat/granted", [0, 1, 1], ["visible"]);
+  const token = await createPrefixToken("read");
+  const page = await openPage(context, `${urls[0]}/#stream=other&stream=chat/granted&token=${token}`);
+  await expect
+    .poll(() => page.locator(".view .badge").allTextContents())
+    .toEqual([expect.stringContaining("FORBIDDEN"), "live"]);
 });

@@ -1,0 +1,41 @@
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { expect } from "vitest";
+import { startProcess } from "../../../conformance/local-cluster.js";
+import { requireProgram } from "./programs.js";
+import { findFreePort } from "./proxy.js";
+
+/** Starts nginx with packaging/nginx.conf in front of three nodes, and returns its URL. */
+export async function startShippedNginx(context, nodeUrls) {
+  const configuration = await readFile(join(import.meta.dirname, "../../../packaging/nginx.conf"), "utf8");
+  return startNginx(context, (address) => {
+    const addresses = [...nodeUrls.map((url) => new URL(url).host), address];
+    return configuration.replaceAll(/127\.0\.0\.1:\d+/g, () => addresses.shift());
+  });
+}
+
+/** Starts nginx with the server that `createServerBlock` defines for a free address, and returns its URL. */
+export async function startNginx(context, createServerBlock) {
+  const program = requireProgram(context, "nginx");
+  const directory = await mkdtemp(join(tmpdir(), "epochstream-nginx-"));
+  const address = `127.0.0.1:${await findFreePort()}`;
+  const temporaryPaths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
+    (name) => `${name}_temp_path ${name};`,
+  );
+  await writeFile(
+    join(directory, "nginx.conf"),
+    `daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {}
+     http {
+       access_log off; ${temporaryPaths.join(" ")}
+       ${createServerBlock(address)}
+     }`,
+  );
+  const nginx = startProcess(program, ["-p", directory, "-c", "nginx.conf"]);
+  context.onTestFinished(async () => {
+    await nginx.stop();
+    await rm(directory, { recursive: true });
+  });
+  await expect.poll(async () => (await fetch(`http://${address}/`)).status).toBe(200);
+  return `http://${address}`;
+}
