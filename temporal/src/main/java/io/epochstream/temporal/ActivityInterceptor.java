@@ -55,6 +55,8 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     ActivityInfo info = requireNonNull(context).getInfo();
     Map<String, Payload> header = input.getHeader().getValues();
     if (info.isLocal()) {
+      // Displaces the output of a timed-out attempt, even if this attempt throws.
+      outputs.addLocalAttempt(getRun(info).runId(), header, info.getAttempt(), new RecordBuffer());
       RecordBuffer buffer = new RecordBuffer();
       ActivityOutput output = executeWithSink(input, buffer::addRecord);
       outputs.addLocalAttempt(getRun(info).runId(), header, info.getAttempt(), buffer);

@@ -10,9 +10,9 @@ final class LocalActivityRecords {
   private int highestAttemptNumber;
   private RecordBuffer buffer = new RecordBuffer();
 
-  /** Stores the output of an attempt that returned. It may have timed out before that. */
+  /** Ignores an attempt that returns after its retry has started. */
   synchronized void addAttempt(int attemptNumber, RecordBuffer output) {
-    if (attemptNumber > highestAttemptNumber) {
+    if (attemptNumber >= highestAttemptNumber) {
       highestAttemptNumber = attemptNumber;
       buffer = output;
     }

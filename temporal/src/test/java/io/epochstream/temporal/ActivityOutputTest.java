@@ -23,10 +23,13 @@ import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedResponse;
 import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.converter.DataConverterException;
+import io.temporal.serviceclient.WorkflowServiceStubs;
+import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
@@ -294,6 +297,33 @@ class ActivityOutputTest extends TemporalTestBase {
     try (StreamReader reader = client.openReader(workflowId)) {
       assertThat(readUntil(reader, "not decoded")).containsExactly("completed", "not decoded");
     }
+  }
+
+  @Test
+  void completionThatAProxySendsTwiceCommitsDespiteNotFound() {
+    var proxy =
+        WorkflowServiceStubs.newServiceStubs(
+            WorkflowServiceStubsOptions.newBuilder()
+                .setTarget(servers.getTemporalTarget())
+                .build());
+    replaceWorker(
+        createPluginBuilder(),
+        TestInterceptors.rewriteRequests(
+            RespondActivityTaskCompletedRequest.class,
+            request -> {
+              proxy.blockingStub().respondActivityTaskCompleted(request);
+              proxy.shutdownNow();
+              return request;
+            }));
+    worker.addScript("activity", () -> EpochStream.write("completed"));
+
+    startWorkflow(
+        () -> {
+          runActivity("activity");
+          EpochStream.write("after");
+        });
+
+    assertThat(readStream()).containsExactly("completed", "after", "end:completed");
   }
 
   @Test
