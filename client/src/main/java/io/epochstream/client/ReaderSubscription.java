@@ -3,14 +3,17 @@ package io.epochstream.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
+import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.Flow;
@@ -30,6 +33,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   private static final long RESUME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
+  private final ClusterChannel channel;
   private final TailHub hub;
   private final String stream;
   private final TailView view;
@@ -41,17 +45,20 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   private @Nullable TailCursor cursor;
   private Response.@Nullable Refused failure;
+  private Cancellable ttlRenewer = () -> {};
   private long demand;
   private boolean started;
   private boolean caughtUp;
 
   ReaderSubscription(
       EventLoop loop,
+      ClusterChannel channel,
       TailHub hub,
       String stream,
       TailView view,
       Consumer<ReaderSubscription> terminationListener) {
     this.loop = loop;
+    this.channel = channel;
     this.hub = hub;
     this.stream = stream;
     this.view = view;
@@ -85,6 +92,15 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   @Override
   public void onStart(@Nullable StreamInfo info) {
     started = true;
+    if (info != null) {
+      onCreated(info);
+    }
+  }
+
+  @Override
+  public void onCreated(StreamInfo info) {
+    ttlRenewer.cancel();
+    ttlRenewer = TtlRenewer.start(loop, channel, info);
   }
 
   @Override
@@ -162,6 +178,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   private void terminate() {
     subscriber = null;
+    ttlRenewer.cancel();
     queuedEvents.clear();
     requireNonNull(cursor).cancel();
     terminationListener.accept(this);

@@ -179,7 +179,7 @@ final class EventsResponse {
     public void onCreated(StreamInfo stream) {
       kind = ContentKind.of(stream.contentType());
       eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), false);
-      TtlRenewer.start(exchange, stream);
+      exchange.renewTtlUntilFinished(stream);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -268,6 +269,10 @@ public final class HttpExchange {
     if (stream.expiry().ttlMs() != Expiry.UNSET) {
       gateway.getChannel().send(new Command.RenewTtl(stream.name()), response -> {});
     }
+  }
+
+  void renewTtlUntilFinished(StreamInfo stream) {
+    cancelOnFinish(TtlRenewer.start(getLoop(), gateway.getChannel(), stream));
   }
 
   /** Runs a step of an unfinished request, so that its failure affects no other connection. */

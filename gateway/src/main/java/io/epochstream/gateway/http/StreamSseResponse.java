@@ -59,7 +59,7 @@ final class StreamSseResponse implements TailListener {
       return;
     }
     kind = ContentKind.of(stream.contentType());
-    TtlRenewer.start(exchange, stream);
+    exchange.renewTtlUntilFinished(stream);
     exchange.runHandler(
         () ->
             aligner.seekToOffset(

@@ -9,6 +9,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
@@ -46,6 +47,14 @@ final class ScriptedClient {
             0,
             ContentKind.DEFAULT_CONTENT_TYPE,
             ""));
+  }
+
+  void createStream(String name, long ttlMs) {
+    Expiry expiry = new Expiry(ttlMs, Expiry.UNSET);
+    Command create =
+        new Command.Create(
+            name, ContentKind.DEFAULT_CONTENT_TYPE, expiry, RecordBatch.EMPTY, false);
+    assertThat(sendRequest(create)).isInstanceOf(Response.Written.class);
   }
 
   void commitRecord(long task) {
