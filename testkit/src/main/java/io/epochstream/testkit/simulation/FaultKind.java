@@ -19,6 +19,10 @@ enum FaultKind {
   CPU_STARVATION,
   /** A node's wall clock steps by up to two days in either direction, and later steps back. */
   CLOCK_STEP,
+  /** One such step on a worker and on any number of nodes, as from a wrong time server. */
+  SHARED_CLOCK_STEP,
+  /** Like a shared step, but the nodes restart with the wrong clock. */
+  RESTART_WITH_WRONG_CLOCKS,
   /** The nodes and clients split into two sides. */
   PARTITION,
   /** Like a partition, but packets in one direction still arrive. */

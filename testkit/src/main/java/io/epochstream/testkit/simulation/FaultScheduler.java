@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each seed enables a different subset of the fault kinds, because a mix of all of them would
  * rarely repeat any one. The only restriction is the fault model: at most a minority of a shard's
- * replicas is between losing its state and recovering it.
+ * replicas is between losing its state and recovering it, and a cluster is not founded with a
+ * shared clock error.
  */
 final class FaultScheduler {
   private static final long MIN_DURATION_NANOS = 10_000_000;
@@ -27,6 +28,7 @@ final class FaultScheduler {
   private static final long MAX_CLOCK_STEP_MILLIS = Duration.ofDays(2).toMillis();
 
   private final SimulatedCluster cluster;
+  private final ExpiryWorkload expiry;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final List<String> hosts;
@@ -39,7 +41,8 @@ final class FaultScheduler {
   private final long maxGapNanos;
   private boolean healed;
 
-  FaultScheduler(SimulatedCluster cluster) {
+  FaultScheduler(SimulatedCluster cluster, ExpiryWorkload expiry) {
+    this.expiry = expiry;
     this.cluster = cluster;
     scheduler = cluster.scheduler;
     random = scheduler.getRandom();
@@ -132,11 +135,9 @@ final class FaultScheduler {
       case CPU_STARVATION ->
           setTemporarily(
               process::setCpuDelayNanos, scheduler.drawLogUniform(20_000_000, 400_000_000), 0L);
-      case CLOCK_STEP ->
-          setTemporarily(
-              process::setClockOffsetMillis,
-              scheduler.drawLogUniform(10, MAX_CLOCK_STEP_MILLIS) * (random.nextBoolean() ? 1 : -1),
-              0L);
+      case CLOCK_STEP -> setTemporarily(node::setClockOffsetMillis, drawClockOffsetMillis(), 0L);
+      case SHARED_CLOCK_STEP -> stepSharedClock(node, /* restarts= */ false);
+      case RESTART_WITH_WRONG_CLOCKS -> stepSharedClock(node, /* restarts= */ true);
       case PARTITION -> degradeLinks(findCrossingLinks(drawSide(node), true, true), 1, 0);
       case ONE_WAY_PARTITION -> {
         boolean outbound = random.nextBoolean();
@@ -172,6 +173,36 @@ final class FaultScheduler {
   private static <T> Runnable setTemporarily(Consumer<T> setter, T faultyValue, T normalValue) {
     setter.accept(faultyValue);
     return () -> setter.accept(normalValue);
+  }
+
+  private long drawClockOffsetMillis() {
+    return scheduler.drawLogUniform(10, MAX_CLOCK_STEP_MILLIS) * (random.nextBoolean() ? 1 : -1);
+  }
+
+  private @Nullable Runnable stepSharedClock(SimulatedNode target, boolean restarts) {
+    if (!expiry.hasReachedAllShards()) {
+      cluster.trace.printEvent("skipped, because a shard could be founded with wrong clocks");
+      return null;
+    }
+    List<SimulatedNode> nodes =
+        cluster.nodes.stream()
+            .filter(node -> node.equals(target) || random.nextInt(3) > 0)
+            .toList();
+    Runnable undo =
+        setTemporarily(
+            offsetMillis -> {
+              nodes.forEach(node -> node.setClockOffsetMillis(offsetMillis));
+              expiry.setWorkerClockOffsetMillis(offsetMillis);
+            },
+            drawClockOffsetMillis(),
+            0L);
+    if (restarts) {
+      for (SimulatedNode node : nodes) {
+        node.kill();
+        node.start();
+      }
+    }
+    return undo;
   }
 
   private Runnable cutPower(SimulatedNode trigger, List<SimulatedNode> nodes) {

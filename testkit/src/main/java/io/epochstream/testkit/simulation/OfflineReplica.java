@@ -60,7 +60,10 @@ final class OfflineReplica implements ReplicaGroup {
           runQuery(
               new Query.ListStreams(cursor, "", true, 0, PAGE_STREAM_COUNT),
               Response.StreamPage.class);
-      page.streams().forEach(stream -> readStream(stream, lines));
+      // Expiring streams would differ by the time at which each replica is read.
+      page.streams().stream()
+          .filter(stream -> !stream.name().startsWith(ExpiryWorkload.STREAM_PREFIX))
+          .forEach(stream -> readStream(stream, lines));
       cursor = page.next();
     }
     replica.close();

@@ -34,6 +34,7 @@ final class SimulatedNode {
   private @Nullable EventLoop shardLoop;
   private @Nullable Node node;
   private boolean stateLost;
+  private long clockOffsetMillis;
 
   /** Starts a founding member of the cluster, or a node that joins it. */
   SimulatedNode(SimulatedCluster cluster, NodeInfo info, boolean founding) {
@@ -125,6 +126,12 @@ final class SimulatedNode {
     }
   }
 
+  /** Sets the error of the machine's wall clock, which outlasts a restart. */
+  void setClockOffsetMillis(long offsetMillis) {
+    clockOffsetMillis = offsetMillis;
+    process.setClockOffsetMillis(offsetMillis);
+  }
+
   /** Starts the node unless it is running. */
   void start() {
     if (!process.isAlive()) {
@@ -183,8 +190,11 @@ final class SimulatedNode {
   }
 
   private SimulatedProcess createProcess() {
-    return new SimulatedProcess(
-        scheduler, getHost(), scheduler.getRandom().nextLong(-1L << 50, 1L << 50));
+    SimulatedProcess created =
+        new SimulatedProcess(
+            scheduler, getHost(), scheduler.getRandom().nextLong(-1L << 50, 1L << 50));
+    created.setClockOffsetMillis(clockOffsetMillis);
+    return created;
   }
 
   private void launchNode() {

@@ -102,7 +102,8 @@ public final class Simulation {
     SimulatedClient reader = cluster.addClient("reader");
     AgentScenario scenario = startAgents(cluster, workers, seed);
     PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader, cluster.nodes);
-    FaultScheduler injector = new FaultScheduler(cluster);
+    ExpiryWorkload expiry = new ExpiryWorkload(cluster);
+    FaultScheduler injector = new FaultScheduler(cluster, expiry);
     injector.scheduleFaults();
     TopologyChanger topology = new TopologyChanger(cluster);
     if (cluster.settings.changesPlacement()) {
@@ -113,6 +114,7 @@ public final class Simulation {
     injector.healCluster();
 
     plainStreams.requestStop();
+    expiry.requestStop();
     ScenarioResult result =
         cluster.awaitResult(
             "the workflows",
@@ -120,6 +122,7 @@ public final class Simulation {
             callback -> scenario.stop(DRAIN_TIMEOUT.toNanos(), callback));
     checkState(result.isPassed(), "the workflows did not finish:\n%s", result);
     cluster.awaitCondition("the plain stream's writer", plainStreams::isStopped);
+    cluster.awaitCondition("the last check of the expiring streams", expiry::isStopped);
     for (EngineCounter counter :
         List.of(
             EngineCounter.ATTEMPTS_COMPLETED,

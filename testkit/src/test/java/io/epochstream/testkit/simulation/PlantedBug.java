@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.runtime.EventLoop;
 import java.lang.instrument.ClassDefinition;
 import java.util.List;
 import net.bytebuddy.ByteBuddy;
@@ -63,6 +64,16 @@ record PlantedBug(
             removeCalls("enforceFences")),
         NO_RECOVERY_RULE,
         new PlantedBug(
+            "shard time follows the wall clock",
+            "shard.ShardClock",
+            "getTimeMs",
+            Advice.to(FollowWallClock.class)),
+        new PlantedBug(
+            "a fixed expiry trusts the latest wall clock",
+            "core.StreamLifecycle",
+            "runMaintenance",
+            removeCalls("isFixedExpiryPremature")),
+        new PlantedBug(
             "acknowledgement before the majority",
             "replication.Leadership",
             "computeQuorumValue",
@@ -107,6 +118,14 @@ record PlantedBug(
     @Advice.OnMethodExit
     static void replaceResult(@Advice.Return(readOnly = false) boolean result) {
       result = true;
+    }
+  }
+
+  static final class FollowWallClock {
+    @Advice.OnMethodExit
+    static void replaceResult(
+        @Advice.FieldValue("loop") EventLoop loop, @Advice.Return(readOnly = false) long result) {
+      result = Math.max(result, loop.currentTimeMillis());
     }
   }
 

@@ -37,6 +37,7 @@ class SimulationTest {
         .contains(
             "installs a snapshot",
             "torn tail",
+            "a stream expired",
             "placement: SPLIT",
             "placement: MOVE",
             "placement: CONTROLLER_MOVE",
