@@ -37,6 +37,8 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
 
   private final EpochStreamClient client;
   private final ResolverOptions resolverOptions;
+  private final boolean runResolver;
+  private final UnaryOperator<String> streamNamer;
   private final WorkflowStreams streams;
   private final CompletionInterceptor completions;
   private final OutputInterceptor outputInterceptor;
@@ -50,6 +52,8 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     TemporalOutcomeSource outcomes = new TemporalOutcomeSource(history);
     client = builder.clientBuilder.outcomeSource(outcomes).build();
     resolverOptions = builder.resolverOptions;
+    runResolver = builder.runResolver;
+    streamNamer = builder.streamNamer;
     streams =
         new WorkflowStreams(
             client, history, outcomes, builder.streamNamer, builder.separateChildStreams);
@@ -127,7 +131,12 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     checkState(
         started.compareAndSet(false, true),
         "each WorkerFactory needs its own EpochStreamPlugin and WorkflowServiceStubs");
-    client.startResolver(resolverOptions);
+    if (runResolver) {
+      String namespace = factory.getWorkflowClient().getOptions().getNamespace();
+      client.startResolver(
+          resolverOptions,
+          new TemporalResolverSource(client, getService(), namespace, streamNamer));
+    }
     next.accept(factory);
   }
 
@@ -153,6 +162,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     private boolean separateChildStreams;
     private ObjectMapper objectMapper = new ObjectMapper();
     private ResolverOptions resolverOptions = ResolverOptions.DEFAULT;
+    private boolean runResolver = true;
 
     private PluginBuilder(EpochStreamClient.Builder clientBuilder) {
       this.clientBuilder = clientBuilder;
@@ -184,6 +194,15 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
 
     public PluginBuilder resolverOptions(ResolverOptions resolverOptions) {
       this.resolverOptions = requireNonNull(resolverOptions, "resolverOptions");
+      return this;
+    }
+
+    /**
+     * Sets whether the worker runs a resolver, which needs an admin token. It is on by default.
+     * Turn it off if {@code epochstream resolver} runs as a service.
+     */
+    public PluginBuilder runResolver(boolean runResolver) {
+      this.runResolver = runResolver;
       return this;
     }
 

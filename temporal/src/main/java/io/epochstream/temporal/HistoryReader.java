@@ -14,6 +14,7 @@ import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
@@ -71,8 +72,13 @@ final class HistoryReader {
 
   /** Returns empty if Temporal no longer retains {@code run}. */
   Optional<RunInfo> findRunInfo(RunReference run) {
+    return findRetained(() -> getRunInfo(run));
+  }
+
+  /** Returns empty if {@code query} fails with {@code NOT_FOUND}. */
+  static <T> Optional<T> findRetained(Supplier<T> query) {
     try {
-      return Optional.of(getRunInfo(run));
+      return Optional.of(query.get());
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() == Status.Code.NOT_FOUND) {
         return Optional.empty();
@@ -88,8 +94,7 @@ final class HistoryReader {
   String getNamespaceId(String namespace) {
     String id = namespaceIds.getIfPresent(namespace);
     if (id == null) {
-      var request = DescribeNamespaceRequest.newBuilder().setNamespace(namespace).build();
-      id = callService(stub -> stub.describeNamespace(request)).getNamespaceInfo().getId();
+      id = describeNamespace(namespace).getNamespaceInfo().getId();
       namespaceIds.put(namespace, id);
     }
     return id;
@@ -184,9 +189,9 @@ final class HistoryReader {
         Iterators.transform(pages, page -> page.history().getEventsList().iterator()));
   }
 
-  /** Returns the status of the newest run that has the workflow id of {@code run}. */
-  WorkflowExecutionStatus getLatestStatus(RunReference run) {
-    return describeRun(run.withRunId("")).getWorkflowExecutionInfo().getStatus();
+  DescribeNamespaceResponse describeNamespace(String namespace) {
+    var request = DescribeNamespaceRequest.newBuilder().setNamespace(namespace).build();
+    return callService(stub -> stub.describeNamespace(request));
   }
 
   boolean isRunning(RunReference run) {
@@ -203,9 +208,9 @@ final class HistoryReader {
     return callService(stub -> stub.describeWorkflowExecution(request));
   }
 
-  private <T> T callService(Function<WorkflowServiceBlockingStub, T> call) {
+  <T> T callService(Function<WorkflowServiceBlockingStub, T> call) {
     WorkflowServiceStubs stubs = service.get();
-    // The supplier may limit the request rate, so each retry calls it again.
+    // The supplier may count requests, so each retry calls it again.
     Iterator<WorkflowServiceStubs> attempts =
         Stream.iterate(stubs, previous -> service.get()).iterator();
     return new GrpcRetryer(stubs.getServerCapabilities())

@@ -184,7 +184,7 @@ final class StreamLocator {
   /**
    * Returns a valid stream name for any {@code baseName}. The run id keeps a truncated one unique.
    */
-  private static String formatName(String baseName, String firstRunId, int index) {
+  static String formatName(String baseName, String firstRunId, int index) {
     int maxNameBytes = Limits.DEFAULT.maxNameBytes();
     String printable = CharMatcher.javaIsoControl().replaceFrom(baseName, '_');
     boolean isValid = printable.equals(baseName) && baseName.getBytes(UTF_8).length <= maxNameBytes;

@@ -3,13 +3,23 @@ package io.epochstream.temporal;
 import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.protocol.AttemptInfo;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Answers the questions of the client and the resolver about stored references. */
+/**
+ * Answers the questions of the client and the resolver about stored references.
+ *
+ * <p>Another Temporal cluster may have the same namespace and workflow id, so every answer rests on
+ * a run id or a namespace id, which are unique.
+ */
 final class TemporalOutcomeSource implements OutcomeSource {
+  /** The end reason of a chain whose last run Temporal has deleted. */
+  static final String UNKNOWN_END_REASON = "unknown";
+
   private final HistoryReader history;
 
   TemporalOutcomeSource(HistoryReader history) {
@@ -18,36 +28,82 @@ final class TemporalOutcomeSource implements OutcomeSource {
 
   @Override
   public Outcome getOutcome(AttemptInfo attempt) {
-    return queryRun(
-            attempt.reference(), run -> new OutcomeReader(history).findOutcome(run, attempt))
+    return StoredReference.fromText(attempt.reference())
+        .flatMap(
+            stored ->
+                HistoryReader.findRetained(
+                    () -> new OutcomeReader(history).findOutcome(stored.run(), attempt)))
         .orElse(Outcome.UNKNOWN);
   }
 
   @Override
   public Optional<String> getEndReason(String stream, String reference) {
-    // Temporal starts a retry or a cron run in the transaction that closes its predecessor.
-    return queryRun(reference, history::getLatestStatus)
-        .flatMap(
-            status ->
-                switch (status) {
-                  case WORKFLOW_EXECUTION_STATUS_COMPLETED -> Optional.of("completed");
-                  case WORKFLOW_EXECUTION_STATUS_FAILED -> Optional.of("failed");
-                  case WORKFLOW_EXECUTION_STATUS_CANCELED -> Optional.of("canceled");
-                  case WORKFLOW_EXECUTION_STATUS_TERMINATED -> Optional.of("terminated");
-                  case WORKFLOW_EXECUTION_STATUS_TIMED_OUT -> Optional.of("timed-out");
-                  default -> Optional.empty();
-                });
+    StoredReference owner = StoredReference.fromText(reference).orElse(null);
+    if (owner == null) {
+      return Optional.empty();
+    }
+    Optional<WorkflowExecutionStatus> status =
+        HistoryReader.findRetained(() -> getChainStatus(owner));
+    return status.isEmpty() && holdsOnlyCopyOfNamespace(owner)
+        ? Optional.of(UNKNOWN_END_REASON)
+        : status.flatMap(TemporalOutcomeSource::toEndReason);
   }
 
-  /** Returns empty if {@code reference} does not name a run that Temporal retains. */
-  private static <T> Optional<T> queryRun(String reference, Function<RunReference, T> query) {
-    try {
-      return StoredReference.fromText(reference).map(StoredReference::run).map(query);
-    } catch (StatusRuntimeException e) {
-      if (e.getStatus().getCode() == Status.Code.NOT_FOUND) {
-        return Optional.empty();
+  static Optional<String> toEndReason(WorkflowExecutionStatus status) {
+    return switch (status) {
+      case WORKFLOW_EXECUTION_STATUS_COMPLETED -> Optional.of("completed");
+      case WORKFLOW_EXECUTION_STATUS_FAILED -> Optional.of("failed");
+      case WORKFLOW_EXECUTION_STATUS_CANCELED -> Optional.of("canceled");
+      case WORKFLOW_EXECUTION_STATUS_TERMINATED -> Optional.of("terminated");
+      case WORKFLOW_EXECUTION_STATUS_TIMED_OUT -> Optional.of("timed-out");
+      default -> Optional.empty();
+    };
+  }
+
+  /** Temporal starts a chain's next run in the transaction that closes its predecessor. */
+  private WorkflowExecutionStatus getChainStatus(StoredReference owner) {
+    String firstRunId =
+        owner.firstRunId().isEmpty()
+            ? history.getRunInfo(owner.run()).firstRunId()
+            : owner.firstRunId();
+    WorkflowExecutionInfo latest =
+        history.describeRun(owner.run().withRunId("")).getWorkflowExecutionInfo();
+    return latest.getFirstRunId().equals(firstRunId)
+        ? latest.getStatus()
+        : getLastRunStatus(owner.run());
+  }
+
+  /** Follows the runs of a chain whose workflow id a later chain has reused. */
+  private WorkflowExecutionStatus getLastRunStatus(RunReference knownRun) {
+    for (RunReference run = knownRun; ; ) {
+      DescribeWorkflowExecutionResponse description = history.describeRun(run);
+      WorkflowExecutionStatus status = description.getWorkflowExecutionInfo().getStatus();
+      String resetRunId = description.getWorkflowExtendedInfo().getResetRunId();
+      String nextRunId =
+          resetRunId.isEmpty() ? getNextRunId(history.readEventsInReverse(run).next()) : resetRunId;
+      if (nextRunId.isEmpty()) {
+        return status;
       }
-      throw e;
+      run = run.withRunId(nextRunId);
     }
+  }
+
+  private static String getNextRunId(HistoryEvent lastEvent) {
+    return Stream.of(
+            lastEvent.getWorkflowExecutionContinuedAsNewEventAttributes().getNewExecutionRunId(),
+            lastEvent.getWorkflowExecutionCompletedEventAttributes().getNewExecutionRunId(),
+            lastEvent.getWorkflowExecutionFailedEventAttributes().getNewExecutionRunId(),
+            lastEvent.getWorkflowExecutionTimedOutEventAttributes().getNewExecutionRunId())
+        .filter(runId -> !runId.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Returns whether a run that this Temporal cluster lacks can exist in no other. */
+  private boolean holdsOnlyCopyOfNamespace(StoredReference owner) {
+    return HistoryReader.findRetained(() -> history.describeNamespace(owner.run().namespace()))
+        .filter(namespace -> namespace.getNamespaceInfo().getId().equals(owner.namespaceId()))
+        .filter(namespace -> namespace.getReplicationConfig().getClustersCount() <= 1)
+        .isPresent();
   }
 }

@@ -1,0 +1,53 @@
+package io.epochstream.temporal;
+
+import io.epochstream.client.EndedWorkflow;
+import io.epochstream.protocol.StreamInfo;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An item of Temporal's list of closed workflows. The list omits the first run id, which is part of
+ * the stream name of a later execution.
+ */
+record ClosedRun(
+    HistoryReader history,
+    RunReference run,
+    String baseName,
+    WorkflowExecutionStatus status,
+    long endedAtMs)
+    implements EndedWorkflow {
+  /** Each reset of an ended workflow uses one more name. */
+  private static final int LOOKUP_NAME_COUNT = 8;
+
+  @Override
+  public List<String> streams() {
+    return listNames(run.runId(), 2);
+  }
+
+  /** Spends no request on a workflow that a worker ended, if its id shows no sign of a stream. */
+  @Override
+  public boolean needsLookup(List<StreamInfo> existing) {
+    if (existing.isEmpty()) {
+      return status == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED
+          || status == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TIMED_OUT;
+    }
+    return existing.stream()
+        .flatMap(stream -> StoredReference.fromText(stream.reference()).stream())
+        .noneMatch(owner -> owner.run().equals(run) || owner.firstRunId().equals(run.runId()));
+  }
+
+  @Override
+  public List<String> lookUpStreams() {
+    return history
+        .findRunInfo(run)
+        .map(info -> listNames(info.firstRunId(), LOOKUP_NAME_COUNT))
+        .orElse(List.of());
+  }
+
+  private List<String> listNames(String firstRunId, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> StreamLocator.formatName(baseName, firstRunId, index))
+        .toList();
+  }
+}

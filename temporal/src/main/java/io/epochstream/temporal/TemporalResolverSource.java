@@ -1,0 +1,147 @@
+package io.epochstream.temporal;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Timestamps;
+import io.epochstream.client.EndedWorkflow;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.FencedException;
+import io.epochstream.client.Outcome;
+import io.epochstream.client.ResolverSource;
+import io.epochstream.protocol.AttemptInfo;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.serviceclient.WorkflowServiceStubs;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
+
+/**
+ * Connects a resolver to one Temporal namespace. {@link EpochStreamPlugin} starts such a resolver,
+ * and a process without workers starts one with:
+ *
+ * <pre>{@code
+ * client.startResolver(
+ *     ResolverOptions.DEFAULT, new TemporalResolverSource(client, service, "default", id -> id));
+ * }</pre>
+ */
+public final class TemporalResolverSource implements ResolverSource {
+  private static final int LIST_PAGE_SIZE = 1000;
+
+  private final String namespace;
+  private final LongAdder requestCount = new LongAdder();
+  private final HistoryReader history;
+  private final TemporalOutcomeSource outcomes;
+  private final StreamLocator locator;
+  private final WorkflowIdFinder names;
+  private volatile String namespaceId = "";
+
+  /** {@code streamNamer} must equal that of the namespace's workers. */
+  public TemporalResolverSource(
+      EpochStreamClient client,
+      WorkflowServiceStubs service,
+      String namespace,
+      UnaryOperator<String> streamNamer) {
+    this.namespace = namespace;
+    history =
+        new HistoryReader(
+            () -> {
+              requestCount.increment();
+              return service;
+            });
+    outcomes = new TemporalOutcomeSource(history);
+    locator = new StreamLocator(client, history, streamNamer);
+    names = new WorkflowIdFinder(streamNamer);
+  }
+
+  @Override
+  public Outcome getOutcome(AttemptInfo attempt) {
+    return outcomes.getOutcome(attempt);
+  }
+
+  @Override
+  public Optional<String> getEndReason(String stream, String reference) {
+    return outcomes.getEndReason(stream, reference);
+  }
+
+  @Override
+  public String getGroup() {
+    namespaceId = history.describeNamespace(namespace).getNamespaceInfo().getId();
+    return String.join("/", "temporal", namespaceId, names.getSampleName());
+  }
+
+  /** A Temporal cluster that was copied from another has its namespace ids, so names count too. */
+  @Override
+  public boolean mayOwnStream(String stream, String reference) {
+    if (reference.isEmpty()) {
+      return names.findWorkflowId(stream).isPresent();
+    }
+    return StoredReference.fromText(reference)
+        .filter(owner -> owner.run().namespace().equals(namespace))
+        .filter(owner -> owner.namespaceId().isEmpty() || owner.namespaceId().equals(namespaceId))
+        .filter(owner -> stream.startsWith(names.getPrefix()) || isNamedAfter(stream, owner))
+        .isPresent();
+  }
+
+  private boolean isNamedAfter(String stream, StoredReference owner) {
+    return names.computeName(owner.run().workflowId()).filter(stream::startsWith).isPresent();
+  }
+
+  @Override
+  public EndedWorkflowPage listEndedWorkflows(long sinceMs, String pageToken) {
+    var request =
+        ListWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(namespace)
+            .setQuery(
+                "CloseTime >= '%s' AND ExecutionStatus != 'ContinuedAsNew'"
+                    .formatted(Instant.ofEpochMilli(sinceMs)))
+            .setPageSize(LIST_PAGE_SIZE)
+            .setNextPageToken(ByteString.copyFrom(pageToken, ISO_8859_1))
+            .build();
+    var response = history.callService(stub -> stub.listWorkflowExecutions(request));
+    return new EndedWorkflowPage(
+        response.getExecutionsList().stream()
+            .flatMap(run -> toEndedWorkflow(run).stream())
+            .toList(),
+        response.getNextPageToken().toString(ISO_8859_1));
+  }
+
+  private Optional<EndedWorkflow> toEndedWorkflow(WorkflowExecutionInfo info) {
+    RunReference run = new RunReference(namespace, info.getExecution());
+    long endedAtMs = Timestamps.toMillis(info.getCloseTime());
+    return names
+        .computeName(run.workflowId())
+        .map(name -> new ClosedRun(history, run, name, info.getStatus(), endedAtMs));
+  }
+
+  @Override
+  public boolean createStreamIfEnded(String stream) {
+    WorkflowExecutionInfo latest =
+        names
+            .findWorkflowId(stream)
+            .map(workflowId -> new RunReference(namespace, workflowId, ""))
+            .flatMap(
+                run ->
+                    HistoryReader.findRetained(
+                        () -> history.describeRun(run).getWorkflowExecutionInfo()))
+            .orElse(null);
+    if (latest == null || TemporalOutcomeSource.toEndReason(latest.getStatus()).isEmpty()) {
+      return false;
+    }
+    RunReference run = new RunReference(namespace, latest.getExecution());
+    locator.invalidateName(run);
+    try {
+      return locator.locateStream(run, Timestamps.toMillis(latest.getCloseTime())).equals(stream);
+    } catch (FencedException e) {
+      // The stream was deleted after the workflow's end, so its reader awaits the next execution.
+      return false;
+    }
+  }
+
+  @Override
+  public long getRequestCount() {
+    return requestCount.sum();
+  }
+}
