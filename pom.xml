@@ -31,6 +31,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>temporal</module>
+    <module>resolver</module>
     <module>examples/temporal-agent</module>
   </modules>
 

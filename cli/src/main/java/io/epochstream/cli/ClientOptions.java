@@ -1,35 +1,20 @@
 package io.epochstream.cli;
 
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.ScanCursor;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a running cluster. */
 final class ClientOptions extends OutputOptions {
-  @Option(
-      names = "--url",
-      description = "URLs of one or more nodes, separated by commas. Also EPOCHSTREAM_URL.",
-      defaultValue = "${env:EPOCHSTREAM_URL:-http://127.0.0.1:4437}")
-  String url = "";
-
-  @Mixin CredentialOptions credentialOptions = new CredentialOptions();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   EpochStreamClient createClient() {
-    Credentials credentials = credentialOptions.getCredentials();
-    return EpochStreamClient.builder()
-        .url(url)
-        .token(credentials.token())
-        .tlsCaFile(credentials.tlsCaFile())
-        .requestTimeout(Duration.ofSeconds(10))
-        .build();
+    return connection.createClientBuilder().build();
   }
 
   /** Runs one administrative request and returns its result. */

@@ -25,7 +25,7 @@ final class ClusterApi {
 
   ClusterApi(ClientOptions options) {
     this.options = options;
-    credentials = options.credentialOptions.getCredentials();
+    credentials = options.connection.credentialOptions.getCredentials();
     client =
         credentials
             .createHttpClient()
@@ -35,7 +35,7 @@ final class ClusterApi {
   }
 
   List<String> listUrls() {
-    return Splitter.on(',').trimResults().splitToList(options.url);
+    return Splitter.on(',').trimResults().splitToList(options.connection.url);
   }
 
   ClusterStatus fetchStatus() throws IOException, InterruptedException {

@@ -147,7 +147,7 @@ final class ClusterCommand {
     checkArgument(
         api.listUrls().size() == 1,
         "--url must name the one node to recover, but is %s",
-        options.url);
+        options.connection.url);
     JsonNode result =
         api.sendRequest("POST", "/v1/cluster/recover?acceptDataLoss=" + acceptDataLoss);
     String replicas =

@@ -3,9 +3,12 @@ package io.epochstream.cli;
 import io.epochstream.cli.demo.DemoCommand;
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.node.ServerCommand;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Unmatched;
 
 /** The {@code epochstream} command. */
 @Command(
@@ -21,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       DevCommand.class,
       ServerCommand.class,
+      Main.ResolverEntry.class,
       SimulateCommand.class,
       TailCommand.class,
       CheckCommand.class,
@@ -31,6 +35,20 @@ import picocli.CommandLine.ScopeType;
       TokenCommand.class,
     })
 public final class Main implements IVersionProvider {
+  /** Lists the resolver in the help. {@code bin/epochstream} runs it from its own jar. */
+  @Command(
+      name = "resolver",
+      description = "Deliver the lost outcomes and end markers of a Temporal namespace.")
+  static final class ResolverEntry implements Runnable {
+    @Unmatched List<String> arguments = new ArrayList<>();
+
+    @Override
+    public void run() {
+      throw new IllegalArgumentException(
+          "start the resolver with bin/epochstream or from epochstream-resolver.jar");
+    }
+  }
+
   public static void main(String[] arguments) {
     System.exit(CommandLines.createCommandLine(new Main()).execute(arguments));
   }
