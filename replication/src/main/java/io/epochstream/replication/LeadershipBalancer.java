@@ -196,6 +196,8 @@ final class LeadershipBalancer {
       LOG.warn(
           "Handing shard {} to node {}: its busiest loop is {}% utilized, and this node's {}%",
           replica.getLog().getGroupId(), peerId, peerPercent, utilization.getPercent());
+    }
+    if (shedDue) {
       startBackoff();
     }
   }
