@@ -30,7 +30,8 @@ public sealed interface Query extends Request {
    * {@link Response.Records}.
    *
    * @param live whether a caught-up reader waits for the records. Such a read precedes queued reads
-   *     of history
+   *     of history. If it names its incarnation and finds records, it is not linearizable: the
+   *     stream's metadata in its response may be stale
    */
   record Read(String stream, long incarnation, long offset, int maxBytes, boolean live)
       implements StreamQuery {
@@ -41,7 +42,8 @@ public sealed interface Query extends Request {
 
   /**
    * Reads an undecided attempt's records. Answered by {@link Response.StagedRecords}, or refused
-   * with {@link ErrorCode#NOT_OPEN} once the attempt is decided.
+   * with {@link ErrorCode#NOT_OPEN} once the attempt is decided. A replica that has not applied the
+   * outcome yet may still return records.
    */
   record ReadStaged(
       String stream, long incarnation, String producer, Epoch epoch, long sequence, int maxBytes)

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard leader tells the subscribers of one stream: a {@link Snapshot}, then every later
- * change in apply order. Only provisional subscribers get {@link Staged}, {@link Withdrawn} and a
+ * What a replica tells the subscribers of one stream: a {@link Snapshot}, then every later change
+ * in apply order. Only provisional subscribers get {@link Staged}, {@link Withdrawn} and a
  * snapshot's attempts.
  */
 public sealed interface StreamChange {

@@ -115,15 +115,27 @@ final class FollowerProgress {
   void runTick() {
     sinceReplyNanos += FailureDetector.TICK_NANOS;
     caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
-    // The commit index normally travels with the next entries, which saves a frame per commit.
-    boolean hasNewCommit =
-        !probing && sentCommitIndex < Math.min(log.getCommitIndex(), nextIndex - 1);
+
     // Keepalives are aligned to the clock, so that those of all groups share a frame.
     long intervalNanos = probing || !eligible ? PROBE_INTERVAL_NANOS : KEEPALIVE_NANOS;
-    if (hasNewCommit || node.loop().nanoTime() / intervalNanos != lastSendNanos / intervalNanos) {
+    if (node.loop().nanoTime() / intervalNanos != lastSendNanos / intervalNanos) {
       sendKeepalive();
     }
     sendEntries();
+    sendCommitNotice();
+  }
+
+  /**
+   * Tells the follower of commits that no append has told it of, because its readers wait for them.
+   */
+  void sendCommitNotice() {
+    long index = Math.min(log.getCommitIndex(), nextIndex - 1);
+    if (!probing && index > sentCommitIndex && index >= log.getBaseIndex()) {
+      sentCommitIndex = index;
+      node.transport()
+          .send(
+              peerId, log.getGroupId(), new PeerMessage.CommitNotice(term, log.getPosition(index)));
+    }
   }
 
   void sendKeepalive() {

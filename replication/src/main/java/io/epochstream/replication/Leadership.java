@@ -155,9 +155,19 @@ final class Leadership {
       follower.handleRejection(rejection);
     } else if (message instanceof VoteRequest) {
       follower.sendKeepalive();
+    } else if (message instanceof PeerMessage.ReadIndexRequest request) {
+      answerReadIndexRequest(peerId, request.nonce());
     }
     scheduleFlush();
     advanceCommitIndex();
+  }
+
+  /** Ignores a request until this term has a commit, which reveals those of earlier terms. */
+  private void answerReadIndexRequest(int peerId, long nonce) {
+    if (log.getCommitIndex() >= firstIndex) {
+      var reply = new PeerMessage.ReadIndexReply(term, nonce, log.getCommitIndex());
+      confirm(() -> node.transport().send(peerId, log.getGroupId(), reply));
+    }
   }
 
   /** The peer may have restarted with less than it acknowledged. */
@@ -314,6 +324,7 @@ final class Leadership {
       if (!confirmations.isEmpty()) {
         follower.requestConfirmation(dueConfirmationSequence);
       }
+      follower.sendCommitNotice();
     }
     if (!confirmations.isEmpty()) {
       completeConfirmations();

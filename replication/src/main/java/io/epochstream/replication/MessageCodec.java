@@ -13,6 +13,7 @@ import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendRejection;
 import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.CommitNotice;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.LeadershipOffer;
@@ -24,6 +25,8 @@ import io.epochstream.replication.PeerMessage.PressureReport;
 import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.ProbeReply;
 import io.epochstream.replication.PeerMessage.RaftMessage;
+import io.epochstream.replication.PeerMessage.ReadIndexReply;
+import io.epochstream.replication.PeerMessage.ReadIndexRequest;
 import io.epochstream.replication.PeerMessage.Resignation;
 import io.epochstream.replication.PeerMessage.SnapshotHeader;
 import io.epochstream.replication.PeerMessage.SnapshotPage;
@@ -60,6 +63,9 @@ final class MessageCodec {
   private static final int VOTE_REPLY = 16;
   private static final int RESIGNATION = 17;
   private static final int TRANSFER_REQUIRED = 18;
+  private static final int COMMIT_NOTICE = 24;
+  private static final int READ_INDEX_REQUEST = 25;
+  private static final int READ_INDEX_REPLY = 26;
   private static final int PRESSURE_REPORT = 30;
   private static final int LEADERSHIP_OFFER = 31;
   private static final int LEADERSHIP_REQUEST = 32;
@@ -149,6 +155,10 @@ final class MessageCodec {
               readVarLong(input), readVarLong(input), readVarLong(input), readBoolean(input));
       case APPEND_REJECTION ->
           new AppendRejection(readVarLong(input), readVarLong(input), readPosition(input));
+      case COMMIT_NOTICE -> new CommitNotice(readVarLong(input), readPosition(input));
+      case READ_INDEX_REQUEST -> new ReadIndexRequest(readVarLong(input), readVarLong(input));
+      case READ_INDEX_REPLY ->
+          new ReadIndexReply(readVarLong(input), readVarLong(input), readVarLong(input));
       case STALE_TERM -> new StaleTerm(readVarLong(input));
       case VOTE_REQUEST ->
           new VoteRequest(readVarLong(input), readBoolean(input), readPosition(input));
@@ -230,6 +240,13 @@ final class MessageCodec {
       output.writeBoolean(reply.preVote()).writeBoolean(reply.granted());
     } else if (message instanceof Resignation resignation) {
       writeNumbers(output, RESIGNATION, term, resignation.successorId());
+    } else if (message instanceof CommitNotice notice) {
+      writeNumbers(
+          output, COMMIT_NOTICE, term, notice.position().term(), notice.position().index());
+    } else if (message instanceof ReadIndexRequest request) {
+      writeNumbers(output, READ_INDEX_REQUEST, term, request.nonce());
+    } else if (message instanceof ReadIndexReply reply) {
+      writeNumbers(output, READ_INDEX_REPLY, term, reply.nonce(), reply.commitIndex());
     } else if (message instanceof StaleTerm) {
       writeNumbers(output, STALE_TERM, term);
     } else if (message instanceof TransferRequired) {

@@ -22,6 +22,17 @@ sealed interface PeerMessage {
   /** The logs differ at the append's previous position, and may agree at {@code hint}. */
   record AppendRejection(long term, long sequence, LogPosition hint) implements RaftMessage {}
 
+  /** The leader's log is committed through {@code position}. It gets no reply. */
+  record CommitNotice(long term, LogPosition position) implements RaftMessage {}
+
+  /** Asks the leader for an index that covers everything committed so far. */
+  record ReadIndexRequest(long term, long nonce) implements RaftMessage {}
+
+  /**
+   * The commit index of a leader that a majority confirmed after the request with {@code nonce}.
+   */
+  record ReadIndexReply(long term, long nonce, long commitIndex) implements RaftMessage {}
+
   /** Answers an append of an earlier term. */
   record StaleTerm(long term) implements RaftMessage {}
 

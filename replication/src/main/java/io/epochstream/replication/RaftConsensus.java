@@ -49,6 +49,7 @@ final class RaftConsensus implements Leadership.Listener {
   private final StateMachineDriver driver;
   private final Listener listener;
   private final Election election;
+  private final ReadIndexQueue reads;
   private @Nullable Leadership leadership;
   private int leaderId;
   private long leaderSilenceNanos;
@@ -57,6 +58,9 @@ final class RaftConsensus implements Leadership.Listener {
    * The last index that is durable here and known to match the log of the current term's leader.
    */
   private long durableMatchIndex;
+
+  /** Whether the log had all committed entries as of the leader's latest append. */
+  private boolean hasCommittedEntries;
 
   private boolean reportedLogEnd;
   private boolean retired;
@@ -67,6 +71,7 @@ final class RaftConsensus implements Leadership.Listener {
     this.driver = driver;
     this.listener = listener;
     election = new Election(node, log, this::becomeLeader);
+    reads = new ReadIndexQueue(node, this::requestReadIndex);
   }
 
   void start() {
@@ -93,6 +98,7 @@ final class RaftConsensus implements Leadership.Listener {
   }
 
   void runTick() {
+    reads.runTick();
     if (leadership != null) {
       leadership.runTick(isEligible());
     } else if (leaderId != 0) {
@@ -136,6 +142,15 @@ final class RaftConsensus implements Leadership.Listener {
     return leadership;
   }
 
+  ReadIndexQueue getReads() {
+    return reads;
+  }
+
+  /** Returns whether another node leads, and this replica's log keeps up with it. */
+  boolean isFollowingLeader() {
+    return leadership == null && leaderId != 0 && hasCommittedEntries;
+  }
+
   Role getRole() {
     if (leadership != null) {
       return Role.LEADER;
@@ -172,6 +187,11 @@ final class RaftConsensus implements Leadership.Listener {
       leadership.handleMessage(peerId, message);
     } else if (message instanceof Append append) {
       handleAppend(peerId, append);
+    } else if (message instanceof PeerMessage.CommitNotice notice) {
+      handleCommitNotice(notice.position());
+    } else if (message instanceof PeerMessage.ReadIndexReply reply) {
+      reads.handleReply(reply);
+      listener.onStateChange();
     } else if (message instanceof VoteRequest request) {
       election.handleVoteRequest(peerId, request);
     } else if (message instanceof Resignation resignation) {
@@ -181,12 +201,26 @@ final class RaftConsensus implements Leadership.Listener {
     }
   }
 
+  private void handleCommitNotice(LogPosition position) {
+    if (log.contains(position)) {
+      log.advanceCommitIndex(position.index());
+      listener.onStateChange();
+    }
+  }
+
+  private void requestReadIndex(long nonce) {
+    if (leadership == null && leaderId != 0) {
+      send(leaderId, new PeerMessage.ReadIndexRequest(log.getCurrentTerm(), nonce));
+    }
+  }
+
   private void handleAppend(int peerId, Append append) {
     if (leaderId != peerId) {
       leaderId = peerId;
       election.reset();
     }
     leaderSilenceNanos = 0;
+    hasCommittedEntries = false;
     if (!log.contains(append.previous())) {
       rejectAppend(append);
       return;
@@ -196,6 +230,7 @@ final class RaftConsensus implements Leadership.Listener {
       return;
     }
     long matchIndex = append.previous().index() + append.entries().size();
+    hasCommittedEntries = matchIndex >= append.commitIndex();
     boolean eligible = isEligible() && driver.isKeepingUp();
     AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible);
     if (matchIndex <= durableMatchIndex) {

@@ -165,6 +165,18 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     return followerPressure;
   }
 
+  @Override
+  public boolean isCurrentFollower() {
+    return consensus != null && consensus.isFollowingLeader() && driver.isKeepingUp();
+  }
+
+  @Override
+  public void awaitReadIndex(Runnable callback) {
+    if (consensus != null) {
+      consensus.getReads().addRead(callback);
+    }
+  }
+
   void handleMessage(int peerId, PeerMessage message) {
     if (message instanceof TransferRequest request) {
       if (recovery != null || consensus != null) {
@@ -349,6 +361,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     publishLeader();
     publishMembership();
     evictEntries();
+    if (consensus != null) {
+      consensus.getReads().releaseReads(driver.getAppliedIndex());
+    }
   }
 
   /** A leader keeps its unapplied proposals, and within the limit what it has not yet sent. */

@@ -38,5 +38,17 @@ public interface ReplicaGroup {
    */
   void confirmLeadership(Runnable callback);
 
+  /**
+   * Returns whether another node leads, and this replica applies entries soon after they commit.
+   */
+  boolean isCurrentFollower();
+
+  /**
+   * On a follower, runs {@code callback} once every entry that was committed before this call has
+   * been passed to {@link ReplicatedStateMachine#apply}. The callback may be dropped if the replica
+   * does not remain a follower, so the caller needs a timeout.
+   */
+  void awaitReadIndex(Runnable callback);
+
   int MAX_UNAPPLIED_PROPOSALS = 64;
 }

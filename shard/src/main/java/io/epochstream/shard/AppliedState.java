@@ -19,6 +19,7 @@ final class AppliedState {
   final StoreWriter writer;
   final Applier applier;
   private final ScopedExecutor readExecutor;
+  private boolean closed;
 
   AppliedState(ShardContext context, ShardRow row, Consumer<CachedStream> loadListener) {
     this.context = context;
@@ -43,10 +44,16 @@ final class AppliedState {
     applier.whenApplied(() -> writer.writeAppliedState(callback));
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void close() {
+    closed = true;
     applier.close();
     readExecutor.close();
     writer.close();
     cache.close();
+    subscriptions.endAllWithNotLeader();
   }
 }

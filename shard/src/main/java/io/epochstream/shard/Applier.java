@@ -207,7 +207,7 @@ final class Applier {
       return false;
     }
     recorder.applyCommand(operation, stream, streamOperation.command);
-    stream.applierPinCount--;
+    stream.pinCount--;
     return true;
   }
 
@@ -260,7 +260,7 @@ final class Applier {
     CachedStream stream = operation.stream;
     if (stream == null) {
       stream = cache.getStream(operation.streamName, operation.streamHash, operation.command);
-      stream.applierPinCount++;
+      stream.pinCount++;
       operation.stream = stream;
     }
     return stream;

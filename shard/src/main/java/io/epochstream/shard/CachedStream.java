@@ -40,8 +40,8 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   private boolean hasActiveOwnerRow;
   private @Nullable Set<String> otherActiveProducerRows;
 
-  /** The number of unapplied operations in committed entries. */
-  int applierPinCount;
+  /** The number of unapplied operations in committed entries, and of a follower's reads. */
+  int pinCount;
 
   /** The number of the leader's requests and proposed operations. */
   int leaderPinCount;
@@ -138,7 +138,7 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
 
   boolean isEvictable() {
     return state != null
-        && applierPinCount == 0
+        && pinCount == 0
         && leaderPinCount == 0
         && openChanges == null
         && sealedChanges == null;

@@ -90,10 +90,7 @@ final class ChangeRecorder implements StreamEffects {
       notifyProvisional(
           active.stream,
           new StreamChange.Staged(
-              attempt.getProducer(),
-              attempt.getEpoch(),
-              append.sequence,
-              append.records.unpack().compact()));
+              attempt.getProducer(), attempt.getEpoch(), append.sequence, append.records.unpack()));
       subscriptions.deliverChanges();
     }
   }

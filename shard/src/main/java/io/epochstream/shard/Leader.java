@@ -102,7 +102,6 @@ final class Leader {
     state.cache.discardLeaderState();
     proposer.close();
     pendingRequests.close();
-    state.subscriptions.endAllWithNotLeader();
   }
 
   void runTick() {
@@ -190,7 +189,11 @@ final class Leader {
     } else if (request instanceof Query.StreamQuery query) {
       CachedStream stream = state.cache.getStream(query.stream(), null);
       Reply reply = pendingRequests.trackRequest(query, stream, callback);
-      whenReadable(stream, () -> queryHandler.answerQuery(query, stream, reply::send));
+      if (machine != null && QueryHandler.readsAppliedRecords(query, stream)) {
+        queryHandler.answerQuery(query, stream, reply::send);
+      } else {
+        whenReadable(stream, () -> queryHandler.answerQuery(query, stream, reply::send));
+      }
     } else {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       proposer.awaitBarrier(() -> queryHandler.answerScan((Query.ScanQuery) request, reply::send));

@@ -52,6 +52,26 @@ final class QueryHandler {
     slices = new SlicedIteration(state.context.backgroundTasks, SCANNED_STREAMS_PER_TASK);
   }
 
+  /**
+   * Returns whether {@code query} only asks, for a reader that is following the stream, for records
+   * that this replica has applied. Records never change, so such a query need not wait until the
+   * state is known to be current.
+   */
+  static boolean readsAppliedRecords(Query.StreamQuery query, CachedStream cachedStream) {
+    StreamState stream = cachedStream.state;
+    if (stream == null || !stream.exists()) {
+      return false;
+    }
+    if (query instanceof Query.ReadStaged read && read.incarnation() == stream.getIncarnation()) {
+      Attempt attempt = stream.findAttempt(read.producer(), read.epoch());
+      return attempt != null && read.sequence() < attempt.getRecordCount();
+    }
+    return query instanceof Query.Read read
+        && read.live()
+        && read.incarnation() == stream.getIncarnation()
+        && read.offset() < stream.getNextOffset();
+  }
+
   /** {@code stream} must stay pinned until {@code callback} has run. */
   void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ShardRoute;
@@ -42,6 +43,10 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   private long earlierOperationCount;
   private @Nullable ReplicaGroup group;
   private @Nullable Leader leader;
+
+  /** Null while the replica leads, and while its state is not started. */
+  private @Nullable FollowerReads followerReads;
+
   private @Nullable RangeListener rangeListener;
   private boolean installing;
 
@@ -86,7 +91,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     group = replicaGroup;
     context.addReplica(this);
     if (storeReady) {
-      state.start();
+      startState();
     }
   }
 
@@ -190,12 +195,33 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   @Override
-  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
-    if (leader == null || !getRoute().containsHash(StreamHash.hashName(stream))) {
-      subscriber.onNotLeader();
-      return () -> {};
+  public void submitToAnyReplica(Query.StreamQuery query, Consumer<Response> callback) {
+    FollowerReads reads = findFollowerReads(query.getRoutingHash());
+    if (reads != null) {
+      reads.submitQuery(query, callback);
+    } else {
+      submit(query, callback);
     }
-    return leader.subscribe(stream, provisional, subscriber);
+  }
+
+  @Override
+  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    long hash = StreamHash.hashName(stream);
+    FollowerReads reads = findFollowerReads(hash);
+    if (reads != null) {
+      return reads.subscribe(stream, provisional, subscriber);
+    }
+    if (leader != null && getRoute().containsHash(hash)) {
+      return leader.subscribe(stream, provisional, subscriber);
+    }
+    subscriber.onNotLeader();
+    return () -> {};
+  }
+
+  private @Nullable FollowerReads findFollowerReads(long hash) {
+    return followerReads != null && getRoute().containsHash(hash) && followerReads.acceptsRequests()
+        ? followerReads
+        : null;
   }
 
   /** Includes entries that are still queued: nothing observes the state without them. */
@@ -233,6 +259,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   @Override
   public void onLeadershipGained() {
     checkState(leader == null, "shard %s leads already", getRoute().id());
+    stopFollowerReads();
     Leader newLeader = new Leader(state, requireNonNull(group, "the replica is not attached"));
     leader = newLeader;
     logGate.addTask(() -> state.applier.whenApplied(newLeader::start));
@@ -251,6 +278,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     leader = null;
     if (formerLeader != null) {
       formerLeader.close();
+      startFollowerReads();
     }
   }
 
@@ -292,6 +320,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     state.cache.runTick();
     if (leader != null) {
       leader.runTick();
+    } else if (followerReads != null) {
+      followerReads.runTick();
     }
   }
 
@@ -323,6 +353,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   ShardSplit.Half suspendForSplit() {
     logGate.close();
     storeTasks.onSplitAnnounced();
+    stopFollowerReads();
     state.close();
     AppliedState suspendedState = state;
     return new ShardSplit.Half(row, storeTasks, () -> resumeAfterSplit(suspendedState));
@@ -353,6 +384,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     state.applier.applyEntries();
     if (leader != null) {
       leader.resumeRequests(stream);
+    } else if (followerReads != null) {
+      followerReads.resumeRequests(stream);
     }
   }
 
@@ -371,6 +404,21 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     storeReady = true;
     if (group != null) {
       state.start();
+      startFollowerReads();
+    }
+  }
+
+  private void startFollowerReads() {
+    if (leader == null && storeReady && group != null && !state.isClosed()) {
+      followerReads = new FollowerReads(state, group, logGate);
+    }
+  }
+
+  private void stopFollowerReads() {
+    FollowerReads stopped = followerReads;
+    followerReads = null;
+    if (stopped != null) {
+      stopped.close();
     }
   }
 
@@ -387,6 +435,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   /** Switches to a state that is not started yet. */
   private void replaceState(ShardRow newRow) {
     onLeadershipLost();
+    stopFollowerReads();
     installing = false;
     storeReady = false;
     earlierOperationCount = getAppliedOperationCount();

@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -39,13 +40,24 @@ public interface ShardService {
       @Nullable AttemptHandle handle,
       CachePrefetcher prefetcher) {}
 
+  /**
+   * Like {@link #submit(Request, Consumer)}, but a follower that is in contact with the leader also
+   * answers. The query is not ordered after earlier commands that have no response yet.
+   */
+  default void submitToAnyReplica(Query.StreamQuery query, Consumer<Response> callback) {
+    submit(query, callback);
+  }
+
+  /** Follows {@code stream} on the leader, or on a follower that is in contact with it. */
   Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
 
   /** Receives the changes of one stream. */
   interface Subscriber {
     void onChange(StreamChange change);
 
-    /** Ends the subscription, because this replica does not lead or no longer leads. */
+    /**
+     * Ends the subscription, because this replica has no leader, lags, or has given up the stream.
+     */
     void onNotLeader();
   }
 }

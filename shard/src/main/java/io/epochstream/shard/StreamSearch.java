@@ -20,7 +20,7 @@ final class StreamSearch {
   /** Returns whether that was the last operation, which ends the search. */
   boolean removeOperation() {
     if (--operationCount == 0 && streams != null) {
-      streams.forEach(stream -> stream.applierPinCount--);
+      streams.forEach(stream -> stream.pinCount--);
     }
     return operationCount == 0;
   }
@@ -28,7 +28,7 @@ final class StreamSearch {
   void loadStreams(List<String> names, StreamCache cache) {
     if (operationCount > 0) {
       streams = names.stream().map(name -> cache.getStream(name, null)).toList();
-      streams.forEach(stream -> stream.applierPinCount++);
+      streams.forEach(stream -> stream.pinCount++);
     }
   }
 

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The subscribers of a leader's streams. They are kept apart from the stream cache, so a subscribed
- * stream can be cold. Changes are queued while a command runs and delivered afterwards, so that a
- * subscriber may call back into the shard.
+ * The subscribers of a replica's streams, which stay through changes of leader. They are kept apart
+ * from the stream cache, so a subscribed stream can be cold. Changes are queued while a command
+ * runs and delivered afterwards, so that a subscriber may call back into the shard.
  */
 final class Subscriptions {
   /** The largest attempt whose records accompany its commit notification. */

@@ -16,9 +16,13 @@ final class RecordingSubscriber implements ShardService.Subscriber {
   boolean ended;
 
   RecordingSubscriber(TestShard shard, String stream, boolean provisional) {
+    this(shard.getLeader(), stream, provisional);
+  }
+
+  RecordingSubscriber(TestReplica node, String stream, boolean provisional) {
     this.stream = stream;
     this.provisional = provisional;
-    subscription = shard.getLeader().replica.subscribe(stream, provisional, this);
+    subscription = node.replica.subscribe(stream, provisional, this);
   }
 
   @Override

@@ -19,6 +19,8 @@ final class TestReplica implements ReplicaGroup {
   final ShardReplica replica;
   final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
+  final ArrayDeque<Runnable> readIndexRequests = new ArrayDeque<>();
+  boolean currentFollower;
   long freeDiskBytes = Long.MAX_VALUE;
 
   /** The wall clock of the majority minus this node's. */
@@ -48,6 +50,16 @@ final class TestReplica implements ReplicaGroup {
     assertThat(replica.isLeader()).isTrue();
     assertThat(proposals.size()).isLessThan(MAX_UNAPPLIED_PROPOSALS);
     proposals.add(entry);
+  }
+
+  @Override
+  public boolean isCurrentFollower() {
+    return currentFollower;
+  }
+
+  @Override
+  public void awaitReadIndex(Runnable callback) {
+    readIndexRequests.add(callback);
   }
 
   @Override

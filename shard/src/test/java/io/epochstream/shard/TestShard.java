@@ -78,7 +78,7 @@ final class TestShard {
   /** Restarts a node after a power loss, which keeps a random prefix of its unflushed writes. */
   void crashNode(int index) {
     MemoryKeyValueStore store = nodes.get(index).store;
-    nodes.get(index).replica.onLeadershipLost();
+    nodes.get(index).replica.close();
     store.crash(random);
     nodes.set(index, startNode(store));
     if (index == leaderIndex) {

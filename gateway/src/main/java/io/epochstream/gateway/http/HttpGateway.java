@@ -47,12 +47,13 @@ public final class HttpGateway {
       FlushScheduler flushScheduler,
       SaturationMonitor saturation,
       ClusterChannel channel,
+      ClusterChannel tailChannel,
       HttpSettings settings) {
     this.loop = loop;
     this.channel = channel;
     this.settings = settings;
     this.isolationGuard = new IsolationGuard(loop);
-    TailHub hub = new TailHub(loop, channel);
+    TailHub hub = new TailHub(loop, tailChannel);
     SseContext sseContext = new SseContext(loop, flushScheduler, saturation);
     EventEncoder encoder = new EventEncoder(loop);
 

@@ -51,7 +51,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final Connection connection;
   private final ClientMessageDecoder decoder;
   private final SessionOutput output;
-  private final Map<Long, SessionSubscription> subscriptions = new HashMap<>();
+  private final Map<Long, ReplicaSubscription> subscriptions = new HashMap<>();
   private final Function<String, Permissions> authenticator;
   private final BitSet requestedRegions = new BitSet(0);
   private SessionRequests requests;
@@ -109,7 +109,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     closeTimer.cancel();
     requests.close();
     group.removeSession(this);
-    subscriptions.values().forEach(SessionSubscription::cancel);
+    subscriptions.values().forEach(ReplicaSubscription::cancel);
     subscriptions.clear();
   }
 
@@ -183,14 +183,25 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       endSubscription(subscriptionId, refusal);
       return;
     }
-    SessionSubscription subscription = new SessionSubscription(group, this, subscriptionId);
+    ReplicaSubscription subscription =
+        new ReplicaSubscription(group) {
+          @Override
+          void deliverChange(StreamChange change) {
+            pushChange(subscriptionId, change);
+          }
+
+          @Override
+          void onReplicaLost() {
+            endSubscription(subscriptionId, NOT_LEADER);
+          }
+        };
     subscriptions.put(subscriptionId, subscription);
     subscription.start(stream, provisional);
   }
 
   @Override
   public void onUnsubscribe(long subscriptionId) {
-    SessionSubscription subscription = subscriptions.remove(subscriptionId);
+    ReplicaSubscription subscription = subscriptions.remove(subscriptionId);
     if (subscription != null) {
       subscription.cancel();
     }
@@ -216,7 +227,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     }
   }
 
-  void pushChange(long subscriptionId, StreamChange change) {
+  private void pushChange(long subscriptionId, StreamChange change) {
     if (closed) {
       return;
     }
@@ -230,7 +241,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     encoder.writeChange(subscriptionId, change);
   }
 
-  void endSubscription(long subscriptionId, Response cause) {
+  private void endSubscription(long subscriptionId, Response cause) {
     subscriptions.remove(subscriptionId);
     output.getUrgentEncoder().writeSubscriptionEnd(subscriptionId, cause);
   }

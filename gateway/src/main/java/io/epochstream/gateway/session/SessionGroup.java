@@ -97,6 +97,14 @@ public final class SessionGroup {
     return saturation;
   }
 
+  /**
+   * Returns a channel for tails, which uses {@code leaderChannel} only where no local replica
+   * serves.
+   */
+  public ClusterChannel createTailChannel(ClusterChannel leaderChannel) {
+    return new LocalReplicaChannel(this, leaderChannel);
+  }
+
   /** Returns the handler for a trusted connection. Must be called on the I/O loop. */
   public ConnectionHandler acceptConnection(Connection connection) {
     return new ClientSession(this, connection, credential -> Permissions.UNRESTRICTED);

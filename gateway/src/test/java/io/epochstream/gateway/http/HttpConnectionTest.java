@@ -55,6 +55,7 @@ class HttpConnectionTest {
           new FlushScheduler(cluster),
           new SaturationMonitor(List.of(), 0),
           cluster,
+          cluster,
           SETTINGS);
   private long stagedCount;
 

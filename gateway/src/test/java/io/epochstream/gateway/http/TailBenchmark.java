@@ -68,6 +68,7 @@ final class TailBenchmark implements ClusterChannel {
             new FlushScheduler(loop),
             new SaturationMonitor(List.of(loop), loop.nanoTime()),
             this,
+            this,
             HttpSettings.withLimits(Limits.DEFAULT));
     int port =
         PortListener.bind(

@@ -78,6 +78,7 @@ final class IoWorker implements AutoCloseable {
             sessions.getFlushScheduler(),
             sessions.getSaturationMonitor(),
             channel,
+            sessions.createTailChannel(channel),
             HttpSettings.withLimits(limits));
     gateway.setReceiveBudget(security.getLimits().getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);

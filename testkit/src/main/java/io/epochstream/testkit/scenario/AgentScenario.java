@@ -89,6 +89,7 @@ public final class AgentScenario {
   private AgentScenario(
       EventLoop loop,
       Supplier<? extends ClusterChannel> channelFactory,
+      ClusterChannel readerChannel,
       History history,
       long seed,
       int maxRecordBytes) {
@@ -115,7 +116,7 @@ public final class AgentScenario {
             FAULTS,
             RESOLVER);
     engine = new WorkflowEngine(loop, channelFactory, options, history, EngineListener.NONE);
-    readerChannel = channelFactory.get();
+    this.readerChannel = readerChannel;
     hub = new TailHub(loop, readerChannel);
   }
 
@@ -129,19 +130,31 @@ public final class AgentScenario {
       History history,
       long seed,
       int agentCount) {
-    return start(loop, channelFactory, history, seed, agentCount, DEFAULT_MAX_RECORD_BYTES);
+    return start(
+        loop,
+        channelFactory,
+        channelFactory.get(),
+        history,
+        seed,
+        agentCount,
+        DEFAULT_MAX_RECORD_BYTES);
   }
 
-  /** Starts agents whose records have up to {@code maxRecordBytes}. */
+  /**
+   * Starts agents whose records have up to {@code maxRecordBytes}, and whose readers use {@code
+   * readerChannel}.
+   */
   public static AgentScenario start(
       EventLoop loop,
       Supplier<? extends ClusterChannel> channelFactory,
+      ClusterChannel readerChannel,
       History history,
       long seed,
       int agentCount,
       int maxRecordBytes) {
     checkArgument(agentCount > 0, "agentCount must be positive: %s", agentCount);
-    AgentScenario scenario = new AgentScenario(loop, channelFactory, history, seed, maxRecordBytes);
+    AgentScenario scenario =
+        new AgentScenario(loop, channelFactory, readerChannel, history, seed, maxRecordBytes);
     long nowNanos = loop.nanoTime();
     for (int i = 0; i < agentCount; i++) {
       Agent agent = scenario.new Agent();

@@ -116,6 +116,16 @@ final class OfflineReplica implements ReplicaGroup {
   }
 
   @Override
+  public boolean isCurrentFollower() {
+    return false;
+  }
+
+  @Override
+  public void awaitReadIndex(Runnable callback) {
+    throw new IllegalStateException("the replica is no current follower");
+  }
+
+  @Override
   public void whenBatchDue(Runnable task) {
     loop.execute(task);
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Checks the operations that workflows do not use: create, plain append, trim and delete. One
  * command is outstanding at a time, so each response has exactly one correct value. A reader on
  * another host checks that reads are linearizable. A channel leaves a deposed leader too quickly to
- * see a stale read, so each node is also read directly.
+ * see a stale read, so each node's replica is also read directly, as a leader or a follower.
  */
 final class PlainStreamWorkload {
   private static final String CONTENT_TYPE = ContentKind.DEFAULT_CONTENT_TYPE;
@@ -172,7 +172,7 @@ final class PlainStreamWorkload {
     }
   }
 
-  private void checkTail(BiConsumer<Query, Consumer<Response>> sender, Runnable nextStep) {
+  private void checkTail(BiConsumer<Query.Read, Consumer<Response>> sender, Runnable nextStep) {
     StreamModel target = stream;
     long minTailOffset = target.acknowledgedCount;
     Query.Read query =

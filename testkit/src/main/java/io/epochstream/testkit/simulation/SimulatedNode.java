@@ -1,5 +1,7 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.gateway.session.SessionGroup;
@@ -9,6 +11,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.Node;
@@ -33,6 +36,7 @@ final class SimulatedNode {
   private SimulatedProcess process;
   private @Nullable EventLoop shardLoop;
   private @Nullable Node node;
+  private GatewayChannel.@Nullable Gateway gateway;
   private boolean stateLost;
   private long clockOffsetMillis;
 
@@ -60,6 +64,11 @@ final class SimulatedNode {
   /** Returns the running process, or the last one if the node is down. */
   SimulatedProcess getProcess() {
     return process;
+  }
+
+  /** Returns the gateway of the latest run, or null if the node has never run. */
+  GatewayChannel.@Nullable Gateway findGateway() {
+    return gateway;
   }
 
   NodeStorage getStorage() {
@@ -105,11 +114,9 @@ final class SimulatedNode {
     }
   }
 
-  /**
-   * Submits {@code query} to the local replica, if any, as a client that ignores redirects would.
-   */
-  void submitQuery(Query query, Consumer<Response> callback) {
-    runOnReplica(query.getRoutingHash(), replica -> replica.submit(query, callback));
+  /** Submits {@code query} to the local replica, if any, whether or not it leads. */
+  void submitQuery(Query.StreamQuery query, Consumer<Response> callback) {
+    runOnReplica(query.getRoutingHash(), replica -> replica.submitToAnyReplica(query, callback));
   }
 
   /** Queues {@code action} for the local replica whose range has {@code hash}, if any. */
@@ -228,7 +235,14 @@ final class SimulatedNode {
           // nodes.
           sessions.setTargetFrameRate(scheduler.getRandom().nextInt(40));
           sessions.setTargetAppendRate(scheduler.getRandom().nextInt(1, 100));
-          sessions.enableRelay(cluster.network.createEndpoint(process, ioLoop), info.address());
+          Network ioNetwork = cluster.network.createEndpoint(process, ioLoop);
+          sessions.enableRelay(ioNetwork, info.address());
+          var leaderChannel =
+              new RoutingChannel(
+                  ioLoop, ioNetwork, List.of(info.address()), ChannelOptions.DEFAULT);
+          gateway =
+              new GatewayChannel.Gateway(
+                  process, ioLoop, sessions.createTailChannel(leaderChannel));
           cluster.network.listen(process, Service.PEER, loop, started.getReplication()::acceptPeer);
           cluster.network.listen(process, Service.CLIENT, ioLoop, sessions::acceptConnection);
           cluster.network.listen(

@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
@@ -148,7 +149,15 @@ public final class Simulation {
       // load.
       maxRecordBytes = LARGE_RECORD_BYTES;
     }
+    ClusterChannel readerChannel =
+        seed % 2 == 0 ? new GatewayChannel(cluster, workers.loop) : workers.openChannel();
     return AgentScenario.start(
-        workers.loop, workers::openChannel, cluster.history, seed, agentCount, maxRecordBytes);
+        workers.loop,
+        workers::openChannel,
+        readerChannel,
+        cluster.history,
+        seed,
+        agentCount,
+        maxRecordBytes);
   }
 }

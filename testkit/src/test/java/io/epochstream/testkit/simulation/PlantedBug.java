@@ -82,7 +82,12 @@ record PlantedBug(
             "read without confirmed leadership",
             "replication.Leadership",
             "computeQuorumValue",
-            Advice.to(ConfirmAlone.class)));
+            Advice.to(ConfirmAlone.class)),
+        new PlantedBug(
+            "follower read without a read index",
+            "replication.Replica",
+            "awaitReadIndex",
+            Advice.to(RunCallbackAtOnce.class)));
   }
 
   static MethodVisitorWrapper removeCalls(String calledMethodName) {
@@ -135,6 +140,13 @@ record PlantedBug(
     static void replaceResult(
         @Advice.Argument(0) long localValue, @Advice.Return(readOnly = false) long result) {
       result = localValue == Long.MAX_VALUE ? result : localValue;
+    }
+  }
+
+  static final class RunCallbackAtOnce {
+    @Advice.OnMethodEnter
+    static void runCallback(@Advice.Argument(0) Runnable callback) {
+      callback.run();
     }
   }
 

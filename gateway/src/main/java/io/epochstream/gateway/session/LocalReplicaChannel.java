@@ -1,0 +1,91 @@
+package io.epochstream.gateway.session;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.ShardService;
+import java.util.function.Consumer;
+
+/**
+ * The channel of one I/O loop's tails. The node's own replica of a stream serves its subscriptions
+ * and queries, as a leader or as a follower, with no encoding in between. Such a tail is unaffected
+ * by a change of leader. Whatever no local replica serves goes to the leader.
+ */
+final class LocalReplicaChannel implements ClusterChannel {
+  private final SessionGroup group;
+  private final ClusterChannel leaderChannel;
+
+  LocalReplicaChannel(SessionGroup group, ClusterChannel leaderChannel) {
+    this.group = group;
+    this.leaderChannel = leaderChannel;
+  }
+
+  /** Unlike in other channels, a query may overtake a command that has no response yet. */
+  @Override
+  public void send(Request request, Consumer<Response> callback) {
+    if (request instanceof Query.StreamQuery query) {
+      group.toShardLoop.execute(
+          () ->
+              submitToReplica(
+                  query,
+                  response ->
+                      group.toIoLoop.execute(() -> finishQuery(query, response, callback))));
+    } else {
+      leaderChannel.send(request, callback);
+    }
+  }
+
+  private void submitToReplica(Query.StreamQuery query, Consumer<Response> callback) {
+    ShardService replica = group.directory.findReplica(query.getRoutingHash());
+    if (replica == null) {
+      callback.accept(ClientSession.NOT_LEADER);
+    } else {
+      replica.submitToAnyReplica(query, callback);
+    }
+  }
+
+  private void finishQuery(Query query, Response response, Consumer<Response> callback) {
+    if (response instanceof Response.NotLeader) {
+      leaderChannel.send(query, callback);
+    } else {
+      callback.accept(response);
+    }
+  }
+
+  @Override
+  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    ReplicaSubscription subscription =
+        new ReplicaSubscription(group) {
+          private Cancellable leaderSubscription = () -> {};
+
+          @Override
+          void deliverChange(StreamChange change) {
+            subscriber.onChange(change);
+          }
+
+          @Override
+          void onReplicaLost() {
+            leaderSubscription = leaderChannel.subscribe(stream, provisional, subscriber);
+          }
+
+          @Override
+          public void cancel() {
+            super.cancel();
+            leaderSubscription.cancel();
+          }
+        };
+    subscription.start(stream, provisional);
+    return subscription;
+  }
+
+  /**
+   * Closes the channel to the leaders. Local subscriptions end when their subscribers cancel them.
+   */
+  @Override
+  public void close() {
+    leaderChannel.close();
+  }
+}

@@ -1,0 +1,81 @@
+package io.epochstream.gateway.session;
+
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.ShardService;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one stream's changes from the local replica to an I/O loop. */
+abstract class ReplicaSubscription implements Cancellable {
+  private final SessionGroup group;
+
+  /** Owned by the I/O loop. */
+  private boolean cancelled;
+
+  /** Owned by the shard loop. */
+  private @Nullable Cancellable registration;
+
+  ReplicaSubscription(SessionGroup group) {
+    this.group = group;
+  }
+
+  /** Called on the I/O loop. */
+  abstract void deliverChange(StreamChange change);
+
+  /** Called on the I/O loop, once no local replica serves the stream. No change follows. */
+  abstract void onReplicaLost();
+
+  /** Must be called on the I/O loop. */
+  final void start(String stream, boolean provisional) {
+    long hash = StreamHash.hashName(stream);
+    ShardService.Subscriber subscriber = new Forwarder();
+    group.toShardLoop.execute(
+        () -> {
+          ShardService replica = group.directory.findReplica(hash);
+          if (replica == null) {
+            subscriber.onNotLeader();
+          } else {
+            registration = replica.subscribe(stream, provisional, subscriber);
+          }
+        });
+  }
+
+  /** Must be called on the I/O loop. */
+  @Override
+  public void cancel() {
+    cancelled = true;
+    group.toShardLoop.execute(
+        () -> {
+          if (registration != null) {
+            registration.cancel();
+          }
+        });
+  }
+
+  private final class Forwarder implements ShardService.Subscriber {
+    /** A copy, so that the shard loop reads one object per change. */
+    private final Executor toIoLoop = group.toIoLoop;
+
+    @Override
+    public void onChange(StreamChange change) {
+      toIoLoop.execute(
+          () -> {
+            if (!cancelled) {
+              deliverChange(change);
+            }
+          });
+    }
+
+    @Override
+    public void onNotLeader() {
+      toIoLoop.execute(
+          () -> {
+            if (!cancelled) {
+              onReplicaLost();
+            }
+          });
+    }
+  }
+}

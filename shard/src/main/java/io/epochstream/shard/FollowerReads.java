@@ -1,0 +1,184 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.runtime.Cancellable;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Serves subscriptions and stream queries while the replica does not lead.
+ *
+ * <p>A request waits for the leader's {@link ReplicaGroup#awaitReadIndex read index}, so its answer
+ * is as linearizable as the leader's. Whatever this replica cannot answer promptly gets {@link
+ * Response.NotLeader}, and the caller turns to the leader.
+ */
+final class FollowerReads {
+  /** A request that has not started after this many ticks goes to the leader. */
+  private static final int REQUEST_TIMEOUT_TICKS = 3;
+
+  /** Exceeds an election, so that the loss of a leader ends no subscription on its followers. */
+  private static final int MAX_STALE_TICKS = 10;
+
+  private static final int MAX_REQUEST_COUNT = 1 << 16;
+  private static final Response NOT_LEADER = new Response.NotLeader(false);
+
+  private final AppliedState state;
+  private final ReplicaGroup group;
+  private final LogGate logGate;
+  private final ScopedExecutor bulkReadExecutor;
+  private final QueryHandler queryHandler;
+
+  /** The requests that wait for the read index or for their stream, oldest first. */
+  private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
+
+  private final Set<PendingRead> runningReads = new LinkedHashSet<>();
+
+  /** The waiting requests that only lack their stream's rows. */
+  private final ListMultimap<CachedStream, PendingRead> readsByLoadingStream =
+      ArrayListMultimap.create();
+
+  private long tickCount;
+  private int staleTickCount;
+
+  /** A request, which keeps its stream in memory until it is finished. */
+  private abstract class PendingRead {
+    final CachedStream stream;
+    final long startTick = tickCount;
+
+    PendingRead(String streamName) {
+      stream = state.cache.getStream(streamName, null);
+      stream.pinCount++;
+      waitingReads.add(this);
+    }
+
+    /** Answers from the applied state, and calls {@link #finish} now or later. */
+    abstract void run();
+
+    abstract void sendNotLeader();
+
+    final void finish() {
+      checkState(waitingReads.remove(this) || runningReads.remove(this), "a read finished twice");
+      stream.pinCount--;
+    }
+
+    final void refuse() {
+      finish();
+      sendNotLeader();
+    }
+  }
+
+  FollowerReads(AppliedState state, ReplicaGroup group, LogGate logGate) {
+    this.state = state;
+    this.group = group;
+    this.logGate = logGate;
+    bulkReadExecutor = new ScopedExecutor(state.context.bulkReadExecutor);
+    queryHandler = new QueryHandler(state, bulkReadExecutor);
+  }
+
+  boolean acceptsRequests() {
+    return waitingReads.size() + runningReads.size() < MAX_REQUEST_COUNT
+        && group.isCurrentFollower();
+  }
+
+  void submitQuery(Query.StreamQuery query, Consumer<Response> callback) {
+    PendingRead read =
+        new PendingRead(query.stream()) {
+          @Override
+          void run() {
+            queryHandler.answerQuery(
+                query,
+                stream,
+                response -> {
+                  finish();
+                  callback.accept(response);
+                });
+          }
+
+          @Override
+          void sendNotLeader() {
+            callback.accept(NOT_LEADER);
+          }
+        };
+    if (QueryHandler.readsAppliedRecords(query, read.stream)) {
+      startRead(read);
+    } else {
+      awaitReadIndex(read);
+    }
+  }
+
+  Cancellable subscribe(String name, boolean provisional, ShardService.Subscriber subscriber) {
+    Subscriptions.Subscription subscription =
+        state.subscriptions.new Subscription(name, provisional, subscriber);
+    awaitReadIndex(
+        new PendingRead(name) {
+          @Override
+          void run() {
+            finish();
+            subscription.start(stream.getState(), state.clock.getTimeMs());
+          }
+
+          @Override
+          void sendNotLeader() {
+            subscription.endWithNotLeader();
+          }
+        });
+    return subscription;
+  }
+
+  void resumeRequests(CachedStream stream) {
+    if (!readsByLoadingStream.isEmpty()) {
+      readsByLoadingStream.removeAll(stream).forEach(this::startRead);
+    }
+  }
+
+  void runTick() {
+    tickCount++;
+    while (!waitingReads.isEmpty()
+        && tickCount - waitingReads.iterator().next().startTick > REQUEST_TIMEOUT_TICKS) {
+      waitingReads.iterator().next().refuse();
+    }
+    staleTickCount = group.isCurrentFollower() ? 0 : staleTickCount + 1;
+    if (staleTickCount >= MAX_STALE_TICKS) {
+      state.subscriptions.endAllWithNotLeader();
+    }
+  }
+
+  /** Refuses the unfinished requests. Subscriptions that have started continue. */
+  void close() {
+    bulkReadExecutor.close();
+    queryHandler.close();
+    List.copyOf(waitingReads).forEach(PendingRead::refuse);
+    List.copyOf(runningReads).forEach(PendingRead::refuse);
+  }
+
+  private void awaitReadIndex(PendingRead read) {
+    group.awaitReadIndex(
+        () -> logGate.addTask(() -> state.applier.whenApplied(() -> startRead(read))));
+  }
+
+  private void startRead(PendingRead read) {
+    if (!waitingReads.contains(read)) {
+      return;
+    }
+    StreamState stream = read.stream.state;
+    if (stream == null) {
+      readsByLoadingStream.put(read.stream, read);
+    } else if (stream.getNextDeadlineMs() <= state.clock.getTimeMs()) {
+      // Only the leader can run the expiry or timeout that is due.
+      read.refuse();
+    } else {
+      waitingReads.remove(read);
+      runningReads.add(read);
+      read.run();
+    }
+  }
+}

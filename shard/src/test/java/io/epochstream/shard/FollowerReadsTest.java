@@ -1,0 +1,125 @@
+package io.epochstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FollowerReadsTest {
+  private static final String STREAM = "chat";
+  private static final Response NOT_LEADER = new Response.NotLeader(false);
+
+  private final TestShard shard = new TestShard(3, ReplicaSettings.DEFAULT, 1);
+  private final TestReplica follower = shard.nodes.get(1);
+
+  @BeforeEach
+  void commitFirstRecord() {
+    follower.currentFollower = true;
+    commitRecord(1);
+  }
+
+  @Test
+  void queryWaitsForTheReadIndexAndForItsEntries() {
+    follower.receivesEntries = false;
+    commitRecord(2);
+    List<Response> responses = submitToFollower(new Query.Describe(STREAM));
+    assertThat(responses).isEmpty();
+
+    shard.deliverEntries(follower);
+    answerReadIndexRequests();
+
+    assertThat(((Response.Described) responses.get(0)).stream().nextOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void liveReadOfAppliedRecordsNeedsNoReadIndex() {
+    long incarnation = shard.describeStream(STREAM).incarnation();
+
+    assertThat(submitToFollower(new Query.Read(STREAM, incarnation, 0, 100, true)))
+        .singleElement()
+        .isInstanceOf(Response.Records.class);
+    assertThat(submitToFollower(new Query.Read(STREAM, incarnation, 1, 100, true)))
+        .as("a claim to be at the tail")
+        .isEmpty();
+  }
+
+  @Test
+  void queryWithoutAReadIndexIsSentToTheLeader() {
+    List<Response> responses = submitToFollower(new Query.Describe(STREAM));
+    shard.runFor(500);
+    answerReadIndexRequests();
+
+    assertThat(responses).containsExactly(NOT_LEADER);
+  }
+
+  @Test
+  void followerWithoutALeaderRefusesAtOnce() {
+    follower.currentFollower = false;
+
+    assertThat(submitToFollower(new Query.Describe(STREAM))).containsExactly(NOT_LEADER);
+    assertThat(new RecordingSubscriber(follower, STREAM, false).ended).isTrue();
+  }
+
+  @Test
+  void streamWithADueDeadlineIsLeftToTheLeader() {
+    shard.execute(new TestAttempt(STREAM, 2, 1).open(TestShard.START_MS, 1000));
+    shard.commitsStalled = true;
+    shard.runFor(2000);
+    List<Response> responses = submitToFollower(new Query.Describe(STREAM));
+    answerReadIndexRequests();
+
+    assertThat(responses).containsExactly(NOT_LEADER);
+  }
+
+  @Test
+  void subscriptionContinuesThroughChangesOfLeader() {
+    RecordingSubscriber subscriber = new RecordingSubscriber(follower, STREAM, false);
+    answerReadIndexRequests();
+    commitRecord(2);
+    follower.currentFollower = false;
+    shard.runFor(500);
+    shard.electLeader(1);
+    commitRecord(3);
+    shard.electLeader(2);
+    commitRecord(4);
+
+    assertThat(subscriber.ended).isFalse();
+    assertThat(subscriber.changes.get(0)).isInstanceOf(StreamChange.Snapshot.class);
+    assertThat(subscriber.changes.subList(1, subscriber.changes.size()))
+        .map(change -> ((StreamChange.Committed) change).offset())
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void subscriptionEndsAfterASecondWithoutALeader() {
+    RecordingSubscriber subscriber = new RecordingSubscriber(follower, STREAM, false);
+    answerReadIndexRequests();
+    follower.currentFollower = false;
+    shard.runFor(1000);
+
+    assertThat(subscriber.ended).isTrue();
+  }
+
+  private void commitRecord(long task) {
+    shard.execute(new TestAttempt(STREAM, task, 1).writeAll("record " + task));
+  }
+
+  private List<Response> submitToFollower(Query.StreamQuery query) {
+    List<Response> responses = new ArrayList<>();
+    follower.replica.submitToAnyReplica(query, responses::add);
+    shard.runUntilIdle();
+    return responses;
+  }
+
+  private void answerReadIndexRequests() {
+    while (!follower.readIndexRequests.isEmpty()) {
+      follower.readIndexRequests.remove().run();
+    }
+    shard.runUntilIdle();
+  }
+}
