@@ -9,7 +9,7 @@ export default defineConfig(
   js.configs.recommended,
   { files: ["**/*.js"], ignores: ["gateway/**"], languageOptions: { globals: globals.node } },
   {
-    files: ["gateway/**/*.js", "**/{page,node-failure}.test.js"],
+    files: ["gateway/**/*.js", "**/{page,example-chat,node-failure}.test.js"],
     languageOptions: { globals: globals.browser },
   },
   {

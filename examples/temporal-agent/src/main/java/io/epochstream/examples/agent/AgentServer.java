@@ -28,7 +28,8 @@ public final class AgentServer implements AutoCloseable {
   private final WorkflowServiceStubs service;
   private final WorkerFactory factory;
 
-  AgentServer(URI clusterUrl, String temporalTarget, int port) throws IOException {
+  AgentServer(URI clusterUrl, String temporalTarget, int port, ModelActivity model)
+      throws IOException {
     httpServer =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
 
@@ -48,7 +49,7 @@ public final class AgentServer implements AutoCloseable {
                 .setMaxHeartbeatThrottleInterval(Duration.ofMillis(200))
                 .build());
     worker.registerWorkflowImplementationTypes(ChatWorkflow.Implementation.class);
-    worker.registerActivitiesImplementations(new ModelActivity.Implementation());
+    worker.registerActivitiesImplementations(model);
     factory.start();
 
     httpServer.createContext("/", new ChatHandler(factory.getWorkflowClient(), plugin, clusterUrl));
@@ -62,7 +63,8 @@ public final class AgentServer implements AutoCloseable {
         new AgentServer(
             URI.create(environment.getOrDefault("EPOCHSTREAM_URL", "http://127.0.0.1:4437")),
             environment.getOrDefault("TEMPORAL_ADDRESS", "127.0.0.1:7233"),
-            Integer.parseInt(environment.getOrDefault("PORT", "8080")));
+            Integer.parseInt(environment.getOrDefault("PORT", "8080")),
+            new ModelActivity.Implementation());
     System.out.println("Chat page: " + server.getUrl());
   }
 

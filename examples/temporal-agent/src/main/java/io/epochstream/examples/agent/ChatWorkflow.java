@@ -4,7 +4,6 @@ import io.epochstream.temporal.EpochStream;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.failure.ActivityFailure;
-import io.temporal.failure.CanceledFailure;
 import io.temporal.workflow.CancellationScope;
 import io.temporal.workflow.SignalMethod;
 import io.temporal.workflow.Workflow;
@@ -53,20 +52,23 @@ public interface ChatWorkflow {
 
     private void answerQuestion(String question) {
       EpochStream.write(new ChatEvent("question", question));
-      answerScope = Workflow.newCancellationScope(() -> model.generateAnswer(question));
+      CancellationScope scope = Workflow.newCancellationScope(() -> model.generateAnswer(question));
+      answerScope = scope;
       try {
-        answerScope.run();
+        scope.run();
       } catch (ActivityFailure e) {
-        // An activity that is canceled while no attempt runs has no partial answer.
-        if (!(e.getCause() instanceof CanceledFailure)) {
-          throw e;
-        }
+        // Temporal does not retry after a cancellation request, so a stop can cause any failure.
+        EpochStream.write(new ChatEvent(scope.isCancelRequested() ? "stopped" : "failed", ""));
       }
+      answerScope = null;
       EpochStream.write(new ChatEvent("done", ""));
     }
 
     @Override
     public void askQuestion(String question) {
+      if (answerScope != null || !questions.isEmpty()) {
+        EpochStream.write(new ChatEvent("queued", question));
+      }
       questions.add(question);
     }
 

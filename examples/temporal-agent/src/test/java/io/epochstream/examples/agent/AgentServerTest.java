@@ -1,5 +1,6 @@
 package io.epochstream.examples.agent;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -41,7 +42,14 @@ class AgentServerTest {
   static void startServers() throws IOException {
     temporal = TemporalDevServer.start(directory.resolve("temporal.log"));
     cluster = EmbeddedCluster.start(directory, 1);
-    server = new AgentServer(cluster.getUrls().get(0), temporal.getTarget(), 0);
+    server =
+        new AgentServer(
+            cluster.getUrls().get(0), temporal.getTarget(), 0, AgentServerTest::generateAnswer);
+  }
+
+  private static void generateAnswer(String question) {
+    new ModelActivity.Implementation().generateAnswer(question);
+    checkState(!question.startsWith("throw"), "the attempt fails after its last token or a stop");
   }
 
   @AfterAll
@@ -75,6 +83,24 @@ class AgentServerTest {
         .contains("lastThis ")
         .containsOnlyOnce("last")
         .endsWith("[stopped]");
+  }
+
+  @Test
+  void queuedQuestionIsAnsweredAfterAStoppedAttemptFails() throws Exception {
+    postJson("ask", "\"throw " + "word ".repeat(700) + "\"");
+    waitForRecord("\"token\"");
+    postJson("ask", "\"second\"");
+    waitForRecord("{\"type\":\"queued\",\"text\":\"second\"}");
+    assertThat(postJson("stop", "null")).isEqualTo(202);
+    waitForRecord("{\"type\":\"token\",\"text\":\"second \"}");
+    waitForRecord("\"stopped\"");
+    assertThat(readTranscript()).endsWith("word [queued]second");
+  }
+
+  private void waitForRecord(String text) throws Exception {
+    try (Stream<String> live = openEvents()) {
+      assertThat(live.anyMatch(line -> line.contains(text))).as(text).isTrue();
+    }
   }
 
   @Test
