@@ -1,7 +1,11 @@
+import { execFile } from "node:child_process";
+import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
 import { expect, inject, test } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 import { startNginx, startShippedNginx } from "./support/nginx.js";
+import { startProxy } from "./support/proxy.js";
 import { appendRecords, commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
 
 const DEFAULT_PROXY_READ_TIMEOUT_MS = 60_000;
@@ -77,4 +81,32 @@ test("batches of multi-byte text fit the default body limit, and the shipped lim
     });
     expect(await startReader(client, stream).finished).toEqual(records);
   }
+});
+
+test("the command works through the shipped configuration, and its tail outlasts a silent connection", async (context) => {
+  const proxyUrl = await startShippedNginx(context, inject("nodeUrls"));
+  const runCommand = async (args, url = proxyUrl) => {
+    const launcher = join(import.meta.dirname, "../../bin/epochstream");
+    return (await promisify(execFile)(launcher, [...args, "--url", url], { signal: context.signal })).stdout;
+  };
+  const stream = "nginx/command a+b?%2F//c";
+  const writer = await stageRecords(client, stream, [0, 1, 1], [{ id: 9007199254740993n }, 1.5, 'a"]', null]);
+  await writer.prepare();
+  const stalledProxy = await startProxy(proxyUrl, async function* (chunks) {
+    let isSilent = false;
+    for await (const chunk of chunks) {
+      yield* isSilent ? [] : [chunk];
+      isSilent ||= chunk.includes("event: records");
+    }
+  });
+  const tail = runCommand(["tail", stream], stalledProxy.url);
+  expect(await Promise.all([runCommand(["attempt", "list"]), runCommand(["cluster", "status"])])).toEqual([
+    expect.stringContaining(`${stream}  prepared`),
+    expect.stringContaining(new URL(nodeUrl).host),
+  ]);
+  await runCommand(["attempt", "commit", stream, "--epoch=0,1,1", `--writer=${writer.id.writer}`]);
+  await runCommand(["stream", "close", stream]);
+  expect(await tail).toBe('{"id":9007199254740993}\n1.5\n"a\\"]"\nnull\n');
+  await runCommand(["stream", "delete", stream]);
+  expect(await client.admin.describeStream(stream)).toBeUndefined();
 });

@@ -2,11 +2,12 @@ package io.epochstream.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Response;
-import java.time.Duration;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,21 +57,21 @@ final class AttemptCommand {
               paramLabel = "N",
               defaultValue = "0",
               description = "Only attempts idle for this long.")
-          long minIdleMs) {
-    options.forEachPage(
-        (admin, cursor) -> admin.listAttempts(Duration.ofMillis(minIdleMs), cursor),
-        page -> {
-          page.attempts().forEach(attempt -> printAttempt(options, attempt));
-          return page.next();
-        });
+          long minIdleMs)
+      throws IOException, InterruptedException {
+    new ClusterApi(options)
+        .forEachItem(
+            "attempts", "minIdleMs=" + minIdleMs, attempt -> printAttempt(options, attempt));
   }
 
   @Command(
       name = "commit",
       description = "Publish a prepared attempt that the workflow engine recorded as completed.")
-  void commitAttempt(@Mixin ClientOptions options, @Mixin AttemptArguments arguments) {
-    Response.Committed result =
-        options.callAdmin(admin -> admin.commitAttempt(arguments.toAttemptId()));
+  void commitAttempt(@Mixin ClientOptions options, @Mixin AttemptArguments arguments)
+      throws IOException, InterruptedException {
+    JsonNode reply =
+        new ClusterApi(options).postJson("/v1/attempts/commit", arguments.toAttemptId());
+    Response.Committed result = OutputOptions.MAPPER.treeToValue(reply, Response.Committed.class);
     options.printResult(
         result,
         "committed %d records at offset %d".formatted(result.recordCount(), result.offset()));
@@ -79,14 +80,29 @@ final class AttemptCommand {
   @Command(
       name = "abort",
       description = "Withdraw an attempt that can no longer complete in the workflow engine.")
-  void abortAttempt(@Mixin ClientOptions options, @Mixin AttemptArguments arguments) {
+  void abortAttempt(@Mixin ClientOptions options, @Mixin AttemptArguments arguments)
+      throws IOException, InterruptedException {
     AttemptId attempt = arguments.toAttemptId();
-    options.callAdmin(admin -> admin.abortAttempt(attempt, 0));
+    new ClusterApi(options).postJson("/v1/attempts/abort", attempt);
     options.printResult(Map.of("aborted", attempt), "aborted " + attempt.epoch());
   }
 
-  private static void printAttempt(ClientOptions options, AttemptInfo attempt) {
-    AttemptId id = attempt.id();
+  private static void printAttempt(ClientOptions options, JsonNode item) {
+    Epoch epoch = OutputOptions.MAPPER.convertValue(item.path("epoch"), Epoch.class);
+    var id =
+        new AttemptId(
+            item.path("stream").asText(),
+            item.path("producer").asText(),
+            epoch,
+            item.path("writer").asText());
+    var attempt =
+        new AttemptInfo(
+            id,
+            item.path("state").asText().equals("prepared"),
+            item.path("reference").asText(),
+            item.path("startedAtMs").asLong(),
+            item.path("recordCount").asLong(),
+            item.path("idleMs").asLong());
     options.printResult(
         attempt,
         "%s  %s  producer=%s epoch=%d,%d,%d writer=%s records=%d idleMs=%d reference=%s"

@@ -1,6 +1,6 @@
 package io.epochstream.cli;
 
-import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
@@ -8,20 +8,47 @@ import io.epochstream.bench.backend.Credentials;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.ClusterStatus;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
-/**
- * Calls the cluster's administrative HTTP routes, on the first node of {@code --url} that answers.
- */
+/** Calls the HTTP API on the first node or proxy of {@code --url} that answers. */
 final class ClusterApi {
+  /** Exceeds the 5 s after which a node reports UNAVAILABLE itself. */
+  private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(6);
+
+  private static final Duration CLUSTER_CHANGE_TIMEOUT = Duration.ofSeconds(15);
+  private static final int MAX_RESEND_COUNT = 4;
+  private static final long RESEND_DELAY_MS = 400;
+
+  /** An error response, which a node or a proxy sent. */
+  static final class RefusedException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    final int status;
+
+    RefusedException(int status, String detail) {
+      super(detail + " (HTTP " + status + ")");
+      this.status = status;
+    }
+
+    boolean isTransient() {
+      return status == 429 || status >= 500;
+    }
+  }
+
   private final ClientOptions options;
   private final Credentials credentials;
   private final HttpClient client;
+  private int urlIndex;
 
   ClusterApi(ClientOptions options) {
     this.options = options;
@@ -42,34 +69,103 @@ final class ClusterApi {
     return OutputOptions.MAPPER.treeToValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
   }
 
+  /** Sends a request without a body. Only a GET is resent after a transient failure. */
   JsonNode sendRequest(String method, String path) throws IOException, InterruptedException {
-    List<String> failures = new ArrayList<>();
-    for (String url : listUrls()) {
+    return parseBody(
+        openResponse(
+            path,
+            request -> request.method(method, BodyPublishers.noBody()),
+            method.equals("GET")));
+  }
+
+  /** Sends an idempotent operation. */
+  JsonNode postJson(String path, Object body) throws IOException, InterruptedException {
+    var content = BodyPublishers.ofByteArray(OutputOptions.MAPPER.writeValueAsBytes(body));
+    return parseBody(
+        openResponse(
+            path,
+            request -> request.header("Content-Type", "application/json").POST(content),
+            /* isIdempotent= */ true));
+  }
+
+  JsonNode describeStream(String name) throws IOException, InterruptedException {
+    return sendRequest("GET", "/v1/streams/describe?stream=" + encodeText(name));
+  }
+
+  /** Passes each item of the listing {@code /v1/<kind>?<query>} to {@code visitor}. */
+  void forEachItem(String kind, String query, Consumer<JsonNode> visitor)
+      throws IOException, InterruptedException {
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page =
+          sendRequest(
+              "GET",
+              "/v1/"
+                  + kind
+                  + "?"
+                  + query
+                  + (cursor.isEmpty() ? "" : "&cursor=" + encodeText(cursor)));
+      page.path(kind).forEach(visitor);
+      cursor = page.path("nextCursor").textValue();
+    }
+  }
+
+  /** Encodes a path segment or a query parameter. */
+  static String encodeText(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** Returns the body of a successful response. */
+  InputStream openResponse(
+      String path, Consumer<HttpRequest.Builder> customizer, boolean isIdempotent)
+      throws IOException, InterruptedException {
+    List<String> urls = listUrls();
+    Set<String> failures = new LinkedHashSet<>();
+    int maxSendCount = urls.size() + (isIdempotent ? MAX_RESEND_COUNT : 0);
+    for (int sendCount = 1; sendCount <= maxSendCount; sendCount++) {
+      Thread.sleep(sendCount > urls.size() ? RESEND_DELAY_MS : 0);
+      String url = urls.get(urlIndex);
       HttpRequest.Builder request =
           credentials
               .createHttpRequest(NodeUrl.parse(url).toUri().resolve(path))
-              .timeout(Duration.ofSeconds(15))
-              .method(method, HttpRequest.BodyPublishers.noBody());
+              .timeout(isIdempotent ? RESEND_TIMEOUT : CLUSTER_CHANGE_TIMEOUT);
+      customizer.accept(request);
       try {
-        HttpResponse<String> response =
-            client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-        checkState(
-            response.statusCode() == 200,
-            "%s (HTTP %s)",
-            readErrorDetail(response),
-            response.statusCode());
-        return OutputOptions.MAPPER.readTree(response.body());
+        HttpResponse<InputStream> response =
+            client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        if (response.statusCode() < 300) {
+          return response.body();
+        }
+        var refusal = new RefusedException(response.statusCode(), readErrorDetail(response));
+        if (!isIdempotent || !refusal.isTransient() || sendCount == maxSendCount) {
+          throw refusal;
+        }
+        failures.add(url + ": " + refusal.getMessage());
       } catch (IOException e) {
-        failures.add(url + ": " + e);
+        failures.add(request.build().uri().getAuthority() + ": " + e);
       }
+      urlIndex = (urlIndex + 1) % urls.size();
     }
     throw new IOException("no node answered: " + String.join("; ", failures));
   }
 
+  private static JsonNode parseBody(InputStream body) throws IOException {
+    try (body) {
+      // Closing a body before its end would discard the connection.
+      return OutputOptions.MAPPER.readTree(body.readAllBytes());
+    }
+  }
+
   /** A node that refuses the connection itself answers in plain text, as a proxy may. */
-  private static String readErrorDetail(HttpResponse<String> response) throws IOException {
-    return response.headers().allValues("Content-Type").contains("application/problem+json")
-        ? OutputOptions.MAPPER.readTree(response.body()).path("detail").asText()
-        : response.body().strip();
+  private static String readErrorDetail(HttpResponse<InputStream> response) throws IOException {
+    if (response.headers().allValues("Content-Type").contains("application/problem+json")) {
+      return formatProblem(parseBody(response.body()));
+    }
+    try (InputStream body = response.body()) {
+      return new String(body.readAllBytes(), UTF_8).strip().replaceAll("\\s+", " ");
+    }
+  }
+
+  static String formatProblem(JsonNode problem) {
+    return problem.path("code").asText() + ": " + problem.path("detail").asText();
   }
 }

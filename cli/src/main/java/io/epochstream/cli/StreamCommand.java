@@ -1,7 +1,10 @@
 package io.epochstream.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.client.StreamAdmin;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.StreamInfo;
+import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +22,13 @@ final class StreamCommand {
         description =
             "Change only this incarnation, as 'stream describe' prints it. 0 is the current one.")
     long incarnation = StreamAdmin.ANY_INCARNATION;
+
+    /** Returns a specific incarnation, so that a resent or delayed request changes no later one. */
+    long resolveIncarnation(ClusterApi api, String name) throws IOException, InterruptedException {
+      return incarnation == StreamAdmin.ANY_INCARNATION
+          ? api.describeStream(name).path("incarnation").asLong()
+          : incarnation;
+    }
   }
 
   @Command(name = "list", description = "List streams, in hash order.")
@@ -29,18 +39,19 @@ final class StreamCommand {
               paramLabel = "PREFIX",
               defaultValue = "",
               description = "Only names that start with this.")
-          String prefix) {
-    options.forEachPage(
-        (admin, cursor) -> admin.listStreams(prefix, cursor),
-        page -> {
-          page.streams().forEach(stream -> printStream(options, stream));
-          return page.next();
-        });
+          String prefix)
+      throws IOException, InterruptedException {
+    new ClusterApi(options)
+        .forEachItem(
+            "streams",
+            "prefix=" + ClusterApi.encodeText(prefix),
+            stream -> printStream(options, stream));
   }
 
   @Command(name = "describe", description = "Print a stream's metadata.")
-  void describeStream(@Mixin ClientOptions options, @Parameters(paramLabel = "NAME") String name) {
-    printStream(options, options.callAdmin(admin -> admin.describeStream(name)));
+  void describeStream(@Mixin ClientOptions options, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    printStream(options, new ClusterApi(options).describeStream(name));
   }
 
   @Command(
@@ -56,10 +67,15 @@ final class StreamCommand {
               paramLabel = "TEXT",
               defaultValue = "closed",
               description = "The end marker's reason.")
-          String reason) {
+          String reason)
+      throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    long incarnation = precondition.resolveIncarnation(api, name);
     printStream(
         options,
-        options.callAdmin(admin -> admin.closeStream(name, precondition.incarnation, reason)));
+        api.postJson(
+            "/v1/streams/close",
+            Map.of("stream", name, "incarnation", incarnation, "reason", reason)));
   }
 
   @Command(name = "trim", description = "Drop the records below OFFSET.")
@@ -67,22 +83,60 @@ final class StreamCommand {
       @Mixin ClientOptions options,
       @Mixin Precondition precondition,
       @Parameters(paramLabel = "NAME") String name,
-      @Parameters(paramLabel = "OFFSET") long offset) {
+      @Parameters(paramLabel = "OFFSET") long offset)
+      throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    long incarnation = precondition.resolveIncarnation(api, name);
     printStream(
         options,
-        options.callAdmin(admin -> admin.trimStream(name, precondition.incarnation, offset)));
+        api.postJson(
+            "/v1/streams/trim",
+            Map.of("stream", name, "incarnation", incarnation, "offset", offset)));
   }
 
   @Command(name = "delete", description = "Delete a stream, including its prepared attempts.")
   void deleteStream(
       @Mixin ClientOptions options,
       @Mixin Precondition precondition,
-      @Parameters(paramLabel = "NAME") String name) {
-    options.callAdmin(admin -> admin.deleteStream(name, precondition.incarnation));
+      @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    long incarnation = precondition.resolveIncarnation(api, name);
+    try {
+      api.openResponse(
+              "/v1/stream/" + ClusterApi.encodeText(name),
+              request -> request.header("Stream-Incarnation", Long.toString(incarnation)).DELETE(),
+              /* isIdempotent= */ true)
+          .close();
+    } catch (ClusterApi.RefusedException e) {
+      // The incarnation that was just described is gone, for example because a resend followed a
+      // lost reply.
+      boolean isDeleted =
+          (e.status == 404 || e.status == 410)
+              && precondition.incarnation == StreamAdmin.ANY_INCARNATION;
+      if (!isDeleted) {
+        throw e;
+      }
+    }
     options.printResult(Map.of("deleted", name), "deleted " + name);
   }
 
-  private static void printStream(ClientOptions options, StreamInfo stream) {
+  private static void printStream(ClientOptions options, JsonNode description) {
+    var stream =
+        new StreamInfo(
+            description.path("stream").asText(),
+            description.path("incarnation").asLong(),
+            description.path("contentType").asText(),
+            description.path("firstOffset").asLong(),
+            description.path("nextOffset").asLong(),
+            description.path("closed").asBoolean(),
+            description.path("endReason").textValue(),
+            new Expiry(
+                description.path("ttlMs").asLong(Expiry.UNSET),
+                description.path("expiresAtMs").asLong(Expiry.UNSET)),
+            description.path("reference").asText(),
+            description.path("undecidedAttemptCount").asInt(),
+            description.path("idleMs").asLong());
     String state = stream.hasEnded() ? "ended" : stream.closed() ? "closing" : "open";
     options.printResult(
         stream,

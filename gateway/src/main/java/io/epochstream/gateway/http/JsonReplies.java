@@ -8,6 +8,7 @@ import com.google.common.base.Ascii;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -94,6 +95,12 @@ final class JsonReplies {
             .put("reference", stream.reference())
             .put("undecidedAttemptCount", stream.undecidedAttemptCount())
             .put("idleMs", stream.idleMs());
+    if (stream.expiry().ttlMs() != Expiry.UNSET) {
+      node.put("ttlMs", stream.expiry().ttlMs());
+    }
+    if (stream.expiry().expiresAtMs() != Expiry.UNSET) {
+      node.put("expiresAtMs", stream.expiry().expiresAtMs());
+    }
     putOffsets(node, stream);
     return node;
   }
