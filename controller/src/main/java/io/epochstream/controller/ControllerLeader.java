@@ -113,6 +113,8 @@ final class ControllerLeader {
       refusal = planner.addNode(addition.node());
     } else if (request instanceof SetNodeState change) {
       refusal = planner.setNodeState(change.nodeId(), change.state());
+    } else if (request instanceof ControlMessage.SetZone change) {
+      planner.setZone(change.nodeId(), change.zone());
     } else if (request instanceof RequestSplit split) {
       planner.requestSplit(split.shardId(), split.endHash(), split.cause());
     } else if (request instanceof CheckNode check) {

@@ -6,6 +6,7 @@ import io.epochstream.replication.DigestStateMachine.State;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Network;
 import io.epochstream.storage.MemoryDisk;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ final class TestNode {
     wal =
         WriteAheadLog.open(
             disk,
+            StorageOwner.of("cluster", 1),
             loop,
             new DiskExecutor(),
             new DiskExecutor(),

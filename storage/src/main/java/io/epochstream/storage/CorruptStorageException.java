@@ -1,6 +1,6 @@
 package io.epochstream.storage;
 
-/** Stored data failed validation. The node must discard its replicas and copy them from peers. */
+/** Stored data failed validation. The node must not serve it, and must not delete it. */
 public final class CorruptStorageException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

@@ -2,7 +2,6 @@ package io.epochstream.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -79,10 +78,19 @@ public final class RocksDbStore implements KeyValueStore {
   /**
    * Opens or creates the store in {@code directory}, which must hold nothing else.
    *
-   * @throws CorruptStorageException if the store is damaged; see {@link #destroy}
+   * @throws CorruptStorageException if the store is damaged
    */
   public static RocksDbStore open(Path directory, Settings settings) {
-    CorruptionMarker.checkAbsent(new FileDisk(directory));
+    Disk disk = new FileDisk(directory);
+    CorruptionMarker.checkAbsent(disk);
+    List<String> fileNames = disk.listFiles();
+    if (fileNames.stream().anyMatch(name -> name.endsWith(".sst"))
+        && !(fileNames.contains("CURRENT")
+            && fileNames.stream().anyMatch(name -> name.startsWith("MANIFEST-")))) {
+      // Without CURRENT, RocksDB would start an empty database and delete the tables.
+      throw new CorruptStorageException(
+          "store " + directory + " lacks its CURRENT or MANIFEST file");
+    }
     NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
@@ -91,22 +99,6 @@ public final class RocksDbStore implements KeyValueStore {
       options.close();
       throw translateException(directory, e);
     }
-  }
-
-  /**
-   * Empties a store that is not open. After a crash in this method, {@link #open} reports
-   * corruption.
-   */
-  public static void destroy(Path directory) {
-    Disk disk = new FileDisk(directory);
-    disk.replaceFile(
-        CorruptionMarker.FILE_NAME, ("store " + directory + " is partly deleted").getBytes(UTF_8));
-    disk.listFiles().stream()
-        .filter(name -> !name.equals(CorruptionMarker.FILE_NAME))
-        .forEach(disk::deleteFile);
-    disk.syncDirectory();
-    disk.deleteFile(CorruptionMarker.FILE_NAME);
-    disk.syncDirectory();
   }
 
   @Override

@@ -207,10 +207,19 @@ class KeyValueStoreTest {
       assertThatThrownBy(this::openStore)
           .isInstanceOf(CorruptStorageException.class)
           .hasMessageContaining("checksum");
-      RocksDbStore.destroy(directory);
+    }
+
+    @Test
+    void missingCurrentFileIsCorruptionAndDeletesNoTable() {
       try (KeyValueStore store = openStore()) {
-        assertThat(store.get(Table.CHUNKS, toBytes("a"))).isNull();
+        writeBothTables(store, "a", "");
+        store.flush();
       }
+      List<String> tableFiles = listTableFiles();
+      new FileDisk(directory).deleteFile("CURRENT");
+
+      assertThatThrownBy(this::openStore).isInstanceOf(CorruptStorageException.class);
+      assertThat(listTableFiles()).isNotEmpty().isEqualTo(tableFiles);
     }
 
     @Test

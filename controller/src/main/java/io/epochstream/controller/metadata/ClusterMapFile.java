@@ -1,18 +1,21 @@
 package io.epochstream.controller.metadata;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.Disk;
 import java.util.List;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a recent copy of a {@link ClusterMap} on disk, so that a restarted node finds its peers
  * without the controller.
  */
 public final class ClusterMapFile {
-  private static final String FILE_NAME = "cluster.map";
+  public static final String FILE_NAME = "cluster.map";
   private static final long MIN_DELAY_NANOS = 100_000_000;
 
   /**
@@ -20,14 +23,48 @@ public final class ClusterMapFile {
    */
   private static final long DELAY_NANOS_PER_RECORD = 5_000_000;
 
+  private final String clusterId;
+  private final int nodeId;
   private final ClusterMap map;
   private final Disk disk;
   private final BlockingExecutor executor;
   private boolean dirty;
   private int savedNodeCount;
 
+  /**
+   * The contents of the file, with the node that wrote it.
+   *
+   * @param clusterId empty in a file of release 0.1.0
+   */
+  public record Contents(
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String clusterId,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int nodeId,
+      List<MetadataRecord> records) {
+    /** Returns null if the file is missing or damaged. */
+    public static @Nullable Contents readFrom(Disk disk) {
+      byte[] encoded = disk.readFile(FILE_NAME);
+      try {
+        return encoded == null ? null : MetadataCodec.decodeValue(encoded, Contents.class);
+      } catch (MalformedDataException e) {
+        return null;
+      }
+    }
+
+    public void writeTo(Disk disk) {
+      disk.replaceFile(FILE_NAME, MetadataCodec.encodeValue(this));
+    }
+  }
+
   /** Starts to save the changes of {@code map} on {@code executor}, which must be serial. */
-  public ClusterMapFile(ClusterMap map, Disk disk, EventLoop loop, BlockingExecutor executor) {
+  public ClusterMapFile(
+      String clusterId,
+      int nodeId,
+      ClusterMap map,
+      Disk disk,
+      EventLoop loop,
+      BlockingExecutor executor) {
+    this.clusterId = clusterId;
+    this.nodeId = nodeId;
     this.map = map;
     this.disk = disk;
     this.executor = executor;
@@ -50,9 +87,9 @@ public final class ClusterMapFile {
     }
     dirty = false;
     savedNodeCount = map.getNodes().size();
-    List<MetadataRecord> records = map.listRecords();
+    Contents contents = new Contents(clusterId, nodeId, map.listRecords());
     executor.submit(
-        Executors.callable(() -> writeRecords(disk, records), true), unused -> callback.run());
+        Executors.callable(() -> contents.writeTo(disk), true), unused -> callback.run());
   }
 
   /** Runs {@code callback} once the file holds the address of every node that is in the map now. */
@@ -66,24 +103,15 @@ public final class ClusterMapFile {
     }
   }
 
-  public static void writeRecords(Disk disk, List<MetadataRecord> records) {
-    disk.replaceFile(FILE_NAME, MetadataCodec.encodeRecords(records));
-  }
-
-  /** Throws {@link MalformedDataException} if the file is missing or corrupt. */
+  /** Throws {@link IllegalStateException} if the file is missing or damaged. */
   public static ClusterMap readMap(Disk disk) {
-    byte[] contents = disk.readFile(FILE_NAME);
-    try {
-      ClusterMap map = new ClusterMap();
-      MetadataCodec.decodeRecords(contents == null ? new byte[0] : contents)
-          .forEach(map::mergeRecord);
-      return map;
-    } catch (MalformedDataException e) {
-      throw new MalformedDataException(
-          FILE_NAME
-              + " is missing or corrupt ("
-              + e.getMessage()
-              + "); remove node.json and start the node with --join");
+    Contents contents = Contents.readFrom(disk);
+    if (contents == null) {
+      throw new IllegalStateException(
+          FILE_NAME + " is missing or damaged; start the node with --join to fetch it again");
     }
+    ClusterMap map = new ClusterMap();
+    contents.records().forEach(map::mergeRecord);
+    return map;
   }
 }

@@ -10,9 +10,20 @@ public record Version(long term, long sequence) {
   public static final Version INITIAL = new Version(0, 0);
   private static final int SEQUENCE_BITS = 24;
 
+  /** Exceeds any Raft term. */
+  private static final long OFFLINE_TERM_STEP = 1L << 30;
+
   /** Returns the successor that the leader of {@code leaderTerm} writes. */
   public Version createSuccessor(long leaderTerm) {
     return new Version(Math.max(term, leaderTerm), sequence + 1);
+  }
+
+  /**
+   * Returns the version of a record that was rewritten offline. It follows every version that a
+   * leader wrote before, including those that this copy of the map lacks.
+   */
+  public Version createOfflineSuccessor() {
+    return new Version((term / OFFLINE_TERM_STEP + 1) * OFFLINE_TERM_STEP, sequence);
   }
 
   /** Returns a number that orders versions as {@link #isAfter} does. */

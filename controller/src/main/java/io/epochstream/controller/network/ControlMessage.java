@@ -27,12 +27,16 @@ import java.util.List;
   @JsonSubTypes.Type(ControlMessage.GetDigest.class),
   @JsonSubTypes.Type(ControlMessage.Digest.class),
   @JsonSubTypes.Type(ControlMessage.Delta.class),
+  @JsonSubTypes.Type(ControlMessage.Identify.class),
+  @JsonSubTypes.Type(ControlMessage.Identified.class),
+  @JsonSubTypes.Type(ControlMessage.ConfirmIntact.class),
   @JsonSubTypes.Type(ControlMessage.Join.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.AddNode.class),
   @JsonSubTypes.Type(ControlMessage.CheckNode.class),
   @JsonSubTypes.Type(ControlMessage.SetNodeState.class),
+  @JsonSubTypes.Type(ControlMessage.SetZone.class),
   @JsonSubTypes.Type(ControlMessage.RequestSplit.class),
   @JsonSubTypes.Type(ControlMessage.GetStatistics.class),
   @JsonSubTypes.Type(ControlMessage.Accepted.class),
@@ -71,6 +75,19 @@ public sealed interface ControlMessage {
    */
   record Join(NodeInfo node) implements ControlMessage {}
 
+  /** The only request that a node of another cluster answers, with {@link Identified}. */
+  record Identify() implements ControlMessage {}
+
+  /**
+   * The answer to {@link Identify}.
+   *
+   * @param clusterId empty if the node belongs to no cluster yet
+   */
+  record Identified(String clusterId) implements ControlMessage {}
+
+  /** Accepted by a node that keeps no damaged files in quarantine, and refused by any other. */
+  record ConfirmIntact() implements ControlMessage {}
+
   /** Only the node {@code nodeId} answers with {@link Pong}. */
   record Ping(int nodeId) implements ControlMessage {}
 
@@ -88,6 +105,9 @@ public sealed interface ControlMessage {
 
   /** Drains, removes or reactivates a node. */
   record SetNodeState(int nodeId, NodeRecord.State state) implements ControllerRequest {}
+
+  /** Moves the machine of a node, with all its nodes, to {@code zone}. */
+  record SetZone(int nodeId, String zone) implements ControllerRequest {}
 
   /** Reports a hot or large shard, whose range ends at {@code endHash}. */
   record RequestSplit(int shardId, long endHash, SplitCause cause) implements ControllerRequest {}

@@ -56,7 +56,9 @@ public final class ControlSession implements ConnectionHandler {
     requestReceived = true;
     Envelope envelope = Envelope.decodeFrame(frame);
     ControlMessage message = envelope.message();
-    if (!(message instanceof ControlMessage.Join) && !envelope.clusterId().equals(clusterId)) {
+    if (message instanceof ControlMessage.Identify) {
+      sendReply(new ControlMessage.Identified(clusterId));
+    } else if (!envelope.clusterId().equals(clusterId)) {
       sendReply(new ControlMessage.Unavailable("the node belongs to another cluster"));
     } else if (message instanceof ControlMessage.Synchronize && relay != null) {
       timer.cancel();

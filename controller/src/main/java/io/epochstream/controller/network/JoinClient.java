@@ -7,19 +7,23 @@ import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Obtains an identity for a node with an empty disk. It never creates a cluster. Owned by one loop.
+ * Obtains an identity and a cluster map for a node. It never creates a cluster. Owned by one loop.
+ *
+ * <p>It first asks all seeds for their cluster, and then sends requests to that one cluster only.
+ * It enlists with a founder only if every seed has answered that it belongs to none.
  */
 public final class JoinClient {
   private static final Logger LOG = LoggerFactory.getLogger(JoinClient.class);
   private static final long MIN_RETRY_NANOS = 100_000_000;
   private static final long MAX_RETRY_NANOS = 2_000_000_000L;
-  private static final int ATTEMPTS_PER_LOG_LINE = 15;
+  private static final int ATTEMPTS_PER_LOG_LINE = 10;
 
   /**
    * An enlisted node still asks the seeds, in case its source has stopped or the founder has
@@ -28,10 +32,12 @@ public final class JoinClient {
   private static final int ATTEMPTS_PER_SEED_REQUEST = 16;
 
   private final EventLoop loop;
-  private final ControlClient client;
+  private final Network network;
   private final NodeInfo node;
   private final List<HostAndPort> seeds;
   private final Consumer<Result> callback;
+  private String clusterId;
+  private String progress = "they have not answered yet";
   private int attemptCount;
 
   /** The node that the founder named as the source of the first map, or null. */
@@ -45,66 +51,103 @@ public final class JoinClient {
    */
   public record Result(ControlMessage reply, boolean founding) {}
 
-  private JoinClient(
+  /**
+   * Prepares a join that passes {@link ControlMessage.Joined} or {@link ControlMessage.Refused} to
+   * {@code callback}.
+   *
+   * @param clusterId the cluster that the node already belongs to, or empty
+   */
+  public JoinClient(
       EventLoop loop,
       Network network,
       NodeInfo node,
+      String clusterId,
       List<HostAndPort> seeds,
       Consumer<Result> callback) {
     this.loop = loop;
+    this.network = network;
     this.node = node;
+    this.clusterId = clusterId;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(node.address())).toList();
     this.callback = callback;
-    client = new ControlClient(loop, network, "");
     checkArgument(!this.seeds.isEmpty(), "--join must name a node other than %s", node.address());
   }
 
-  /**
-   * Asks {@code seeds} in turn, until it can pass {@link ControlMessage.Joined} or {@link
-   * ControlMessage.Refused} to {@code callback}.
-   */
-  public static void joinCluster(
-      EventLoop loop,
-      Network network,
-      NodeInfo node,
-      List<HostAndPort> seeds,
-      Consumer<Result> callback) {
-    loop.execute(new JoinClient(loop, network, node, seeds, callback)::sendRequest);
+  /** Starts the join. May be called on any thread. */
+  public void start() {
+    loop.execute(() -> queryNodes(seeds));
   }
 
-  private HostAndPort selectAddress() {
-    if (source == null) {
-      return seeds.get((attemptCount - 1) % seeds.size());
-    }
-    return attemptCount % ATTEMPTS_PER_SEED_REQUEST == 0
-        ? seeds.get(attemptCount / ATTEMPTS_PER_SEED_REQUEST % seeds.size())
-        : source;
+  /** Returns what the join is waiting for. */
+  public String describeProgress() {
+    return "the node is waiting for the nodes in --join: " + progress;
   }
 
-  private void sendRequest() {
-    attemptCount++;
-    client.sendRequest(
-        selectAddress(),
-        new ControlMessage.Join(node),
-        reply -> {
-          String reason;
-          if (reply instanceof ControlMessage.Enlisted enlisted) {
-            source = enlisted.source();
-            reason = enlisted.progress();
-          } else if (reply instanceof ControlMessage.Unavailable unavailable) {
-            reason = unavailable.reason();
+  private void queryNodes(List<HostAndPort> addresses) {
+    SeedSurvey.querySeeds(
+        loop,
+        network,
+        addresses,
+        survey -> {
+          SortedMap<String, List<HostAndPort>> clusters = survey.addressesByClusterId();
+          if (survey.permitsFounding() && clusterId.isEmpty()) {
+            sendJoin(addresses, 0);
+          } else if (clusters.isEmpty()) {
+            scheduleRetry(
+                survey.permitsFounding()
+                    ? "no node in --join belongs to cluster " + clusterId
+                    : survey.describeUnreachableSeeds());
+          } else if (clusters.size() > 1) {
+            refuseJoin(
+                "--join names nodes of several clusters, " + clusters + "; keep those of one");
+          } else if (!clusterId.isEmpty() && !clusters.containsKey(clusterId)) {
+            refuseJoin(
+                "--join names nodes of "
+                    + clusters
+                    + ", but this node belongs to cluster "
+                    + clusterId);
           } else {
-            callback.accept(new Result(reply, source != null));
-            return;
+            clusterId = clusters.firstKey();
+            List<HostAndPort> members = clusters.values().iterator().next();
+            sendJoin(List.of(members.get(loop.getRandom().nextInt(members.size()))), 0);
           }
-          if (attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
-            LOG.info("Still waiting to join: {}", reason);
-          }
-          int addressCount = source == null ? seeds.size() : 1;
-          long delayNanos =
-              Math.min(MAX_RETRY_NANOS, MIN_RETRY_NANOS * (1 + attemptCount / seeds.size()))
-                  / addressCount;
-          loop.schedule(loop.getRandom().nextLong(delayNanos / 2, delayNanos), this::sendRequest);
         });
+  }
+
+  /** Tries {@code addresses} from {@code index} on, because only one of them can be a founder. */
+  private void sendJoin(List<HostAndPort> addresses, int index) {
+    new ControlClient(loop, network, clusterId)
+        .sendRequest(
+            addresses.get(index),
+            new ControlMessage.Join(node),
+            reply -> {
+              if (reply instanceof ControlMessage.Enlisted enlisted) {
+                source = enlisted.source();
+                scheduleRetry(enlisted.progress());
+              } else if (!(reply instanceof ControlMessage.Unavailable unavailable)) {
+                callback.accept(new Result(reply, source != null));
+              } else if (index + 1 < addresses.size()) {
+                sendJoin(addresses, index + 1);
+              } else {
+                scheduleRetry(unavailable.reason());
+              }
+            });
+  }
+
+  private void refuseJoin(String reason) {
+    callback.accept(new Result(new ControlMessage.Refused(reason), false));
+  }
+
+  private void scheduleRetry(String reason) {
+    progress = reason;
+    if (++attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
+      LOG.info("Still waiting to join: {}", reason);
+    }
+    List<HostAndPort> addresses =
+        source == null || attemptCount % ATTEMPTS_PER_SEED_REQUEST == 0 ? seeds : List.of(source);
+    long delayNanos =
+        Math.min(MAX_RETRY_NANOS, MIN_RETRY_NANOS * (1 + attemptCount / seeds.size()));
+    loop.schedule(
+        loop.getRandom().nextLong(delayNanos / 2, delayNanos), () -> queryNodes(addresses));
   }
 }

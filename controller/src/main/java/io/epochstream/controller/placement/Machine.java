@@ -6,11 +6,11 @@ import java.util.List;
 /** A failure domain that runs one or more nodes. */
 final class Machine {
   final String name;
-  final String zone;
-  final int ringSlot;
   final List<PlacedNode> nodes = new ArrayList<>();
 
-  /** The index in the {@link MachineRing}, which maintains it. */
+  // Only the MachineRing changes these.
+  String zone;
+  int ringSlot;
   int ringIndex;
 
   Machine(String name, String zone, int ringSlot) {

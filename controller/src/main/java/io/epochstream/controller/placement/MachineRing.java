@@ -71,6 +71,17 @@ final class MachineRing {
     }
   }
 
+  /** Gives {@code machine} the lowest free slot of {@code zone}. */
+  void moveMachine(Machine machine, String zone) {
+    machines.remove(machine);
+    getUsedSlots(machine.zone).clear(machine.ringSlot);
+    machine.zone = zone;
+    machine.ringSlot = getUsedSlots(zone).nextClearBit(0);
+    getUsedSlots(zone).set(machine.ringSlot);
+    machines.add(machine);
+    invalidateOrder();
+  }
+
   /** Must follow each change of {@link PlacedNode#keepsReplicas}. */
   void invalidateOrder() {
     order = null;

@@ -49,6 +49,12 @@ final class PlacedNode {
   }
 
   NodeRecord toRecord() {
-    return new NodeRecord(version, info, machine.ringSlot, state, down, recovering);
+    return new NodeRecord(
+        version,
+        new NodeInfo(info.id(), info.address(), machine.name, machine.zone),
+        machine.ringSlot,
+        state,
+        down,
+        recovering);
   }
 }

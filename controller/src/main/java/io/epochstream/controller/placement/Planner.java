@@ -131,6 +131,15 @@ public final class Planner {
     return null;
   }
 
+  /** Moves the machine of a node, with all its nodes, to {@code zone}. */
+  public void setZone(int nodeId, String zone) {
+    PlacedNode node = placement.nodes.get(nodeId);
+    if (node != null && !node.machine.zone.equals(zone)) {
+      placement.ring.moveMachine(node.machine, zone);
+      node.machine.nodes.forEach(this::trackNode);
+    }
+  }
+
   public void setNodeDown(int nodeId, boolean down) {
     PlacedNode node = placement.nodes.get(nodeId);
     if (node != null && node.down != down) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
   @ParameterizedTest
@@ -55,6 +56,25 @@ final class PlannerTest {
       }
     }
     assertThat(actualCounts).hasToString(balancingSplitCounts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 9, 30})
+  void zonesThatAreAddedLaterEachGetOneReplicaOfEveryShard(int machineCount) {
+    PlannerFixture fixture = new PlannerFixture(machineCount, 2, 1);
+
+    for (int i = 0; i < machineCount; i++) {
+      fixture.planner.setZone(2 * i + 1, "new" + 3 * i / machineCount);
+      fixture.runForSeconds(10);
+    }
+
+    assertThat(fixture.map.getPlans())
+        .allSatisfy(
+            plan ->
+                assertThat(fixture.listVoters(plan))
+                    .extracting(NodeInfo::zone)
+                    .containsExactlyInAnyOrder("new0", "new1", "new2"));
+    assertThat(fixture.computeScatterWidth()).isLessThanOrEqualTo(10);
   }
 
   @Test

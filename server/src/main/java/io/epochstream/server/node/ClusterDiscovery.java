@@ -2,23 +2,33 @@ package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.controller.ClusterFounder;
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
+import io.epochstream.controller.network.SeedSurvey;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,61 +39,129 @@ import org.slf4j.LoggerFactory;
 final class ClusterDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
 
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(200);
+
   private final Disk disk;
   private final ServerOptions options;
-  private final TransportSecurity security;
+  private final Network network;
   private final NodePort port;
 
   ClusterDiscovery(Disk disk, ServerOptions options, TransportSecurity security, NodePort port) {
     this.port = port;
-    this.security = security;
+    network = new NettyNetwork(port.getLoop(), security);
     this.disk = disk;
     this.options = options;
   }
 
-  /** Blocks until the node belongs to a cluster. */
+  /** Blocks until the node belongs to a cluster. The result has the zone of the options. */
   NodeIdentity loadIdentity() {
     NodeIdentity identity = NodeIdentity.readFrom(disk);
-    if (identity == null) {
+    ClusterMapFile.Contents mapFile = ClusterMapFile.Contents.readFrom(disk);
+    if (identity != null) {
+      checkOptions(identity.node());
+      if (mapFile == null) {
+        checkState(
+            hasOtherSeeds(),
+            "%s in %s is missing or damaged; restore it from a backup, or name other nodes with --join",
+            ClusterMapFile.FILE_NAME,
+            options.dataDirectory);
+        identity = joinCluster(identity.clusterId(), identity.node());
+      } else {
+        identity.checkMapFile(mapFile);
+      }
+    } else if (mapFile != null && hasLog()) {
+      identity = restoreIdentity(mapFile);
+    } else {
       FoundingRequest request = FoundingRequest.readFrom(disk);
-      identity = request != null ? foundCluster(request) : joinCluster();
+      identity = request == null || hasLog() ? null : foundCluster(request);
+      if (identity == null) {
+        identity = joinCluster("", describeNode());
+      }
     }
+    port.finishFounding();
     FoundingRequest.deleteFrom(disk);
-    NodeInfo node = identity.node();
+    return identity.withZone(options.zone);
+  }
+
+  private boolean hasLog() {
+    return !WriteAheadLog.listFileNames(disk).isEmpty();
+  }
+
+  private boolean hasOtherSeeds() {
+    return !listOtherSeeds().isEmpty();
+  }
+
+  private List<HostAndPort> listOtherSeeds() {
+    return options.seeds.stream()
+        .filter(seed -> !seed.equals(options.getAdvertisedAddress()))
+        .toList();
+  }
+
+  private void checkOptions(NodeInfo node) {
     checkState(
         node.address().equals(options.getAdvertisedAddress())
-            && (options.machine == null || options.machine.equals(node.machine()))
-            && (options.zone.isEmpty() || options.zone.equals(node.zone())),
-        "%s belongs to the node with --advertise=%s --machine=%s --zone=%s",
+            && (options.machine == null || options.machine.equals(node.machine())),
+        "%s belongs to the node with --advertise=%s --machine=%s. Use those values, or move the whole cluster to other addresses with 'epochstream cluster relocate'",
         options.dataDirectory,
         node.address(),
-        node.machine(),
-        node.zone());
+        node.machine());
+  }
+
+  /** Replaces a missing or damaged identity file with the identity that wrote {@code mapFile}. */
+  private NodeIdentity restoreIdentity(ClusterMapFile.Contents mapFile) {
+    checkState(
+        !mapFile.clusterId().isEmpty(),
+        "node.json in %s is missing or damaged, and the other files of release 0.1.0 do not name their cluster. Restore node.json, or start the node with an empty --data-dir and --join",
+        options.dataDirectory);
+    NodeInfo node = requireNonNull(ClusterMapFile.readMap(disk).findNode(mapFile.nodeId())).info();
+    checkOptions(node);
+    Map<String, List<HostAndPort>> clusters = querySeeds().addressesByClusterId();
+    checkState(
+        clusters.keySet().stream().allMatch(mapFile.clusterId()::equals),
+        "%s holds data of cluster %s, but --join names nodes of %s. Restore this node's own directory, or start it with an empty --data-dir",
+        options.dataDirectory,
+        mapFile.clusterId(),
+        clusters);
+    LOG.error("node.json was missing or damaged; restoring it from {}", ClusterMapFile.FILE_NAME);
+    NodeIdentity identity = new NodeIdentity(mapFile.clusterId(), node, false);
+    identity.writeTo(disk);
     return identity;
   }
 
-  private NodeIdentity joinCluster() {
+  private NodeIdentity joinCluster(String clusterId, NodeInfo node) {
     checkState(
         !options.seeds.isEmpty(),
         "%s belongs to no cluster; create one with 'epochstream cluster init', or name its nodes with --join",
         options.dataDirectory);
-    LOG.info("The data directory is empty; asking {} to join their cluster", options.seeds);
-    port.setProgress(() -> "the node is waiting for the nodes in --join to admit it to a cluster");
+    LOG.info("Asking {} to join their cluster", options.seeds);
     CompletableFuture<JoinClient.Result> reply = new CompletableFuture<>();
-    try (NettyEventLoop loop = new NettyEventLoop("join", reply::completeExceptionally)) {
-      JoinClient.joinCluster(
-          loop, new NettyNetwork(loop, security), describeNode(), options.seeds, reply::complete);
-      return NodeIdentity.storeJoinReply(disk, reply.join());
-    }
+    JoinClient client =
+        new JoinClient(port.getLoop(), network, node, clusterId, options.seeds, reply::complete);
+    ControlMessage unavailable =
+        new ControlMessage.Unavailable(
+            node.address()
+                + " is waiting to join too; --join must name a member, or the node prepared with 'cluster init'");
+    port.setProgress(client::describeProgress);
+    serveControlRequests(clusterId, (request, callback) -> callback.accept(unavailable));
+    client.start();
+    return NodeIdentity.storeJoinReply(disk, reply.join());
   }
 
-  private NodeIdentity foundCluster(FoundingRequest request) {
+  /**
+   * Founds a cluster, or returns null if a seed belongs to one. {@code request} may have been
+   * restored from a backup, so it does not prove that no cluster exists.
+   */
+  private @Nullable NodeIdentity foundCluster(FoundingRequest request) {
     LOG.info(
         "Founding a cluster once it has {} nodes on {} machines; start the others with --join={}",
         request.nodeCount(),
         request.replicationFactor(),
         options.getAdvertisedAddress());
     List<NodeInfo> nodes = collectNodes(request);
+    if (nodes == null) {
+      LOG.warn("Ignoring 'cluster init', because --join names a node of an existing cluster");
+      return null;
+    }
     ClusterMap map =
         InitialPlacement.createClusterMap(
             nodes, request.replicationFactor(), options.getInitialShardCount(nodes.size()));
@@ -91,21 +169,41 @@ final class ClusterDiscovery {
         .initializeDisk(disk, map.listRecords());
   }
 
-  private List<NodeInfo> collectNodes(FoundingRequest request) {
+  private @Nullable List<NodeInfo> collectNodes(FoundingRequest request) {
     CompletableFuture<List<NodeInfo>> nodes = new CompletableFuture<>();
     ClusterFounder founder =
         new ClusterFounder(
             describeNode(), request.nodeCount(), request.replicationFactor(), nodes::complete);
-    NettyEventLoop loop = port.getLoop();
     port.setProgress(founder::describeProgress);
+    serveControlRequests("", founder);
+    for (SeedSurvey survey = querySeeds();
+        survey.addressesByClusterId().isEmpty();
+        survey = querySeeds()) {
+      if (survey.permitsFounding() && nodes.isDone()) {
+        return nodes.join();
+      }
+      String seedProgress =
+          survey.permitsFounding() ? "" : "; " + survey.describeUnreachableSeeds();
+      port.setProgress(() -> founder.describeProgress() + seedProgress);
+      Uninterruptibles.sleepUninterruptibly(SURVEY_INTERVAL);
+    }
+    return null;
+  }
+
+  private void serveControlRequests(String clusterId, ControlSession.RequestHandler handler) {
+    NettyEventLoop loop = port.getLoop();
     port.startFounding(
         Endpoint.ofFramed(
-            loop, connection -> new ControlSession(loop, connection, "", founder, null)));
-    try {
-      return nodes.join();
-    } finally {
-      port.finishFounding();
-    }
+            loop, connection -> new ControlSession(loop, connection, clusterId, handler, null)));
+  }
+
+  private SeedSurvey querySeeds() {
+    CompletableFuture<SeedSurvey> survey = new CompletableFuture<>();
+    port.getLoop()
+        .execute(
+            () ->
+                SeedSurvey.querySeeds(port.getLoop(), network, listOtherSeeds(), survey::complete));
+    return survey.join();
   }
 
   private NodeInfo describeNode() {

@@ -7,6 +7,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.ControllerReplica;
 import io.epochstream.controller.FailureReporter;
 import io.epochstream.controller.RejoinRequester;
+import io.epochstream.controller.ZoneRequester;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -20,11 +21,13 @@ import io.epochstream.controller.network.MetadataRelay;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.Membership;
+import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in running the cluster: it serves control connections and operators' requests.
@@ -40,6 +43,8 @@ public final class ControlPlane {
   private final FailureReporter failureReporter;
   private final LoadMonitor loadMonitor;
   private final RejoinRequester rejoinRequester;
+  private final ZoneRequester zoneRequester;
+  private @Nullable QuarantineMonitor quarantineMonitor;
 
   ControlPlane(
       ControlContext context,
@@ -59,11 +64,21 @@ public final class ControlPlane {
             context.settings().seeds());
     mapFile =
         new ClusterMapFile(
-            context.map(), environment.disk(), context.loop(), environment.storeFlushExecutor());
+            clusterId,
+            identity.nodeId(),
+            context.map(),
+            environment.disk(),
+            context.loop(),
+            environment.storeFlushExecutor());
     reconciler = new ReplicaReconciler(context, replicas, mapFile);
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
     rejoinRequester = new RejoinRequester(context, identity.node(), identity.removalVersion());
+    zoneRequester = new ZoneRequester(context, identity.node().zone());
+  }
+
+  void monitorQuarantine(Quarantine quarantine, BlockingExecutor executor) {
+    quarantineMonitor = new QuarantineMonitor(context, quarantine, executor, this::isReady);
   }
 
   /** Takes over an inbound control connection. */
@@ -116,6 +131,7 @@ public final class ControlPlane {
     failureReporter.close();
     loadMonitor.close();
     rejoinRequester.close();
+    zoneRequester.close();
   }
 
   void close(Runnable callback) {
@@ -143,6 +159,8 @@ public final class ControlPlane {
       callback.accept(new ControlMessage.Pong(context.hasRecoveringVoter()));
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
+    } else if (request instanceof ControlMessage.ConfirmIntact && quarantineMonitor != null) {
+      quarantineMonitor.confirmIntact(callback);
     } else if (request instanceof ControlMessage.ControllerRequest controllerRequest
         && controller != null) {
       controller.handleRequest(controllerRequest, callback);
@@ -160,11 +178,11 @@ public final class ControlPlane {
     NodeRecord member = context.map().findNodeAt(candidate.address());
     if (member != null) {
       NodeInfo node = member.info();
-      return node.machine().equals(candidate.machine()) && node.zone().equals(candidate.zone())
+      return node.machine().equals(candidate.machine())
           ? new ControlMessage.Joined(clusterId, node, context.map().encodeRecords())
           : new Refused(
-              "%s is node %d, with --machine=%s --zone='%s'; use those values, or remove that node first"
-                  .formatted(node.address(), node.id(), node.machine(), node.zone()));
+              "%s is node %d, with --machine=%s; use that value, or remove that node first"
+                  .formatted(node.address(), node.id(), node.machine()));
     }
     if (context
         .map()

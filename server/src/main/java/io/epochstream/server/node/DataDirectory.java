@@ -1,17 +1,23 @@
 package io.epochstream.server.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Supplier;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * A node's locked data directory: the identity file and the log, with the store in {@code store/}.
  */
 final class DataDirectory implements AutoCloseable {
+  static final String STORE_NAME = "store";
+
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
   private final Path path;
@@ -29,33 +37,83 @@ final class DataDirectory implements AutoCloseable {
     this.path = path;
     disk = new FileDisk(path);
     lock = DirectoryLock.acquire(path);
+    try {
+      getQuarantine().completeEntries();
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  static DataDirectory openExisting(Path path) throws IOException {
+    checkArgument(Files.isDirectory(path), "the data directory %s does not exist", path);
+    return new DataDirectory(path);
+  }
+
+  /** Durably moves single files, because {@code store/} may be a mount point or a symbolic link. */
+  static void moveLogAndStore(Path source, Path target) throws IOException {
+    Path sourceStore = source.resolve(STORE_NAME);
+    moveFiles(new FileDisk(sourceStore).listFiles(), sourceStore, target.resolve(STORE_NAME));
+    moveFiles(WriteAheadLog.listFileNames(new FileDisk(source)), source, target);
+  }
+
+  private static void moveFiles(List<String> names, Path source, Path target) throws IOException {
+    Disk targetDisk = new FileDisk(target);
+    for (String name : names) {
+      Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+      try (DiskFile file = targetDisk.openFile(name)) {
+        file.sync();
+      }
+    }
+    targetDisk.syncDirectory();
+    new FileDisk(source).syncDirectory();
+  }
+
+  NodeIdentity readIdentity() {
+    NodeIdentity identity = NodeIdentity.readFrom(disk);
+    if (identity == null) {
+      throw new IllegalStateException(
+          path
+              + " has no valid node.json; check the path, or start the node once to restore the file");
+    }
+    return identity;
+  }
+
+  Quarantine getQuarantine() {
+    return new Quarantine(path);
+  }
+
+  /** Moves the log and the store into quarantine, or throws if no peer can hold another copy. */
+  void quarantineReplicas(CorruptStorageException damage) throws IOException {
+    if (ClusterMapFile.readMap(disk).getReplicationFactor() == 1) {
+      throw new CorruptStorageException(
+          "%s. This node holds the only copy; restore a backup, or run 'epochstream cluster salvage --data-dir %s'"
+              .formatted(damage.getMessage(), path),
+          damage);
+    }
+    Path entry =
+        getQuarantine().addEntry(Quarantine.Kind.DAMAGED, String.valueOf(damage.getMessage()));
+    LOG.error(
+        "Moved the log and the store to {}, to recover all replicas from peers: {}",
+        entry,
+        damage.getMessage());
   }
 
   Disk getDisk() {
     return disk;
   }
 
-  /** Opens the store. A corrupt one is discarded with the log, if peers hold other copies. */
   KeyValueStore openStore(
-      RocksDbStore.Settings settings, SegmentSettings segmentSettings, RuntimeDecorator decorator) {
-    Path storePath = path.resolve("store");
-    Supplier<KeyValueStore> opener =
-        () ->
-            SegmentedStore.open(
-                RocksDbStore.open(storePath, settings),
-                decorator.decorateSegmentDisk(new FileDisk(storePath)),
-                segmentSettings);
-    try {
-      return opener.get();
-    } catch (CorruptStorageException e) {
-      if (ClusterMapFile.readMap(disk).getReplicationFactor() == 1) {
-        throw e;
-      }
-      LOG.error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
-      WriteAheadLog.deleteAll(disk);
-      RocksDbStore.destroy(storePath);
-      return opener.get();
-    }
+      StorageOwner owner,
+      RocksDbStore.Settings settings,
+      SegmentSettings segmentSettings,
+      RuntimeDecorator decorator) {
+    Path storePath = path.resolve(STORE_NAME);
+    return SegmentedStore.open(
+        RocksDbStore.open(storePath, settings),
+        decorator.decorateSegmentDisk(new FileDisk(storePath)),
+        owner,
+        segmentSettings);
   }
 
   @Override

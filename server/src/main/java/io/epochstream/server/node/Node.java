@@ -9,15 +9,10 @@ import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
-import io.epochstream.shard.store.ShardDeletion;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
-import io.epochstream.storage.Mutation;
-import io.epochstream.storage.Table;
 import io.epochstream.storage.wal.WriteAheadLog;
-import java.util.Arrays;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +33,7 @@ public final class Node {
 
   public Node(NodeEnvironment environment, NodeSettings settings, NodeIdentity identity) {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
-    log = openLog(environment, settings, map.getReplicationFactor() == 1);
+    log = openLog(environment, settings, identity, map);
     directory = new LocalShardDirectory(identity, environment.loop(), map);
     shardContext =
         new ShardContext(
@@ -78,7 +73,8 @@ public final class Node {
     clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
       NodeIdentity initialized =
-          new NodeIdentity(identity.clusterId(), identity.node(), false, identity.removalVersion());
+          new NodeIdentity(
+              identity.clusterId(), identity.node(), false, identity.removalVersion(), null);
       log.whenDurable(
           log.getAppendedPosition(),
           () ->
@@ -89,40 +85,33 @@ public final class Node {
     }
   }
 
-  /** Opens the log. A node with a corrupt log discards its state and recovers from its peers. */
+  /** Opens the log, which is the last part of the data directory to get a new stamp. */
   private static WriteAheadLog openLog(
-      NodeEnvironment environment, NodeSettings settings, boolean holdsOnlyCopy) {
-    Supplier<WriteAheadLog> opener =
-        () ->
-            WriteAheadLog.open(
-                environment.disk(),
-                environment.loop(),
-                environment.logExecutor(),
-                environment.readExecutor(),
-                settings.logSegmentBytes());
-    try {
-      return opener.get();
-    } catch (CorruptStorageException e) {
-      if (holdsOnlyCopy) {
-        throw e;
+      NodeEnvironment environment, NodeSettings settings, NodeIdentity identity, ClusterMap map) {
+    WriteAheadLog log =
+        WriteAheadLog.open(
+            environment.disk(),
+            identity.toStorageOwner(),
+            environment.loop(),
+            environment.logExecutor(),
+            environment.readExecutor(),
+            settings.logSegmentBytes());
+    // Only an entry that peers have committed can reach the store before the log.
+    if (map.getNodes().size() == 1) {
+      for (ShardRow row : ShardRow.readAll(environment.store())) {
+        long lastIndex = log.getLastIndex(row.route().id());
+        if (lastIndex < row.appliedIndex()) {
+          log.close();
+          throw new CorruptStorageException(
+              "the log of shard %d ends at index %d, but the store has applied index %d"
+                  .formatted(row.route().id(), lastIndex, row.appliedIndex()));
+        }
       }
-      LOG.error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
-      // The log goes last, so that a crash in between finds the corruption again.
-      for (ShardRow row : ShardRow.recoverAll(environment.store())) {
-        new ShardDeletion(environment.store(), row, /* keepsRange= */ false).runToCompletion();
-      }
-      byte[] endKey = new byte[32];
-      Arrays.fill(endKey, (byte) 0xFF);
-      environment
-          .store()
-          .write(
-              Arrays.stream(Table.values())
-                  .<Mutation>map(table -> new Mutation.DeleteRange(table, new byte[0], endKey))
-                  .toList());
-      environment.store().flush();
-      WriteAheadLog.deleteAll(environment.disk());
-      return opener.get();
     }
+    if (identity.previousStamp() != null) {
+      identity.withPreviousStamp(null).initializeDisk(environment.disk(), map.listRecords());
+    }
+    return log;
   }
 
   private static void runBlocking(

@@ -17,8 +17,8 @@ import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.StorageOwner;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,21 +29,25 @@ import org.jspecify.annotations.Nullable;
  *     that is missing later is recovered from its peers, never created.
  * @param removalVersion the version of the node's record if its state was REMOVED when the node
  *     joined, or null
+ * @param previousStamp the {@link StorageOwner} stamp that the files may have until the next start,
+ *     after an upgrade or a relocation, or null
  */
 public record NodeIdentity(
     String clusterId,
     NodeInfo node,
     boolean createsShards,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Version removalVersion) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Version removalVersion,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long previousStamp) {
   private static final String FILE_NAME = "node.json";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int UNSTAMPED_FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());
 
   public NodeIdentity(String clusterId, NodeInfo node, boolean createsShards) {
-    this(clusterId, node, createsShards, null);
+    this(clusterId, node, createsShards, null, null);
   }
 
-  /** Returns the identity stored on {@code disk}, or null if there is none. */
+  /** Returns the identity stored on {@code disk}, or null if its file is missing or damaged. */
   public static @Nullable NodeIdentity readFrom(Disk disk) {
     byte[] contents = disk.readFile(FILE_NAME);
     if (contents == null) {
@@ -51,21 +55,23 @@ public record NodeIdentity(
     }
     try {
       JsonNode file = MAPPER.readTree(contents);
+      JsonNode fields = file.path("identity");
+      if (!fields.isObject() || file.path("crc32c").asLong() != computeChecksum(fields)) {
+        return null;
+      }
       int version = file.path("formatVersion").asInt();
       checkState(
-          version == FORMAT_VERSION,
-          "%s has format version %s, expected %s",
+          version == FORMAT_VERSION || version == UNSTAMPED_FORMAT_VERSION,
+          "%s has format version %s, expected %s; run the release that wrote it",
           FILE_NAME,
           version,
           FORMAT_VERSION);
-      JsonNode identity = file.path("identity");
-      if (file.path("crc32c").asLong() != computeChecksum(identity)) {
-        throw new IOException("checksum mismatch");
-      }
-      return MAPPER.treeToValue(identity, NodeIdentity.class);
+      NodeIdentity identity = MAPPER.treeToValue(fields, NodeIdentity.class);
+      return version == FORMAT_VERSION
+          ? identity
+          : identity.withPreviousStamp(StorageOwner.NO_STAMP);
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          FILE_NAME + " is corrupt; remove it and start the node with --join", e);
+      return null;
     }
   }
 
@@ -74,7 +80,7 @@ public record NodeIdentity(
     ControlMessage reply = result.reply();
     if (!(reply instanceof ControlMessage.Joined joined)) {
       throw new IllegalStateException(
-          "the cluster refused this node: "
+          "this node cannot join: "
               + (reply instanceof ControlMessage.Refused refused ? refused.reason() : reply));
     }
     List<MetadataRecord> records = MetadataCodec.decodeRecords(joined.encodedRecords());
@@ -88,7 +94,19 @@ public record NodeIdentity(
             .map(MetadataRecord::version)
             .findFirst()
             .orElse(null);
-    return new NodeIdentity(joined.clusterId(), joined.node(), result.founding(), removalVersion)
+    NodeIdentity stored = readFrom(disk);
+    checkState(
+        stored == null || stored.nodeId() == joined.node().id(),
+        "the cluster knows %s as node %s, unlike %s; start the node with an empty --data-dir",
+        joined.node().address(),
+        joined.node().id(),
+        FILE_NAME);
+    return new NodeIdentity(
+            joined.clusterId(),
+            joined.node(),
+            result.founding(),
+            removalVersion,
+            stored == null ? null : stored.previousStamp)
         .initializeDisk(disk, records);
   }
 
@@ -96,9 +114,37 @@ public record NodeIdentity(
     return node.id();
   }
 
+  public StorageOwner toStorageOwner() {
+    StorageOwner owner = StorageOwner.of(clusterId, nodeId());
+    return previousStamp == null ? owner : new StorageOwner(owner.stamp(), previousStamp);
+  }
+
+  /** Throws unless this node wrote {@code mapFile}. */
+  void checkMapFile(ClusterMapFile.Contents mapFile) {
+    toStorageOwner()
+        .checkStamp(
+            ClusterMapFile.FILE_NAME,
+            mapFile.clusterId().isEmpty()
+                ? StorageOwner.NO_STAMP
+                : StorageOwner.of(mapFile.clusterId(), mapFile.nodeId()).stamp());
+  }
+
+  NodeIdentity withZone(String zone) {
+    return new NodeIdentity(
+        clusterId,
+        new NodeInfo(node.id(), node.address(), node.machine(), zone),
+        createsShards,
+        removalVersion,
+        previousStamp);
+  }
+
+  NodeIdentity withPreviousStamp(@Nullable Long stamp) {
+    return new NodeIdentity(clusterId, node, createsShards, removalVersion, stamp);
+  }
+
   /** Writes the first cluster map and then this identity, which it returns. Blocks. */
   public NodeIdentity initializeDisk(Disk disk, List<MetadataRecord> records) {
-    ClusterMapFile.writeRecords(disk, records);
+    new ClusterMapFile.Contents(clusterId, nodeId(), records).writeTo(disk);
     writeTo(disk);
     return this;
   }

@@ -17,6 +17,7 @@ import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.ThreadBlockingExecutor;
 import io.epochstream.server.security.NodeSecurity;
+import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
@@ -71,6 +72,19 @@ public final class NodeServer implements AutoCloseable {
   public static NodeServer start(
       ServerOptions options, RuntimeDecorator decorator, Consumer<Throwable> failureHandler)
       throws IOException {
+    try {
+      return startOnce(options, decorator, failureHandler);
+    } catch (CorruptStorageException damage) {
+      try (DataDirectory dataDirectory = new DataDirectory(options.dataDirectory)) {
+        dataDirectory.quarantineReplicas(damage);
+      }
+      return startOnce(options, decorator, failureHandler);
+    }
+  }
+
+  private static NodeServer startOnce(
+      ServerOptions options, RuntimeDecorator decorator, Consumer<Throwable> failureHandler)
+      throws IOException {
     NodeServer server = new NodeServer(options, decorator, failureHandler);
     try {
       server.startComponents();
@@ -109,6 +123,7 @@ public final class NodeServer implements AutoCloseable {
     port.setProgress(() -> "the node is opening its data directory");
     KeyValueStore store =
         dataDirectory.openStore(
+            identity.toStorageOwner(),
             new RocksDbStore.Settings(options.storeMemoryBytes),
             SegmentSettings.DEFAULT.withCompression(options.compression),
             decorator);
@@ -133,6 +148,12 @@ public final class NodeServer implements AutoCloseable {
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
             .join();
     security.setClockLagSource(node.getClockMonitor()::getLagMs);
+
+    ControlPlane controlPlane = node.getControlPlane();
+    shardLoop.execute(
+        () ->
+            controlPlane.monitorQuarantine(
+                dataDirectory.getQuarantine(), environment.bulkReadExecutor()));
     EventLoop watchdogLoop = startWatchdog(node, shardLoop, security);
     listen(node, shardLoop, security, new PauseDetector(watchdogLoop));
     runningShardLoop = shardLoop;

@@ -1,16 +1,14 @@
 package io.epochstream.server.node;
 
+import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMapFile;
-import io.epochstream.controller.metadata.MetadataRecord;
-import io.epochstream.controller.metadata.NodeRecord;
-import io.epochstream.controller.metadata.Version;
-import io.epochstream.protocol.NodeInfo;
-import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -22,26 +20,21 @@ public final class ReleasedData {
   /** Extracts the archive into {@code directory}, and starts its three nodes on free ports. */
   public static EmbeddedCluster startCluster(Path directory) throws IOException {
     List<Path> nodeDirectories = extractArchive(directory);
-    List<NodeInfo> nodes = LoopbackNodes.createNodes(3, 3, 0);
-    for (Path nodeDirectory : nodeDirectories) {
-      Disk disk = new FileDisk(nodeDirectory);
-      NodeIdentity identity = NodeIdentity.readFrom(disk);
-      List<MetadataRecord> records = ClusterMapFile.readMap(disk).listRecords();
-      records.replaceAll(
-          record ->
-              record instanceof NodeRecord node
-                  ? new NodeRecord(
-                      new Version(1 << 20, 0),
-                      nodes.get(node.id() - 1),
-                      node.ringSlot(),
-                      node.state(),
-                      node.down(),
-                      node.recovering())
-                  : record);
-      new NodeIdentity(identity.clusterId(), nodes.get(identity.nodeId() - 1), false)
-          .initializeDisk(disk, records);
-    }
+    relocateToFreePorts(nodeDirectories);
     return EmbeddedCluster.startNodes(nodeDirectories);
+  }
+
+  static void relocateToFreePorts(List<Path> nodeDirectories) throws IOException {
+    Map<HostAndPort, HostAndPort> newAddresses =
+        ClusterMapFile.readMap(new FileDisk(nodeDirectories.get(0)))
+            .streamMembers()
+            .collect(
+                Collectors.toMap(
+                    node -> node.info().address(),
+                    node -> HostAndPort.fromParts("127.0.0.1", LoopbackPorts.reserveFreePort())));
+    for (Path nodeDirectory : nodeDirectories) {
+      ClusterRelocation.relocateDirectory(nodeDirectory, newAddresses);
+    }
   }
 
   /** Returns the nodes' data directories, by node id. */

@@ -39,13 +39,19 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
   }
 
   /** Reads the rows of all shards in the store, in hash order. Blocks. */
-  public static List<ShardRow> recoverAll(KeyValueStore store) {
+  public static List<ShardRow> readAll(KeyValueReader store) {
     List<ShardRow> rows = new ArrayList<>();
     store.scan(
         Table.STATE,
         RowKind.SHARD.createKey(0),
         RowKind.SHARD.createKey(StreamHash.END),
         (key, value) -> rows.add(decode(value)));
+    return rows;
+  }
+
+  /** Like {@link #readAll}, and deletes the other rows of each incomplete shard. Blocks. */
+  public static List<ShardRow> recoverAll(KeyValueStore store) {
+    List<ShardRow> rows = readAll(store);
     rows.forEach(row -> row.discardIfIncomplete(store));
     return rows;
   }

@@ -13,6 +13,7 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.netty.buffer.ByteBuf;
@@ -75,7 +76,8 @@ public final class StoreBenchmark {
 
   private static KeyValueStore openStore(Path directory) {
     KeyValueStore index = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT);
-    return SegmentedStore.open(index, new FileDisk(directory), SegmentSettings.DEFAULT);
+    return SegmentedStore.open(
+        index, new FileDisk(directory), StorageOwner.of("cluster", 1), SegmentSettings.DEFAULT);
   }
 
   private void runWritePhase(String name, int batchCount, int deletionsPerBatch)

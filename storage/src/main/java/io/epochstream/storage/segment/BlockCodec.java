@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The body is a sequence of rows, as a Zstandard frame if it is shorter than {@code
- * decodedBytes}. A block with no decoded bytes is padding.
+ * decodedBytes}. A block with no decoded bytes is padding. Each write ends with one, whose last 8
+ * bytes are the stamp of the file's owner.
  */
 final class BlockCodec implements AutoCloseable {
   static final int HEADER_BYTES = 12;
@@ -105,9 +106,10 @@ final class BlockCodec implements AutoCloseable {
   }
 
   /** Appends a block that extends {@code output} to a multiple of {@code alignmentBytes}. */
-  static void encodePadding(ByteBuf output, int alignmentBytes) {
+  static void encodePadding(ByteBuf output, int alignmentBytes, long ownerStamp) {
     int start = output.writerIndex();
-    output.writeZero((int) Disk.alignUp(start + HEADER_BYTES, alignmentBytes) - start);
+    int end = (int) Disk.alignUp(start + HEADER_BYTES + Long.BYTES, alignmentBytes);
+    output.writeZero(end - start - Long.BYTES).writeLong(ownerStamp);
     setHeader(output, start, 0);
   }
 

@@ -15,6 +15,8 @@ enum IndexSpace {
   SEGMENTS('f'),
   /** By the row's key: its {@link RowLocation}. */
   LOCATIONS('l'),
+  /** One row with an empty key: the stamp of the store's owner. */
+  OWNER('o'),
   /** By the row's key: its weight, if it is in the {@link SizeSample}. */
   SAMPLES('s');
 

@@ -52,30 +52,21 @@ final class SegmentFiles {
     return Strings.padStart(Integer.toString(segmentId), 10, '0') + SUFFIX;
   }
 
-  /**
-   * Checks that the files of {@code segments} are complete, and deletes all other segment files.
-   */
-  void recoverFiles(Collection<SegmentUsage> segments) {
-    Set<String> unusedNames = new LinkedHashSet<>(disk.listFiles());
+  /** Removes the files, and the ends of files, that are not part of {@code segments}. */
+  void removeUnindexedBytes(Collection<SegmentUsage> segments) {
+    Set<String> unusedNames = new LinkedHashSet<>(listFileNames(disk));
     for (SegmentUsage segment : segments) {
       String name = getFileName(segment.segmentId());
-      if (!unusedNames.remove(name)) {
-        throw new CorruptStorageException("segment " + name + " is missing");
-      }
+      unusedNames.remove(name);
       try (DiskFile file = disk.openFile(name)) {
-        if (file.getSize() < segment.fileBytes()) {
-          throw new CorruptStorageException(
-              "segment "
-                  + name
-                  + " has "
-                  + file.getSize()
-                  + " bytes, expected "
-                  + segment.fileBytes());
-        }
         file.truncate(segment.fileBytes());
       }
     }
-    unusedNames.stream().filter(name -> name.endsWith(SUFFIX)).forEach(disk::deleteFile);
+    unusedNames.forEach(disk::deleteFile);
+  }
+
+  static List<String> listFileNames(Disk disk) {
+    return disk.listFiles().stream().filter(name -> name.endsWith(SUFFIX)).toList();
   }
 
   void setActiveSegmentId(int segmentId) {

@@ -26,6 +26,7 @@ final class SegmentWriter implements AutoCloseable {
   private final SegmentFiles files;
   private final SegmentSettings settings;
   private final BlockCodec codec;
+  private final long ownerStamp;
   private final NavigableMap<Integer, SegmentUsage> segments;
   private final IntList rowSizes = new IntArrayList();
   private final ByteBuf output = Unpooled.buffer(0);
@@ -37,7 +38,9 @@ final class SegmentWriter implements AutoCloseable {
       SegmentFiles files,
       BlockCodec codec,
       SegmentSettings settings,
-      NavigableMap<Integer, SegmentUsage> segments) {
+      NavigableMap<Integer, SegmentUsage> segments,
+      long ownerStamp) {
+    this.ownerStamp = ownerStamp;
     this.disk = disk;
     this.files = files;
     this.settings = settings;
@@ -66,7 +69,7 @@ final class SegmentWriter implements AutoCloseable {
             writeOutput(file, fileOffset, output.writerIndex() / WRITE_BYTES * WRITE_BYTES);
       }
     }
-    BlockCodec.encodePadding(output, disk.getBlockBytes());
+    BlockCodec.encodePadding(output, disk.getBlockBytes(), ownerStamp);
     fileOffset += writeOutput(file, fileOffset, output.writerIndex());
     file.sync();
     setUsage(

@@ -7,6 +7,7 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,16 +37,18 @@ public final class SegmentedStore implements KeyValueStore {
 
   private final SegmentCompactor compactor;
 
-  private SegmentedStore(KeyValueStore index, Disk disk, SegmentSettings settings) {
+  /** Guarded by {@link #writer}. */
+  private boolean mayHaveUnindexedBytes = true;
+
+  private SegmentedStore(
+      KeyValueStore index, Disk disk, StorageOwner owner, SegmentSettings settings) {
     CorruptionMarker.checkAbsent(disk);
     this.index = index;
-    // Recovery deletes what the index does not refer to, so the index must not go back afterwards.
-    index.flush();
-    NavigableMap<Integer, SegmentUsage> segments = SegmentUsage.readAll(index);
+    NavigableMap<Integer, SegmentUsage> segments =
+        StoreRecovery.recoverSegments(index, disk, owner);
     codec = new BlockCodec(settings.compression());
     files = new SegmentFiles(disk, codec);
-    files.recoverFiles(segments.values());
-    writer = new SegmentWriter(disk, files, codec, settings, segments);
+    writer = new SegmentWriter(disk, files, codec, settings, segments, owner.stamp());
     compactor = new SegmentCompactor(disk, index, files, writer, settings);
   }
 
@@ -53,10 +56,12 @@ public final class SegmentedStore implements KeyValueStore {
    * Opens the store, which takes ownership of {@code index}. Unrelated files are ignored.
    *
    * @throws CorruptStorageException if a segment is missing, is short, or was found damaged
+   * @throws IllegalStateException if the index does not belong to {@code owner}
    */
-  public static SegmentedStore open(KeyValueStore index, Disk disk, SegmentSettings settings) {
+  public static SegmentedStore open(
+      KeyValueStore index, Disk disk, StorageOwner owner, SegmentSettings settings) {
     try {
-      return new SegmentedStore(index, disk, settings);
+      return new SegmentedStore(index, disk, owner, settings);
     } catch (RuntimeException e) {
       index.close();
       throw e;
@@ -86,10 +91,24 @@ public final class SegmentedStore implements KeyValueStore {
     checkArgument(
         rows.isEmpty() || deletions.isEmpty(), "one write must not both put and delete chunk rows");
     synchronized (writer) {
+      removeUnindexedBytes();
       writer.appendRows(rows, indexChanges);
       RowDeletion.deleteRanges(index, deletions, indexChanges)
           .forEach((segmentId, bytes) -> writer.addDeletedBytes(segmentId, bytes, indexChanges));
       index.write(indexChanges);
+    }
+  }
+
+  /**
+   * Runs before the first change instead of on opening, because the bytes are redundant only if the
+   * node's log is intact.
+   */
+  private void removeUnindexedBytes() {
+    synchronized (writer) {
+      if (mayHaveUnindexedBytes) {
+        files.removeUnindexedBytes(writer.getSegments());
+        mayHaveUnindexedBytes = false;
+      }
     }
   }
 
@@ -142,6 +161,7 @@ public final class SegmentedStore implements KeyValueStore {
 
   @Override
   public boolean reclaimSpace() {
+    removeUnindexedBytes();
     synchronized (compactor) {
       return compactor.runStep();
     }

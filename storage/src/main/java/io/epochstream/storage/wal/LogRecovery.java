@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
-import java.nio.ByteBuffer;
+import io.epochstream.storage.StorageOwner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A block is written only after the previous one is durable, so a crash can damage only the last
  * block of the last segment. That <em>torn tail</em> was never reported durable, and is removed.
- * Damage with any later write behind it is corruption. Corruption of the very last block looks like
- * a torn tail; it leaves an old log, against which replica recovery guards on every start.
+ * Damage with any later write behind it is corruption, and so is a log that ends before the
+ * position in its {@link LogEndFile}. No file of a corrupt log is changed.
  */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -30,20 +30,30 @@ final class LogRecovery {
   final TreeMap<Integer, GroupIndex> groups = new TreeMap<>();
   long endPosition;
   private final Disk disk;
+  private final StorageOwner owner;
   private final List<DiskFile> openFiles = new ArrayList<>();
 
-  private LogRecovery(Disk disk) {
+  private LogRecovery(Disk disk, StorageOwner owner) {
     this.disk = disk;
+    this.owner = owner;
   }
 
-  static LogRecovery recoverLog(Disk disk) {
-    LogRecovery recovery = new LogRecovery(disk);
+  static LogRecovery recoverLog(Disk disk, StorageOwner owner) {
+    LogRecovery recovery = new LogRecovery(disk, owner);
     try {
-      List<String> fileNames = Segment.listFileNames(disk);
-      for (int i = 0; i < fileNames.size(); i++) {
-        recovery.replaySegment(fileNames.get(i), i == fileNames.size() - 1);
+      Segment.listFileNames(disk).forEach(recovery::replaySegment);
+      long expectedEndPosition = LogEndFile.readPosition(disk, owner);
+      if (recovery.endPosition < expectedEndPosition) {
+        throw new CorruptStorageException(
+            "the log is truncated or damaged at position "
+                + recovery.endPosition
+                + ", but was durable up to "
+                + expectedEndPosition);
       }
       recovery.groups.forEach(LogRecovery::verifyGroup);
+      if (!recovery.segments.isEmpty()) {
+        recovery.prepareForWriting();
+      }
       disk.syncDirectory();
       return recovery;
     } catch (RuntimeException e) {
@@ -53,7 +63,7 @@ final class LogRecovery {
     }
   }
 
-  private void replaySegment(String fileName, boolean isLast) {
+  private void replaySegment(String fileName) {
     DiskFile file = disk.openFile(fileName);
     openFiles.add(file);
     long fileSize = file.getSize();
@@ -61,8 +71,8 @@ final class LogRecovery {
     if (segment == null) {
       throw createException(fileName, "its header is damaged");
     }
-    if (!segment.getFileName().equals(fileName)
-        || (!segments.isEmpty() && segment.basePosition != endPosition)) {
+    owner.checkStamp("log segment " + fileName, segment.getOwnerStamp());
+    if (!segments.isEmpty() && segment.basePosition != endPosition) {
       throw createException(
           fileName,
           "it starts at position "
@@ -81,10 +91,16 @@ final class LogRecovery {
     // A recycled file continues after its last block. If a damaged block ends a segment early, the
     // next segment's position reveals it.
     endPosition = segment.basePosition + offset;
-    if (!isLast) {
-      return;
-    }
-    if (offset == Segment.HEADER_BYTES || segment.hasBlockAfter(offset, fileSize)) {
+  }
+
+  /** Removes a torn tail, and gives all segments the owner's current stamp. */
+  private void prepareForWriting() {
+    Segment segment = segments.lastEntry().getValue();
+    String fileName = segment.getFileName();
+    DiskFile file = openFiles.get(openFiles.size() - 1);
+    long fileSize = file.getSize();
+    long offset = endPosition - segment.basePosition;
+    if (offset == Segment.HEADER_BYTES || segment.findBlockAfter(offset, fileSize) >= 0) {
       throw createException(fileName, "the block at offset " + offset + " is damaged");
     }
     if (segment.readBlockHeader(offset, fileSize) != null) {
@@ -93,6 +109,7 @@ final class LogRecovery {
     file.truncate(offset);
     // After a process crash, the last block may be readable but not yet durable.
     file.sync();
+    segments.values().forEach(stored -> stored.saveOwnerStamp(owner.stamp()));
     if (offset <= MAX_RESUMED_BYTES && offset % disk.getBlockBytes() == 0) {
       segment.resumeWriting(disk);
     }
@@ -100,25 +117,12 @@ final class LogRecovery {
 
   /** Applies all records of a block and returns its end offset, or none and -1 if it is damaged. */
   private long replayBlock(Segment segment, long blockOffset, long fileSize) {
-    Segment.BlockHeader header = segment.readBlockHeader(blockOffset, fileSize);
-    long offset = blockOffset + Segment.BLOCK_HEADER_BYTES;
-    if (header == null || offset + header.recordBytes() + header.paddingBytes() > fileSize) {
+    Segment.StoredBlock block = segment.readBlock(blockOffset, fileSize);
+    if (block == null) {
       return -1;
     }
-    ByteBuffer body = segment.readBytes(offset, header.recordBytes() + header.paddingBytes());
-    List<LogRecord> records = new ArrayList<>();
-    while (body.position() < header.recordBytes()) {
-      LogRecord record = LogRecord.readRecord(body, segment.salt);
-      if (record == null) {
-        return -1;
-      }
-      records.add(record);
-    }
-    if (!body.equals(ByteBuffer.allocate(header.paddingBytes()))) {
-      return -1;
-    }
-    long position = segment.basePosition + offset;
-    for (LogRecord record : records) {
+    long position = segment.basePosition + blockOffset + Segment.BLOCK_HEADER_BYTES;
+    for (LogRecord record : block.records()) {
       GroupIndex.applyToGroups(groups, record, position);
       position += record.getEncodedBytes();
       if ((record.type() == LogRecord.Type.ENTRY || record.type() == LogRecord.Type.LOG_END)
@@ -128,7 +132,7 @@ final class LogRecovery {
             "index " + record.index() + " of group " + record.groupId() + " is out of sequence");
       }
     }
-    return offset + body.limit();
+    return block.endOffset();
   }
 
   private static void verifyGroup(int groupId, GroupIndex group) {

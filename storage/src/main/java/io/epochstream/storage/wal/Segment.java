@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Strings;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.StorageOwner;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -18,25 +20,32 @@ import org.jspecify.annotations.Nullable;
  * One file of the log: a header, then one block of records per fsync.
  *
  * <pre>
- * header: magic:4 version:4 basePosition:8 salt:8 crc32c:4
+ * header: magic:4 version:4 ownerStamp:8 salt:8 crc32c:4
  * block:  salt:8 recordBytes:4 paddingBytes:4 crc32c:4 record... zero...
  * </pre>
  *
- * <p>A <em>position</em> is a byte offset in the concatenation of all segments ever written. The
- * random salt lets recovery search for block headers without mistaking user payload, or the earlier
- * contents of a recycled file, for one. A file gets its name once its first block is durable.
+ * <p>A <em>position</em> is a byte offset in the concatenation of all segments ever written. A file
+ * is named after the position of its first byte. The random salt lets recovery search for block
+ * headers without mistaking user payload, or the earlier contents of a recycled file, for one. A
+ * file gets its name once its first block is durable.
  */
 final class Segment {
   static final int HEADER_BYTES = 28;
   static final int BLOCK_HEADER_BYTES = 20;
   private static final int MAGIC = 0x4553574c; // "ESWL"
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** Has the base position in place of the owner's stamp. */
+  private static final int UNSTAMPED_FORMAT_VERSION = 2;
+
+  private static final int POSITION_DIGITS = 19;
   private static final int SEARCH_WINDOW_BYTES = 64 << 10;
   private static final String NEW_FILE_NAME = "wal.tmp";
   private static final Pattern FILE_NAME = Pattern.compile("0[0-9]{18}\\.wal");
 
   final long basePosition;
   final long salt;
+  private long ownerStamp;
 
   /** The name of the recycled file that this segment overwrites, or null for a new file. */
   private final @Nullable String spareFileName;
@@ -50,7 +59,11 @@ final class Segment {
   /** A valid block header. */
   record BlockHeader(int recordBytes, int paddingBytes) {}
 
-  Segment(long basePosition, long salt, @Nullable String spareFileName) {
+  /** A block whose checksums are all valid. */
+  record StoredBlock(List<LogRecord> records, long endOffset) {}
+
+  Segment(long basePosition, long salt, long ownerStamp, @Nullable String spareFileName) {
+    this.ownerStamp = ownerStamp;
     this.basePosition = basePosition;
     this.salt = salt;
     this.spareFileName = spareFileName;
@@ -70,18 +83,38 @@ final class Segment {
     int version = header.getInt();
     // Not corruption: the node must not discard data that a newer release wrote.
     checkState(
-        version == FORMAT_VERSION,
-        "log segment %s has format version %s, but this release reads only version %s",
+        version == FORMAT_VERSION || version == UNSTAMPED_FORMAT_VERSION,
+        "log segment %s has format version %s, but this release reads only up to version %s",
         fileName,
         version,
         FORMAT_VERSION);
-    Segment segment = new Segment(header.getLong(), header.getLong(), null);
+    long storedStamp = header.getLong();
+    Segment segment =
+        new Segment(
+            Long.parseLong(fileName.substring(0, POSITION_DIGITS)),
+            header.getLong(),
+            version == FORMAT_VERSION ? storedStamp : StorageOwner.NO_STAMP,
+            null);
     segment.cachedFile = file;
     return segment;
   }
 
+  long getOwnerStamp() {
+    return ownerStamp;
+  }
+
+  /** Durably replaces the stamp. The header is within one sector, so a crash cannot tear it. */
+  void saveOwnerStamp(long stamp) {
+    if (ownerStamp != stamp) {
+      ownerStamp = stamp;
+      DiskFile file = requireNonNull(cachedFile);
+      file.write(0, ByteBuffer.wrap(encodeHeader()));
+      file.sync();
+    }
+  }
+
   String getFileName() {
-    return Strings.padStart(Long.toString(basePosition), 19, '0') + ".wal";
+    return Strings.padStart(Long.toString(basePosition), POSITION_DIGITS, '0') + ".wal";
   }
 
   ByteBuffer readBytes(long offset, int length) {
@@ -134,7 +167,7 @@ final class Segment {
     ByteBuffer.wrap(header)
         .putInt(MAGIC)
         .putInt(FORMAT_VERSION)
-        .putLong(basePosition)
+        .putLong(ownerStamp)
         .putLong(salt)
         .putInt(computeChecksum(header));
     return header;
@@ -159,19 +192,40 @@ final class Segment {
         : new BlockHeader(header.getInt(), header.getInt());
   }
 
-  /** Returns whether a valid block header starts anywhere above {@code offset}. */
-  boolean hasBlockAfter(long offset, long fileSize) {
+  /** Returns the block at {@code offset}, or null if it is damaged or absent. Only for recovery. */
+  @Nullable StoredBlock readBlock(long offset, long fileSize) {
+    BlockHeader header = readBlockHeader(offset, fileSize);
+    long bodyOffset = offset + BLOCK_HEADER_BYTES;
+    if (header == null || bodyOffset + header.recordBytes() + header.paddingBytes() > fileSize) {
+      return null;
+    }
+    ByteBuffer body = readBytes(bodyOffset, header.recordBytes() + header.paddingBytes());
+    List<LogRecord> records = new ArrayList<>();
+    while (body.position() < header.recordBytes()) {
+      LogRecord record = LogRecord.readRecord(body, salt);
+      if (record == null) {
+        return null;
+      }
+      records.add(record);
+    }
+    return body.equals(ByteBuffer.allocate(header.paddingBytes()))
+        ? new StoredBlock(records, bodyOffset + body.limit())
+        : null;
+  }
+
+  /** Returns the offset of the first valid block header above {@code offset}, or -1. */
+  long findBlockAfter(long offset, long fileSize) {
     for (long start = Disk.alignUp(offset + 1, Disk.MIN_BLOCK_BYTES);
         start + BLOCK_HEADER_BYTES <= fileSize;
         start += SEARCH_WINDOW_BYTES) {
       ByteBuffer window = readBytes(start, (int) Math.min(SEARCH_WINDOW_BYTES, fileSize - start));
       for (int i = 0; i + Long.BYTES <= window.capacity(); i += Disk.MIN_BLOCK_BYTES) {
         if (window.getLong(i) == salt && readBlockHeader(start + i, fileSize) != null) {
-          return true;
+          return start + i;
         }
       }
     }
-    return false;
+    return -1;
   }
 
   private static @Nullable ByteBuffer readChecksummed(

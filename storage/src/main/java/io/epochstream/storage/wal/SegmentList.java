@@ -59,8 +59,8 @@ final class SegmentList {
     return basePosition == null ? 0 : basePosition;
   }
 
-  Segment addSegment(long basePosition, long salt) {
-    Segment segment = new Segment(basePosition, salt, spareFiles.pollFileName());
+  Segment addSegment(long basePosition, long salt, long ownerStamp) {
+    Segment segment = new Segment(basePosition, salt, ownerStamp, spareFiles.pollFileName());
     segments.put(basePosition, segment);
     return segment;
   }

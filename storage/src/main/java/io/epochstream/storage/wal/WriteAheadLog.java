@@ -2,10 +2,12 @@ package io.epochstream.storage.wal;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Streams;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.StorageOwner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,13 +28,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Each segment starts with every group's hard state and snapshot marker, so only unreleased
  * entries keep an old segment alive. An unknown group behaves like one with an empty log.
  *
- * <p>{@link #open}, {@link #deleteAll} and {@link #close} block. All other methods and all
- * callbacks run on the loop, and never block.
+ * <p>{@link #open} and {@link #close} block. All other methods and all callbacks run on the loop,
+ * and never block.
  */
 public final class WriteAheadLog implements AutoCloseable {
   public static final long DEFAULT_SEGMENT_BYTES = 32 << 20;
   public static final int MAX_PAYLOAD_BYTES = 64 << 20;
-  private static final String DELETION_MARKER = "wal-deleting";
 
   private final Disk disk;
   private final EventLoop loop;
@@ -41,6 +42,8 @@ public final class WriteAheadLog implements AutoCloseable {
   private final long segmentBytes;
   private final BlockWriter writer;
   private final SpareFiles spareFiles;
+  private final LogEndFile endFile;
+  private final long ownerStamp;
   private final CommitPacer pacer;
   private final SegmentList segments;
   private final TreeMap<Integer, GroupIndex> groups;
@@ -64,6 +67,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private WriteAheadLog(
       Disk disk,
+      StorageOwner owner,
       EventLoop loop,
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
@@ -73,7 +77,9 @@ public final class WriteAheadLog implements AutoCloseable {
     this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;
     this.segmentBytes = segmentBytes;
-    LogRecovery recovery = LogRecovery.recoverLog(disk);
+    LogRecovery recovery = LogRecovery.recoverLog(disk, owner);
+    ownerStamp = owner.stamp();
+    endFile = new LogEndFile(disk, loop, readExecutor, ownerStamp);
     writer = new BlockWriter(disk, segmentBytes);
     spareFiles = new SpareFiles(disk, readExecutor);
     pacer = new CommitPacer(loop, this::startWrite);
@@ -94,10 +100,12 @@ public final class WriteAheadLog implements AutoCloseable {
    * @param writeExecutor a serial executor for writes and fsyncs
    * @param readExecutor reads entries and deletes segments, so that neither delays an fsync
    * @param segmentBytes the size after which the next group commit starts a new segment
-   * @throws CorruptStorageException if durable data is damaged or missing; see {@link #deleteAll}
+   * @throws CorruptStorageException if durable data is damaged or missing
+   * @throws IllegalStateException if a segment does not belong to {@code owner}
    */
   public static WriteAheadLog open(
       Disk disk,
+      StorageOwner owner,
       EventLoop loop,
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
@@ -107,22 +115,16 @@ public final class WriteAheadLog implements AutoCloseable {
         "segmentBytes must exceed %s: %s",
         Segment.HEADER_BYTES,
         segmentBytes);
-    if (disk.readFile(DELETION_MARKER) != null) {
-      throw new CorruptStorageException("the write-ahead log is partly deleted");
-    }
-    return new WriteAheadLog(disk, loop, writeExecutor, readExecutor, segmentBytes);
+    return new WriteAheadLog(disk, owner, loop, writeExecutor, readExecutor, segmentBytes);
   }
 
-  /**
-   * Empties a log that is not open. After a crash in this method, {@link #open} reports corruption.
-   */
-  public static void deleteAll(Disk disk) {
-    disk.replaceFile(DELETION_MARKER, new byte[0]);
-    Segment.listFileNames(disk).forEach(disk::deleteFile);
-    SpareFiles.listFileNames(disk).forEach(disk::deleteFile);
-    disk.syncDirectory();
-    disk.deleteFile(DELETION_MARKER);
-    disk.syncDirectory();
+  /** Returns the names of the files on {@code disk} that belong to a log. Blocks. */
+  public static List<String> listFileNames(Disk disk) {
+    return Streams.concat(
+            Segment.listFileNames(disk).stream(),
+            SpareFiles.listFileNames(disk).stream(),
+            disk.listFiles().stream().filter(LogEndFile.FILE_NAME::equals))
+        .toList();
   }
 
   /** Appends {@code entry}, whose index must follow the group's last index. */
@@ -311,6 +313,7 @@ public final class WriteAheadLog implements AutoCloseable {
   @Override
   public void close() {
     segments.closeFiles();
+    endFile.close();
   }
 
   private long getRetentionBoundary(long retainedBytes) {
@@ -350,7 +353,7 @@ public final class WriteAheadLog implements AutoCloseable {
       return createBlockAt(last, appendedPosition);
     }
     long salt = loop.getRandom().nextLong() ^ appendedPosition;
-    Segment segment = segments.addSegment(appendedPosition, salt);
+    Segment segment = segments.addSegment(appendedPosition, salt, ownerStamp);
     return createBlockAt(segment, segment.basePosition + Segment.HEADER_BYTES);
   }
 
@@ -383,6 +386,7 @@ public final class WriteAheadLog implements AutoCloseable {
         endPosition -> {
           writing = false;
           durablePosition = endPosition;
+          endFile.setPosition(endPosition);
           if (writeOverdue) {
             startWrite();
           }

@@ -13,6 +13,7 @@ import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.MemoryDisk;
 import io.epochstream.storage.MemoryKeyValueStore;
 import io.epochstream.storage.Mutation;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.Table;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,11 +28,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentedStoreTest {
+  private static final StorageOwner OWNER = StorageOwner.of("cluster", 1);
   private static final SegmentSettings SMALL = new SegmentSettings(2000, 100, true);
 
   private MemoryKeyValueStore index = new MemoryKeyValueStore();
   private MemoryDisk disk = new MemoryDisk();
-  private SegmentedStore store = SegmentedStore.open(index, disk, SMALL);
+  private SegmentedStore store = SegmentedStore.open(index, disk, OWNER, SMALL);
 
   private static byte[] toKey(int number) {
     return "%05d".formatted(number).getBytes(ISO_8859_1);
@@ -89,7 +91,7 @@ class SegmentedStoreTest {
   void freesDeletedRowsOnceNoSnapshotNeedsThem() {
     writeInterleavedRows();
     NavigableMap<Integer, String> allRows =
-        readRows(SegmentedStore.open(index.copy(), disk.copy(), SMALL));
+        readRows(SegmentedStore.open(index.copy(), disk.copy(), OWNER, SMALL));
     int fullBytes = getDiskBytes();
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
       store.write(List.of(createDeletion(0, 900)));
@@ -136,7 +138,7 @@ class SegmentedStoreTest {
               }
               return method.invoke(disk, arguments);
             });
-    store = SegmentedStore.open(index, interceptedDisk, SMALL);
+    store = SegmentedStore.open(index, interceptedDisk, OWNER, SMALL);
     reclaimAllSpace();
     assertThat(readRows(store)).isEmpty();
     assertThat(disk.listFiles()).isEmpty();
@@ -144,7 +146,7 @@ class SegmentedStoreTest {
 
   @Test
   void estimatesTheSizeOfARange() {
-    store = SegmentedStore.open(index, disk, SegmentSettings.DEFAULT.withCompression(false));
+    store = SegmentedStore.open(index, disk, OWNER, SegmentSettings.DEFAULT.withCompression(false));
     for (int number = 0; number < 400; number++) {
       store.write(List.of(createPut(number, "x".repeat(number < 200 ? 200_000 : 100))));
     }
@@ -164,6 +166,7 @@ class SegmentedStoreTest {
           SegmentedStore.open(
               new MemoryKeyValueStore(),
               realDisk,
+              OWNER,
               SegmentSettings.DEFAULT.withCompression(compression))) {
         realStore.write(List.of(createPut(1, "first"), createPut(2, value)));
         assertThat(readRows(realStore)).isEqualTo(Map.of(1, "first", 2, value));
@@ -184,7 +187,7 @@ class SegmentedStoreTest {
     disk.openFile(name).write(50, ByteBuffer.allocate(8));
     assertThatThrownBy(() -> readRows(store)).isInstanceOf(CorruptStorageException.class);
     for (Disk damaged : List.of(missing, truncated, disk)) {
-      assertThatThrownBy(() -> SegmentedStore.open(index, damaged, SMALL))
+      assertThatThrownBy(() -> SegmentedStore.open(index, damaged, OWNER, SMALL))
           .isInstanceOf(CorruptStorageException.class)
           .hasMessageContaining(name);
     }
@@ -200,7 +203,7 @@ class SegmentedStoreTest {
       for (int crash = 0; crash < 10; crash++) {
         store =
             SegmentedStore.open(
-                index, disk, new SegmentSettings(2000, 1 + random.nextInt(300), true));
+                index, disk, OWNER, new SegmentSettings(2000, 1 + random.nextInt(300), true));
         NavigableMap<Integer, String> rows = readRows(store);
         assertThat(rows).as("seed %d", seed).isIn(expectedStates);
         expectedStates = new ArrayList<>(List.of(Map.copyOf(rows)));

@@ -11,6 +11,7 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.MemoryDisk;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.testsupport.ManualLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WriteAheadLogTest {
   private static final int SEGMENT_BYTES = 1_000;
+  private static final StorageOwner OWNER = StorageOwner.of("cluster", 1);
 
   private MemoryDisk disk = new MemoryDisk();
   private ManualLoop loop;
@@ -38,7 +40,7 @@ class WriteAheadLogTest {
   private void openLog(Disk logDisk) {
     loop = new ManualLoop();
     executor = loop.createExecutor(loop);
-    log = WriteAheadLog.open(logDisk, loop, executor, executor, SEGMENT_BYTES);
+    log = WriteAheadLog.open(logDisk, OWNER, loop, executor, executor, SEGMENT_BYTES);
   }
 
   private static byte[] createPayload(int groupId, long index, long term) {
@@ -152,7 +154,8 @@ class WriteAheadLogTest {
         if (position < lastBlockPosition) {
           assertThatThrownBy(() -> openLog(damaged), "position %d", position)
               .isInstanceOf(CorruptStorageException.class);
-          WriteAheadLog.deleteAll(damaged);
+          assertThat(damaged.readFile(name)).isEqualTo(contents);
+          WriteAheadLog.listFileNames(damaged).forEach(damaged::deleteFile);
         }
         openLog(damaged);
         assertThat(log.getLastIndex(1))
@@ -170,7 +173,7 @@ class WriteAheadLogTest {
       loop.runUntilIdle();
       String expected = describeLog();
       WriteAheadLog runningLog = log;
-      log = WriteAheadLog.open(disk.copy(), loop, executor, executor, SEGMENT_BYTES);
+      log = WriteAheadLog.open(disk.copy(), OWNER, loop, executor, executor, SEGMENT_BYTES);
       assertThat(describeLog()).isEqualTo(expected);
       log = runningLog;
     }
@@ -214,17 +217,38 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void lossOfDurableBlocksAtTheEndIsCorruption() {
+    openLog(disk);
+    appendDurably(1, 15);
+    loop.advanceTime(Duration.ofSeconds(1));
+    String name = Iterables.getLast(Segment.listFileNames(disk));
+    byte[] contents = disk.readFile(name);
+
+    for (int length = 0;
+        length < log.getAppendedPosition() - Long.parseLong(name.replace(".wal", ""));
+        length++) {
+      MemoryDisk damaged = disk.copy();
+      damaged.replaceFile(name, Arrays.copyOf(contents, length));
+      assertThatThrownBy(() -> openLog(damaged), "length %d", length)
+          .isInstanceOf(CorruptStorageException.class);
+      assertThat(damaged.readFile(name)).hasSize(length);
+    }
+    disk.deleteFile(name);
+    assertThatThrownBy(() -> openLog(disk)).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
   void unknownFormatVersionIsRefusedButIsNotCorruption() {
     openLog(disk);
     appendDurably(1, 1);
-    String name = Iterables.getOnlyElement(disk.listFiles());
-    ByteBuffer contents = ByteBuffer.wrap(disk.readFile(name)).putInt(4, 3);
+    String name = Iterables.getOnlyElement(Segment.listFileNames(disk));
+    ByteBuffer contents = ByteBuffer.wrap(disk.readFile(name)).putInt(4, 99);
     CRC32C checksum = new CRC32C();
     checksum.update(contents.array(), 0, 24);
     disk.replaceFile(name, contents.putInt(24, (int) checksum.getValue()).array());
     assertThatThrownBy(() -> openLog(disk))
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("version 3");
+        .hasMessageContaining("version 99");
   }
 
   @Test

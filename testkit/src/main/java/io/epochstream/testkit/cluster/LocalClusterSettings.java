@@ -2,7 +2,6 @@ package io.epochstream.testkit.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstream.server.node.ServerCommand;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -35,7 +34,7 @@ public record LocalClusterSettings(
         0,
         3,
         0,
-        ServerCommand.class.getName(),
+        ChildNode.class.getName(),
         machineIndex -> List.of(),
         List.of(),
         List.of());

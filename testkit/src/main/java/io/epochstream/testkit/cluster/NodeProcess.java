@@ -60,8 +60,10 @@ public final class NodeProcess {
   public synchronized void start() {
     checkState(!isAlive(), "node %s is already running", info.id());
     try {
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder.environment().put(ChildNode.PARENT_PIPE_VARIABLE, "true");
       process =
-          new ProcessBuilder(command)
+          builder
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
               .start();

@@ -1,19 +1,15 @@
 package io.epochstream.testkit.fault;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
-import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.RuntimeDecorator;
 import io.epochstream.server.node.ServerCommand;
 import io.epochstream.storage.Disk;
-import java.io.BufferedReader;
+import io.epochstream.testkit.cluster.ChildNode;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -36,10 +32,7 @@ public final class FaultInjectingNode implements RuntimeDecorator {
 
   public static void main(String[] arguments) {
     FaultInjectingNode node = new FaultInjectingNode();
-    Thread reader = new Thread(node::readFaults, "fault-commands");
-    reader.setDaemon(true);
-    reader.start();
-    System.exit(CommandLines.createCommandLine(new ServerCommand(node)).execute(arguments));
+    ChildNode.runNode(new ServerCommand(node), arguments, node::applyFaults);
   }
 
   @Override
@@ -75,17 +68,15 @@ public final class FaultInjectingNode implements RuntimeDecorator {
     }
   }
 
-  private void readFaults() {
-    try (BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
-      for (String line = input.readLine(); line != null; line = input.readLine()) {
-        faults = MAPPER.readValue(line, NodeFaults.class);
-        networks.forEach(FaultInjectingNetwork::onFaultsChanged);
-        EventLoop loop = shardLoop;
-        if (faults.shardLoopBlocked() && loop != null) {
-          loop.execute(this::blockLoop);
-        }
-        LoggerFactory.getLogger(FaultInjectingNode.class).info("Injected {}", faults);
+  private void applyFaults(String line) {
+    try {
+      faults = MAPPER.readValue(line, NodeFaults.class);
+      networks.forEach(FaultInjectingNetwork::onFaultsChanged);
+      EventLoop loop = shardLoop;
+      if (faults.shardLoopBlocked() && loop != null) {
+        loop.execute(this::blockLoop);
       }
+      LoggerFactory.getLogger(FaultInjectingNode.class).info("Injected {}", faults);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,11 +2,14 @@ package io.epochstream.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.MemoryDisk;
 import io.epochstream.storage.MemoryKeyValueStore;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
+import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -22,7 +25,20 @@ record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store) {
 
   /** Opens the store as a starting node does, with {@link #store} as its index. */
   KeyValueStore openStore() {
-    return SegmentedStore.open(store, disk, SEGMENT_SETTINGS);
+    return SegmentedStore.open(store, disk, readOwner(), SEGMENT_SETTINGS);
+  }
+
+  StorageOwner readOwner() {
+    return requireNonNull(NodeIdentity.readFrom(disk)).toStorageOwner();
+  }
+
+  /** Returns what remains after the log and the store have moved into quarantine. */
+  NodeStorage copyWithoutReplicas() {
+    MemoryDisk copy = disk.copy();
+    WriteAheadLog.listFileNames(disk).forEach(copy::deleteFile);
+    listSegmentFiles().forEach(copy::deleteFile);
+    copy.syncDirectory();
+    return new NodeStorage(copy, new MemoryKeyValueStore());
   }
 
   /** Returns a copy that has the store, with its segment files, of {@code other}. */

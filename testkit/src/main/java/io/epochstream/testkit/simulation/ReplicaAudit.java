@@ -111,6 +111,7 @@ final class ReplicaAudit {
   private WriteAheadLog openLog(int nodeId) {
     return WriteAheadLog.open(
         cluster.getNode(nodeId).getStorage().disk(),
+        cluster.getNode(nodeId).getStorage().readOwner(),
         loop,
         executor,
         executor,

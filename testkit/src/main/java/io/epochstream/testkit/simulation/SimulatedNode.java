@@ -18,12 +18,14 @@ import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.shard.ShardService;
+import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.testkit.simulation.runtime.ProcessKilledException;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One machine, which runs the production {@link Node} and keeps its storage across restarts. */
 final class SimulatedNode {
@@ -208,21 +210,10 @@ final class SimulatedNode {
     EventLoop loop = process.createLoop();
     EventLoop ioLoop = process.createLoop();
     shardLoop = loop;
-    long latencyNanos = cluster.settings.diskLatencyNanos();
-    NodeEnvironment environment =
-        new NodeEnvironment(
-            loop,
-            cluster.network.createEndpoint(process, loop),
-            storage.disk(),
-            new InspectedStore(cluster.openStore(storage), cluster.history::checkStoredBytes),
-            process.createExecutor(loop, 1, latencyNanos),
-            process.createExecutor(loop, 1, latencyNanos),
-            process.createExecutor(loop, 1, 10 * latencyNanos),
-            process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2),
-            process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2));
+    Network network = cluster.network.createEndpoint(process, loop);
     Consumer<NodeIdentity> starter =
         identity -> {
-          Node started = new Node(environment, cluster.settings.node(), identity);
+          Node started = openNode(loop, network, identity);
           node = started;
           started.getReplication().monitorLoop(ioLoop);
           EventLoop watchdogLoop = process.createIdleLoop();
@@ -255,13 +246,43 @@ final class SimulatedNode {
           if (stored != null) {
             starter.accept(stored);
           } else {
-            JoinClient.joinCluster(
-                loop,
-                environment.network(),
-                info,
-                cluster.seeds,
-                reply -> starter.accept(NodeIdentity.storeJoinReply(storage.disk(), reply)));
+            new JoinClient(
+                    loop,
+                    network,
+                    info,
+                    "",
+                    cluster.seeds,
+                    reply -> starter.accept(NodeIdentity.storeJoinReply(storage.disk(), reply)))
+                .start();
           }
         });
+  }
+
+  private Node openNode(EventLoop loop, Network network, NodeIdentity identity) {
+    // No fault damages a store, so an exception from opening it fails the run.
+    NodeEnvironment environment = createEnvironment(loop, network);
+    try {
+      return new Node(environment, cluster.settings.node(), identity);
+    } catch (CorruptStorageException e) {
+
+      LoggerFactory.getLogger(SimulatedNode.class)
+          .error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
+      storage = storage.copyWithoutReplicas();
+      return new Node(createEnvironment(loop, network), cluster.settings.node(), identity);
+    }
+  }
+
+  private NodeEnvironment createEnvironment(EventLoop loop, Network network) {
+    long latencyNanos = cluster.settings.diskLatencyNanos();
+    return new NodeEnvironment(
+        loop,
+        network,
+        storage.disk(),
+        new InspectedStore(cluster.openStore(storage), cluster.history::checkStoredBytes),
+        process.createExecutor(loop, 1, latencyNanos),
+        process.createExecutor(loop, 1, latencyNanos),
+        process.createExecutor(loop, 1, 10 * latencyNanos),
+        process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2),
+        process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2));
   }
 }

@@ -120,10 +120,17 @@ final class ControlPlaneTest {
         .isEqualTo(new ControlMessage.Unavailable("the node belongs to another cluster"));
     assertThat(sender.apply(new ControlMessage.Synchronize(new ClusterMap().computeChecksum())))
         .isInstanceOf(ControlMessage.Unavailable.class);
-    assertThat(
-            sender.apply(
-                new ControlMessage.Join(new NodeInfo(0, cluster.seeds.get(1), "machine9", ""))))
-        .isInstanceOf(ControlMessage.Refused.class);
+    ControlMessage join =
+        new ControlMessage.Join(new NodeInfo(0, cluster.seeds.get(1), "machine9", ""));
+    assertThat(sender.apply(join))
+        .isEqualTo(new ControlMessage.Unavailable("the node belongs to another cluster"));
+    ControlClient member =
+        new ControlClient(
+            loop, cluster.network.createEndpoint(process, loop), SimulatedCluster.CLUSTER_ID);
+    ControlMessage reply =
+        cluster.awaitResult(
+            "a reply", loop, callback -> member.sendRequest(cluster.seeds.get(0), join, callback));
+    assertThat(reply).isInstanceOf(ControlMessage.Refused.class);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.placement.map.listRecords()).isEqualTo(cluster.foundingRecords);
   }

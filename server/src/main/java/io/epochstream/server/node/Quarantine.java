@@ -1,0 +1,128 @@
+package io.epochstream.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
+import io.epochstream.storage.FileDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * The subdirectory {@code quarantine/} of a data directory, which keeps damaged logs and stores.
+ * Each of its entries holds one log, its store and a file with the reason. All methods block, and
+ * require the data directory's lock.
+ */
+final class Quarantine {
+  private static final String INCOMPLETE_SUFFIX = ".incomplete";
+
+  private final Path dataDirectory;
+  private final Path path;
+
+  /** Why an entry exists. Its name is the kind in lower case, a hyphen and a rising number. */
+  enum Kind {
+    DAMAGED,
+    /** A damaged entry from which the node's files were rebuilt. */
+    SALVAGED,
+    /** The files that a salvage has replaced. */
+    REPLACED;
+
+    String getPrefix() {
+      return Ascii.toLowerCase(name()) + "-";
+    }
+  }
+
+  Quarantine(Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
+    path = dataDirectory.resolve("quarantine");
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  List<Path> listEntries() {
+    try {
+      return Files.isDirectory(path)
+          ? ImmutableList.sortedCopyOf(MoreFiles.listFiles(path))
+          : List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the entries of {@code kind}, oldest first. */
+  List<Path> listEntries(Kind kind) {
+    return listEntries().stream()
+        .filter(entry -> entry.getFileName().toString().startsWith(kind.getPrefix()))
+        .toList();
+  }
+
+  /** Moves the log and the store, which must be closed, to a new entry and returns it. */
+  Path addEntry(Kind kind, String reason) throws IOException {
+    int number =
+        1
+            + listEntries().stream()
+                .map(
+                    entry ->
+                        Ints.tryParse(
+                            CharMatcher.inRange('0', '9')
+                                .retainFrom(entry.getFileName().toString())))
+                .filter(Objects::nonNull)
+                .reduce(0, Math::max);
+    Path entry =
+        path.resolve(
+            String.format(Locale.ROOT, "%s%04d%s", kind.getPrefix(), number, INCOMPLETE_SUFFIX));
+    new FileDisk(entry).replaceFile("reason.txt", (reason + "\n").getBytes(UTF_8));
+    return completeEntry(entry);
+  }
+
+  /** Finishes an {@link #addEntry} that a crash interrupted, so that no part of a log remains. */
+  void completeEntries() throws IOException {
+    for (Path entry : listEntries()) {
+      if (entry.toString().endsWith(INCOMPLETE_SUFFIX)) {
+        completeEntry(entry);
+      }
+    }
+  }
+
+  void markSalvaged(Path entry) throws IOException {
+    renameEntry(
+        entry,
+        entry
+            .getFileName()
+            .toString()
+            .replace(Kind.DAMAGED.getPrefix(), Kind.SALVAGED.getPrefix()));
+  }
+
+  /** Deletes the entries of {@link Kind#DAMAGED}. Only an operator deletes the others. */
+  void deleteDamagedEntries() {
+    try {
+      for (Path entry : listEntries(Kind.DAMAGED)) {
+        MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path completeEntry(Path entry) throws IOException {
+    DataDirectory.moveLogAndStore(dataDirectory, entry);
+    return renameEntry(entry, MoreFiles.getNameWithoutExtension(entry));
+  }
+
+  private Path renameEntry(Path entry, String name) throws IOException {
+    Path renamed = Files.move(entry, path.resolve(name));
+    new FileDisk(path).syncDirectory();
+    return renamed;
+  }
+}

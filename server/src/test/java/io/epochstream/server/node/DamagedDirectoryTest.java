@@ -1,0 +1,209 @@
+package io.epochstream.server.node;
+
+import static io.epochstream.server.node.DirectoryFixtures.copyDirectories;
+import static io.epochstream.server.node.DirectoryFixtures.flipBit;
+import static io.epochstream.server.node.DirectoryFixtures.formatRecord;
+import static io.epochstream.server.node.DirectoryFixtures.hashSegments;
+import static io.epochstream.server.node.DirectoryFixtures.listExpectedRecords;
+import static io.epochstream.server.node.DirectoryFixtures.readStreams;
+import static io.epochstream.server.node.DirectoryFixtures.replacePath;
+import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
+import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.hash.HashCode;
+import com.google.common.net.HostAndPort;
+import io.epochstream.storage.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts real nodes on copies of data directories that have damaged or foreign files. */
+@Timeout(120)
+class DamagedDirectoryTest {
+  private static final String LOG_FILE = "0000000000000000000.wal";
+  private static final String RECORD_FILE = "store/0000000000.chunks";
+
+  @TempDir static Path originals;
+  private static List<Path> ownNodes;
+  private static List<Path> foreignNodes;
+  private static List<Path> singleNode;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void writeClusters() throws IOException {
+    ownNodes = writeCluster(originals.resolve("own"), 3, "own");
+    foreignNodes = writeCluster(originals.resolve("foreign"), 3, "bad");
+    singleNode = writeCluster(originals.resolve("single"), 1, "own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", LOG_FILE, "cluster.map"})
+  void partOfAnotherClusterOrNodeIsRefusedAndKept(String part) throws IOException {
+    for (Path source : List.of(foreignNodes.get(0), ownNodes.get(1))) {
+      Path node = copyDirectories(ownNodes, directory).get(0);
+      replacePath(source.resolve(part), node.resolve(part));
+      List<HashCode> expected = hashSegments(node);
+
+      assertThatThrownBy(() -> startNodes(List.of(node)))
+          .hasMessageContainingAll(part, "was not written by the cluster and node");
+      assertThat(hashSegments(node)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void releasedStoreIsRefusedOnceTheDirectoryIsStamped() throws IOException {
+    Path node = copyDirectories(ownNodes, directory).get(0);
+    replacePath(
+        ReleasedData.extractArchive(directory.resolve("released")).get(0).resolve("store"),
+        node.resolve("store"));
+
+    assertThatThrownBy(() -> startNodes(List.of(node)))
+        .hasMessageContaining("store/ was not written");
+  }
+
+  @Test
+  void foreignDirectoryWithoutItsIdentityIsRefused() throws IOException {
+    Path foreign = copyCluster(foreignNodes, "foreign").get(0);
+    int port = NodeIdentity.readFrom(new FileDisk(foreign)).node().address().getPort();
+    Files.delete(foreign.resolve("node.json"));
+    try (EmbeddedCluster cluster = startNodes(copyCluster(singleNode, "own"))) {
+      ServerOptions options =
+          ServerOptions.parse(
+              List.of(
+                  "--data-dir=" + foreign,
+                  "--port=" + port,
+                  "--join=" + cluster.getAddresses().get(0)));
+
+      assertThatThrownBy(() -> NodeServer.start(options, RuntimeDecorator.NONE, failure -> {}))
+          .hasMessageContaining("holds data of cluster");
+      Files.delete(foreign.resolve("cluster.map"));
+      assertThatThrownBy(() -> NodeServer.start(options, RuntimeDecorator.NONE, failure -> {}))
+          .hasMessageContaining("store/ was not written");
+    }
+  }
+
+  @Test
+  void emptyMissingAndAlteredIdentityFilesAreRestored() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      IntStream.range(0, 3).forEach(cluster::stopNode);
+      Files.write(nodes.get(0).resolve("node.json"), new byte[0]);
+      Files.delete(nodes.get(1).resolve("node.json"));
+      flipBit(nodes.get(2).resolve("node.json"), "machine-3");
+      for (int i = 0; i < 3; i++) {
+        cluster.startNode(i);
+      }
+      cluster.waitUntilReady();
+
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+    }
+  }
+
+  @Test
+  void damagedClusterMapIsFetchedAgain() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    HostAndPort seed = NodeIdentity.readFrom(new FileDisk(nodes.get(1))).node().address();
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, "--join=" + seed)) {
+      cluster.stopNode(0);
+      flipBit(nodes.get(0).resolve("cluster.map"), 100);
+      cluster.startNode(0);
+      cluster.waitUntilReady();
+
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+    }
+  }
+
+  @Test
+  void foreignRecordFileIsReplacedFromPeersAndThenDeleted() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    replacePath(foreignNodes.get(0).resolve(RECORD_FILE), nodes.get(0).resolve(RECORD_FILE));
+
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertThat(nodes.get(0).resolve("quarantine")).isEmptyDirectory());
+    }
+  }
+
+  @Test
+  void damagedMajorityKeepsItsFilesAfterRecovery() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      for (int i = 0; i < 2; i++) {
+        cluster.stopNode(i);
+        flipBit(nodes.get(i).resolve(LOG_FILE), formatRecord("own", i));
+      }
+      List<HashCode> expected = hashSegments(nodes.get(0));
+      cluster.startNode(0);
+      cluster.startNode(1);
+      cluster.waitUntilReady();
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+      await()
+          .during(Duration.ofSeconds(3))
+          .untilAsserted(
+              () ->
+                  assertThat(hashSegments(nodes.get(0).resolve("quarantine"))).isEqualTo(expected));
+    }
+  }
+
+  @Test
+  void relocatedBackupStaysSeparateFromItsRunningOriginal() throws IOException {
+    List<Path> nodes = copyCluster(singleNode, "original");
+    List<Path> backup = copyCluster(nodes, "backup");
+    try (EmbeddedCluster original = startNodes(nodes);
+        EmbeddedCluster restored =
+            EmbeddedCluster.startNodes(backup, "--join=" + original.getAddresses().get(0))) {
+      sendRequest(original.getUrls().get(0), "DELETE", "/v1/stream/s0", "");
+
+      assertThat(readStreams(restored.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+      assertThat(sendRequest(original.getUrls().get(0), "GET", "/v1/cluster", "").body())
+          .contains(original.getAddresses().get(0).toString())
+          .doesNotContain(NodeIdentity.readFrom(new FileDisk(backup.get(0))).clusterId());
+    }
+  }
+
+  @Test
+  void interruptedQuarantineIsCompleted() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    Path entry =
+        Files.createDirectories(nodes.get(0).resolve("quarantine/damaged-0001.incomplete"));
+    Files.move(nodes.get(0).resolve("store"), entry.resolve("store"));
+
+    new DataDirectory(nodes.get(0)).close();
+
+    assertThat(hashSegments(entry.resolveSibling("damaged-0001")))
+        .isEqualTo(hashSegments(ownNodes.get(0)));
+    assertAllRecordsAreServed(nodes);
+  }
+
+  /** Returns a copy on reserved ports. */
+  private List<Path> copyCluster(List<Path> nodes, String name) throws IOException {
+    List<Path> copies = copyDirectories(nodes, directory.resolve(name));
+    ReleasedData.relocateToFreePorts(copies);
+    return copies;
+  }
+
+  private static EmbeddedCluster startNodes(List<Path> nodes) throws IOException {
+    return EmbeddedCluster.startNodes(nodes, "--io-threads=1");
+  }
+
+  private static void assertAllRecordsAreServed(List<Path> nodes) throws IOException {
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+    }
+  }
+}

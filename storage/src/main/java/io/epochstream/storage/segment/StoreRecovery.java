@@ -1,0 +1,93 @@
+package io.epochstream.storage.segment;
+
+import com.google.common.primitives.Longs;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.Table;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/** Checks that the index and the segment files of a store are complete and have one owner. */
+final class StoreRecovery {
+  private static final byte[] EMPTY_KEY = {};
+  private static final byte[] END_KEY = {(byte) 0xFF};
+
+  private StoreRecovery() {}
+
+  /**
+   * Returns the segments by id, once they and the index have the current stamp of {@code owner}.
+   */
+  static NavigableMap<Integer, SegmentUsage> recoverSegments(
+      KeyValueStore index, Disk disk, StorageOwner owner) {
+    Set<String> fileNames = Set.copyOf(SegmentFiles.listFileNames(disk));
+    checkIndex(index, owner, !fileNames.isEmpty());
+    List<SegmentUsage> outdatedSegments = new ArrayList<>();
+    for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
+      if (!fileNames.contains(SegmentFiles.getFileName(segment.segmentId()))) {
+        throw createException(segment, "is missing");
+      }
+      long stamp = readStamp(disk, segment);
+      if (!owner.acceptsStamp(stamp)) {
+        throw createException(segment, "is damaged, or belongs to another store");
+      }
+      if (stamp != owner.stamp()) {
+        outdatedSegments.add(segment);
+      }
+    }
+    List<Mutation> indexChanges = new ArrayList<>();
+    outdatedSegments.forEach(
+        segment -> indexChanges.add(appendStamp(disk, segment, owner.stamp()).toMutation()));
+    indexChanges.add(IndexSpace.OWNER.createPut(EMPTY_KEY, Longs.toByteArray(owner.stamp())));
+    index.write(indexChanges);
+    // The store deletes what the index does not refer to, so the index must not go back afterwards.
+    index.flush();
+    return SegmentUsage.readAll(index);
+  }
+
+  private static void checkIndex(KeyValueStore index, StorageOwner owner, boolean hasSegmentFiles) {
+    byte[] stamp = IndexSpace.OWNER.get(index, EMPTY_KEY);
+    if (stamp != null) {
+      owner.checkStamp("store/", Longs.fromByteArray(stamp));
+    } else if (index.findKey(Table.STATE, EMPTY_KEY, END_KEY, 0) != null) {
+      owner.checkStamp("store/", StorageOwner.NO_STAMP);
+    } else if (hasSegmentFiles && !owner.acceptsStamp(StorageOwner.NO_STAMP)) {
+      throw new CorruptStorageException("the store has segment files, but its index is empty");
+    }
+  }
+
+  private static long readStamp(Disk disk, SegmentUsage segment) {
+    try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
+      if (file.getSize() < segment.fileBytes()) {
+        throw createException(
+            segment, "has " + file.getSize() + " bytes, expected " + segment.fileBytes());
+      }
+      ByteBuffer stamp = ByteBuffer.allocate(Long.BYTES);
+      file.read(segment.fileBytes() - Long.BYTES, stamp);
+      return stamp.getLong(0);
+    }
+  }
+
+  private static SegmentUsage appendStamp(Disk disk, SegmentUsage segment, long stamp) {
+    ByteBuf padding = Unpooled.buffer();
+    BlockCodec.encodePadding(padding, disk.getBlockBytes(), stamp);
+    try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
+      file.write(segment.fileBytes(), padding.nioBuffer());
+      file.sync();
+    }
+    return segment.addBytes(padding.readableBytes(), 0, 0);
+  }
+
+  private static CorruptStorageException createException(SegmentUsage segment, String reason) {
+    return new CorruptStorageException(
+        "segment " + SegmentFiles.getFileName(segment.segmentId()) + " " + reason);
+  }
+}
