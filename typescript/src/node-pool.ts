@@ -111,6 +111,7 @@ export class NodePool {
     method: string,
     path: string,
     body?: string,
+    extraHeaders: Record<string, string> = {},
   ): Promise<{ headers: Headers; text: string }> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
     const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
@@ -120,7 +121,7 @@ export class NodePool {
       let target: Target | undefined;
       try {
         target = await this.getTarget();
-        const headers = createHeaders(target, { "Content-Type": "application/json" });
+        const headers = createHeaders(target, { "Content-Type": "application/json", ...extraHeaders });
         const signal = AbortSignal.timeout(Math.ceil(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
         const startMs = performance.now();
         const response = await fetch(target.url + path, { method, headers, body, signal });

@@ -68,6 +68,14 @@ export class StreamAdmin {
     await ignoreRefusals(reply, DELETED_CODES);
   }
 
+  /** Deletes the described incarnation with its prepared attempts, unless it has been deleted. */
+  async deleteStream({ stream, incarnation }: StreamDescription): Promise<void> {
+    const headers = { "Stream-Incarnation": String(incarnation) };
+    const path = `/v1/stream/${encodeURIComponent(stream)}`;
+    const reply = this.#pool.sendRequest("DELETE", path, undefined, headers);
+    await ignoreRefusals(reply, DELETED_CODES);
+  }
+
   /** Lists the undecided attempts. */
   listAttempts({ prefix = "", minIdleMs = 0 } = {}): AsyncGenerator<AttemptDescription, void> {
     return this.#listItems("attempts", { prefix, minIdleMs: String(minIdleMs) });
