@@ -6,6 +6,10 @@ export type Grant = { action: "read" | "write" | "admin" } & (
 export interface TokenOptions {
   /** A line of the nodes' `--token-secret-file`. It must never reach a browser. */
   secret: string;
+  /** Identifies the cluster. `epochstream token claims` prints it. */
+  audience: string;
+  /** Required if the nodes have `--token-issuer`. */
+  issuer?: string;
   grants: readonly Grant[];
   ttlSeconds: number;
   subject?: string;
@@ -14,10 +18,20 @@ export interface TokenOptions {
 const MIN_SECRET_BYTES = 32;
 
 /** Mints an access token: a JWT signed with HS256. */
-export async function createToken({ secret, grants, ttlSeconds, subject }: TokenOptions): Promise<string> {
+export async function createToken({
+  secret,
+  audience,
+  issuer,
+  grants,
+  ttlSeconds,
+  subject,
+}: TokenOptions): Promise<string> {
   const key = new TextEncoder().encode(secret.trim());
   if (key.length < MIN_SECRET_BYTES) {
     throw new RangeError(`secret has ${key.length} bytes, but needs at least ${MIN_SECRET_BYTES}`);
+  }
+  if (!audience) {
+    throw new TypeError("audience is missing; 'epochstream token claims' prints it");
   }
   if (!Number.isSafeInteger(ttlSeconds) || ttlSeconds <= 0) {
     throw new RangeError(`ttlSeconds is ${ttlSeconds}, but must be a positive integer`);
@@ -29,9 +43,9 @@ export async function createToken({ secret, grants, ttlSeconds, subject }: Token
   }
   // Imported on demand, so that a browser can load the rest of the package without a bundler.
   const { SignJWT } = await import("jose/jwt/sign");
-  return new SignJWT({ grants, sub: subject })
+  return new SignJWT({ grants, sub: subject, iss: issuer })
     .setProtectedHeader({ alg: "HS256" })
-    .setAudience("epochstream")
+    .setAudience(audience)
     .setExpirationTime(Math.ceil(Date.now() / 1000) + ttlSeconds)
     .sign(key);
 }

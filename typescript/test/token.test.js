@@ -10,10 +10,17 @@ import { commitRecords, stageRecords, startReader } from "./support/streams.js";
 
 const secret = randomBytes(32).toString("hex");
 let urls;
+let audience;
 let writerClient;
 
 function createPrefixToken(action, options = {}) {
-  return createToken({ secret, ttlSeconds: 600, grants: [{ action, prefix: "chat/" }], ...options });
+  return createToken({
+    secret,
+    audience,
+    ttlSeconds: 600,
+    grants: [{ action, prefix: "chat/" }],
+    ...options,
+  });
 }
 
 beforeAll(async () => {
@@ -27,6 +34,7 @@ beforeAll(async () => {
     serverOptions: ["--token-secret-file", secretFile, "--cluster-secret-file", clusterSecretFile],
   });
   urls = cluster.nodes.map((node) => node.httpUrl);
+  [audience] = (await (await fetch(`${urls[0]}/v1/token-claims`)).json()).audiences;
   writerClient = new EpochStreamClient({ urls, token: await createPrefixToken("write") });
   return async () => {
     await cluster.stop();
@@ -74,6 +82,7 @@ test("a token allows only its action and stream", async () => {
   await commitRecords(writerClient, "chat/own", [0, 1, 1], ["text"], { close: true });
   const token = await createToken({
     secret,
+    audience,
     ttlSeconds: 600,
     subject: "user-1",
     grants: [{ action: "read", stream: "chat/own" }],
@@ -93,6 +102,7 @@ test("a reader stops when a new token is refused too", async () => {
 
 test.each([
   [{ secret: "short" }, "secret has 5 bytes"],
+  [{ audience: undefined }, "audience is missing"],
   [{ ttlSeconds: undefined }, "ttlSeconds is undefined"],
   [{ grants: [{ action: "read" }] }, "exactly one of stream and prefix"],
 ])("createToken rejects %o", async (options, expected) => {

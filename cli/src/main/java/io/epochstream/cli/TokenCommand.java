@@ -3,13 +3,17 @@ package io.epochstream.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
+import io.epochstream.server.security.AcceptedClaims;
 import io.epochstream.server.security.SecretFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,10 +26,36 @@ import picocli.CommandLine.Option;
     subcommands = TokenCommand.Create.class)
 final class TokenCommand {
   @Command(
-      name = "create",
-      description = "Sign a token and print it, without contacting the cluster.")
-  static final class Create implements Runnable {
-    @Mixin OutputOptions output = new OutputOptions();
+      name = "claims",
+      description = "Print the audiences and issuers that the cluster accepts. Needs no token.")
+  void printClaims(@Mixin ClientOptions options) throws IOException, InterruptedException {
+    AcceptedClaims claims = fetchClaims(options);
+    options.printResult(
+        claims,
+        "audience=%s issuer=%s"
+            .formatted(String.join(",", claims.audiences()), String.join(",", claims.issuers())));
+  }
+
+  private static AcceptedClaims fetchClaims(ClientOptions options)
+      throws IOException, InterruptedException {
+    return OutputOptions.MAPPER.treeToValue(
+        new ClusterApi(options).sendRequest("GET", AcceptedClaims.HTTP_PATH), AcceptedClaims.class);
+  }
+
+  @Command(name = "create", description = "Sign a token and print it.")
+  static final class Create implements Callable<Integer> {
+    @Mixin ClientOptions options = new ClientOptions();
+
+    @Option(
+        names = "--audience",
+        description =
+            "The aud claim. Default: ask the cluster at --url for its audience and issuer.")
+    @Nullable String audience;
+
+    @Option(
+        names = "--issuer",
+        description = "The iss claim, for servers that have --token-issuer.")
+    @Nullable String issuer;
 
     @Option(
         names = "--token-secret-file",
@@ -54,18 +84,36 @@ final class TokenCommand {
     record CreatedToken(String token, long expiresAtMs) {}
 
     @Override
-    public void run() {
+    public Integer call() throws IOException, InterruptedException {
       checkArgument(secretFile != null, "--token-secret-file is required");
       checkArgument(ttlSeconds > 0, "--ttl-seconds is %s, but must be positive", ttlSeconds);
       List<Grant> grants = new ArrayList<>();
       streams.forEach(stream -> grants.add(Grant.forStream(action, stream)));
       prefixes.forEach(prefix -> grants.add(Grant.forPrefix(action, prefix)));
       checkArgument(!grants.isEmpty(), "set --stream or --prefix; --prefix '' grants all streams");
+      if (audience == null) {
+        useClusterClaims();
+      }
       Instant expiresAt = Instant.ofEpochSecond(Instant.now().getEpochSecond() + ttlSeconds);
       String token =
           AccessTokens.createToken(
-              SecretFiles.readSecrets(requireNonNull(secretFile)).get(0), expiresAt, grants);
-      output.printResult(new CreatedToken(token, expiresAt.toEpochMilli()), token);
+              SecretFiles.readSecrets(requireNonNull(secretFile)).get(0),
+              requireNonNull(audience),
+              issuer,
+              expiresAt,
+              grants);
+      options.printResult(new CreatedToken(token, expiresAt.toEpochMilli()), token);
+      return 0;
+    }
+
+    private void useClusterClaims() throws IOException, InterruptedException {
+      try {
+        AcceptedClaims claims = fetchClaims(options);
+        audience = claims.audiences().get(0);
+        issuer = issuer != null ? issuer : Iterables.getFirst(claims.issuers(), null);
+      } catch (IOException e) {
+        throw new IOException("set --audience, or --url of a running node: " + e.getMessage(), e);
+      }
     }
   }
 }

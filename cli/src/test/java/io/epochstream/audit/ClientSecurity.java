@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tokens and the trusted certificates of the audit's clients. Thread-safe. */
 final class ClientSecurity {
+  static final String TOKEN_AUDIENCE = "audit";
   static final ClientSecurity NONE = new ClientSecurity(null, null);
 
   /** Short, so that tails and binary connections expire during every fault. */
@@ -56,6 +57,7 @@ final class ClientSecurity {
   String createToken(Duration lifetime, Grant.Action action, String prefix) {
     return AccessTokens.createToken(
         requireNonNull(tokenSecret),
+        TOKEN_AUDIENCE,
         Instant.now().plus(lifetime),
         List.of(Grant.forPrefix(action, prefix)));
   }

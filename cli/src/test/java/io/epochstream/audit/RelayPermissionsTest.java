@@ -37,6 +37,7 @@ class RelayPermissionsTest {
     String token =
         AccessTokens.createToken(
             TOKEN_SECRET,
+            ClientSecurity.TOKEN_AUDIENCE,
             Instant.now().plusSeconds(3600),
             List.of(
                 Grant.forPrefix(Grant.Action.WRITE, "own/"),
@@ -45,6 +46,7 @@ class RelayPermissionsTest {
         new AuditCluster(
             directory,
             3,
+            "--token-audience=" + ClientSecurity.TOKEN_AUDIENCE,
             "--token-secret-file=" + Files.writeString(directory.resolve("token"), TOKEN_SECRET),
             "--cluster-secret-file="
                 + Files.writeString(directory.resolve("cluster"), "c".repeat(32)))) {

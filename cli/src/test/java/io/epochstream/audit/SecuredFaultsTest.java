@@ -102,6 +102,7 @@ class SecuredFaultsTest {
             "--io-threads=1",
             "--outage-log-bytes=0",
             "--checkpoint-bytes=" + (1 << 20),
+            "--token-audience=" + ClientSecurity.TOKEN_AUDIENCE,
             "--token-secret-file=" + Files.writeString(directory.resolve("token"), TOKEN_SECRET),
             "--cluster-secret-file="
                 + Files.writeString(directory.resolve("cluster"), "c".repeat(32)));

@@ -73,6 +73,7 @@ public class ResolverCommandTest {
         EmbeddedCluster.start(
             directory,
             1,
+            "--token-audience=test",
             "--token-secret-file="
                 + Files.writeString(directory.resolve("token.secret"), TOKEN_SECRET),
             "--cluster-secret-file="
@@ -160,6 +161,6 @@ public class ResolverCommandTest {
 
   private static String createToken(Grant.Action action) {
     return AccessTokens.createToken(
-        TOKEN_SECRET, Instant.now().plusSeconds(600), List.of(Grant.forPrefix(action, "")));
+        TOKEN_SECRET, "test", Instant.now().plusSeconds(600), List.of(Grant.forPrefix(action, "")));
   }
 }

@@ -3,6 +3,7 @@ package io.epochstream.client.token;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -12,10 +13,11 @@ import com.nimbusds.jwt.SignedJWT;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Signs access tokens locally, without contacting the cluster. */
 public final class AccessTokens {
-  public static final String AUDIENCE = "epochstream";
+
   public static final String GRANTS_CLAIM = "grants";
   public static final int MIN_SECRET_BYTES = 32;
   public static final int MAX_TOKEN_LENGTH = 8192;
@@ -26,8 +28,23 @@ public final class AccessTokens {
    * Returns a JWT signed with HS256.
    *
    * @param secret one line of the servers' {@code --token-secret-file}
+   * @param audience identifies the cluster; {@code epochstream token claims} prints it
    */
-  public static String createToken(String secret, Instant expiresAt, List<Grant> grants) {
+  public static String createToken(
+      String secret, String audience, Instant expiresAt, List<Grant> grants) {
+    return createToken(secret, audience, /* issuer= */ null, expiresAt, grants);
+  }
+
+  /** Returns a JWT that also names {@code issuer}, for servers that have {@code --token-issuer}. */
+  public static String createToken(
+      String secret,
+      String audience,
+      @Nullable String issuer,
+      Instant expiresAt,
+      List<Grant> grants) {
+    checkArgument(
+        !Strings.isNullOrEmpty(audience),
+        "audience is missing; 'epochstream token claims' prints it");
     byte[] key = secret.strip().getBytes(UTF_8);
     checkArgument(
         key.length >= MIN_SECRET_BYTES,
@@ -39,7 +56,8 @@ public final class AccessTokens {
         new SignedJWT(
             new JWSHeader(JWSAlgorithm.HS256),
             new JWTClaimsSet.Builder()
-                .audience(AUDIENCE)
+                .audience(audience)
+                .issuer(issuer)
                 .expirationTime(Date.from(expiresAt))
                 .claim(GRANTS_CLAIM, grants.stream().map(Grant::toClaim).toList())
                 .build());

@@ -18,6 +18,7 @@ import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.UnavailableResponder;
+import io.epochstream.server.security.AcceptedClaims;
 import io.epochstream.server.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -84,6 +85,11 @@ final class IoWorker implements AutoCloseable {
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
     gateway.setPauseCheck(pauseDetector::mayPredatePause);
     gateway.setAccessPolicy(security.createHttpPolicy());
+    gateway.addRoute(
+        HttpMethod.GET,
+        AcceptedClaims.HTTP_PATH,
+        Access.Action.NONE,
+        exchange -> exchange.sendJson(200, security.getAcceptedClaims()));
     gateway.addRoute(
         HttpMethod.GET,
         "/metrics",

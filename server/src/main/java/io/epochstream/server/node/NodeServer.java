@@ -147,6 +147,7 @@ public final class NodeServer implements AutoCloseable {
     node =
         CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
             .join();
+    security.setClusterId(identity.clusterId());
     security.setClockLagSource(node.getClockMonitor()::getLagMs);
 
     ControlPlane controlPlane = node.getControlPlane();
@@ -154,6 +155,7 @@ public final class NodeServer implements AutoCloseable {
         () ->
             controlPlane.monitorQuarantine(
                 dataDirectory.getQuarantine(), environment.bulkReadExecutor()));
+
     EventLoop watchdogLoop = startWatchdog(node, shardLoop, security);
     listen(node, shardLoop, security, new PauseDetector(watchdogLoop));
     runningShardLoop = shardLoop;

@@ -46,6 +46,9 @@ public final class NodeSecurity implements AutoCloseable {
   private volatile Keys keys;
   private volatile Supplier<OptionalLong> clockLagSource = () -> OptionalLong.of(0);
 
+  /** Accepts no token until the cluster id is known. */
+  private volatile AcceptedClaims acceptedClaims = new AcceptedClaims(List.of(), List.of());
+
   private record Keys(List<String> clusterSecrets, TokenVerifier tokenVerifier) {}
 
   /** Loads the keys, or throws an {@link IllegalArgumentException} that names the option to set. */
@@ -53,7 +56,7 @@ public final class NodeSecurity implements AutoCloseable {
     options.checkSafety(listenHost);
     this.options = options;
     limits = new ConnectionLimits(options.maxConnections);
-    keys = readKeys(options);
+    keys = readKeys();
     boolean hasSecrets = options.clusterSecretFile != null;
     transport =
         new TransportSecurity(
@@ -66,6 +69,20 @@ public final class NodeSecurity implements AutoCloseable {
       reloadExecutor.scheduleWithFixedDelay(
           this::reloadKeys, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
+  }
+
+  /** Starts to accept tokens. {@code clusterId} determines the default audience. */
+  public void setClusterId(String clusterId) {
+    acceptedClaims =
+        new AcceptedClaims(
+            options.tokenAudiences.isEmpty()
+                ? List.of("epochstream:" + clusterId)
+                : options.tokenAudiences,
+            options.tokenIssuers);
+  }
+
+  public AcceptedClaims getAcceptedClaims() {
+    return acceptedClaims;
   }
 
   public TransportSecurity getTransport() {
@@ -101,20 +118,22 @@ public final class NodeSecurity implements AutoCloseable {
 
   private void reloadKeys() {
     try {
-      keys = readKeys(options);
+      keys = readKeys();
     } catch (RuntimeException e) {
       LOG.warn("Keeping the previous keys: {}", e.getMessage());
     }
   }
 
-  private static Keys readKeys(SecurityOptions options) {
+  private Keys readKeys() {
     List<String> clusterSecrets = readOptionalSecrets(options.clusterSecretFile);
     List<String> tokenSecrets = readOptionalSecrets(options.tokenSecretFile);
     checkArgument(
         Collections.disjoint(clusterSecrets, tokenSecrets),
         "--cluster-secret-file and --token-secret-file share a secret, which would let a token issuer act as a node");
     return new Keys(
-        clusterSecrets, new TokenVerifier(tokenSecrets, readPublicKeys(options.tokenJwksFile)));
+        clusterSecrets,
+        new TokenVerifier(
+            tokenSecrets, readPublicKeys(options.tokenJwksFile), this::getAcceptedClaims));
   }
 
   private static List<String> readOptionalSecrets(@Nullable Path file) {

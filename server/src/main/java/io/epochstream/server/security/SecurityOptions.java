@@ -28,6 +28,21 @@ public final class SecurityOptions {
   @Nullable Path tokenJwksFile;
 
   @Option(
+      names = "--token-audience",
+      split = ",",
+      paramLabel = "AUDIENCE",
+      description =
+          "Accepted values of a token's aud claim, which no other cluster may share. Default: epochstream:CLUSTER_ID.")
+  List<String> tokenAudiences = new ArrayList<>();
+
+  @Option(
+      names = "--token-issuer",
+      split = ",",
+      paramLabel = "ISSUER",
+      description = "Accepted values of a token's iss claim. Required with --token-jwks-file.")
+  List<String> tokenIssuers = new ArrayList<>();
+
+  @Option(
       names = "--tls-certificate",
       description =
           "PEM certificate chain, valid for the advertised host. The port then requires TLS.")
@@ -83,6 +98,12 @@ public final class SecurityOptions {
     checkArgument(
         !hasTokenKeys() || clusterSecretFile != null,
         "access tokens do not cover the protocols between nodes: also set --cluster-secret-file");
+    checkArgument(
+        tokenJwksFile == null || !tokenIssuers.isEmpty(),
+        "a provider's keys may sign for several issuers: with --token-jwks-file, set --token-issuer to the iss claim of your tokens");
+    checkArgument(
+        !tokenAudiences.contains("") && !tokenIssuers.contains(""),
+        "--token-audience and --token-issuer must not be empty");
     checkArgument(
         maxConnections > 0, "--max-connections is %s, but must be positive", maxConnections);
     for (String origin : allowedOrigins) {

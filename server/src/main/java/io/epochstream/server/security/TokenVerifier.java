@@ -19,9 +19,9 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
 import java.text.ParseException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Verifies tokens against one fixed set of keys, and caches the valid ones. Thread-safe. */
@@ -37,7 +37,10 @@ final class TokenVerifier {
           .weigher((String token, TokenPermissions permissions) -> token.length())
           .build();
 
-  TokenVerifier(List<String> secrets, JWKSet publicKeys) {
+  private final Supplier<AcceptedClaims> acceptedClaims;
+
+  TokenVerifier(List<String> secrets, JWKSet publicKeys, Supplier<AcceptedClaims> acceptedClaims) {
+    this.acceptedClaims = acceptedClaims;
     List<SecretKeySpec> secretKeys =
         secrets.stream()
             .map(secret -> new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256"))
@@ -52,11 +55,7 @@ final class TokenVerifier {
     // The audience identifies these tokens. Identity providers differ in their "typ" header.
     processor.setJWSTypeVerifier((type, context) -> {});
     processor.setJWTClaimsSetVerifier(
-        new DefaultJWTClaimsVerifier<>(
-            Collections.singleton(AccessTokens.AUDIENCE),
-            null,
-            Set.of("exp", AccessTokens.GRANTS_CLAIM),
-            null));
+        new DefaultJWTClaimsVerifier<>(null, Set.of("exp", AccessTokens.GRANTS_CLAIM)));
   }
 
   /** Returns the permissions of {@code token}, whose expiry the caller must check at each use. */
@@ -75,6 +74,7 @@ final class TokenVerifier {
           "it has over %s characters",
           AccessTokens.MAX_TOKEN_LENGTH);
       JWTClaimsSet claims = processor.process(SignedJWT.parse(token), null);
+      acceptedClaims.get().checkClaims(claims);
       permissions =
           TokenPermissions.ofGrants(
               claims.getListClaim(AccessTokens.GRANTS_CLAIM).stream()

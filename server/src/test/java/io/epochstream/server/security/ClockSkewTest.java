@@ -3,6 +3,7 @@ package io.epochstream.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.reflect.Reflection;
 import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
@@ -30,7 +31,9 @@ class ClockSkewTest implements RuntimeDecorator {
   void nodeBehindItsPeersIsNotReadyAndRefusesTokensThatHaveExpiredForThem(@TempDir Path directory)
       throws Exception {
     String[] options =
-        TestKeys.generateKeys(directory).getOptions("cluster-secret-file", "token-secret-file");
+        ObjectArrays.concat(
+            TestKeys.generateKeys(directory).getOptions("cluster-secret-file", "token-secret-file"),
+            "--token-audience=test");
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, options)) {
       for (int index = 1; index < 3; index++) {
         cluster.stopNode(index);
@@ -64,6 +67,7 @@ class ClockSkewTest implements RuntimeDecorator {
     String token =
         AccessTokens.createToken(
             TestKeys.TOKEN_SECRET,
+            "test",
             Instant.now().plusSeconds(tokenTtlSeconds),
             List.of(Grant.forPrefix(Grant.Action.ADMIN, "")));
     return http.send(

@@ -26,6 +26,7 @@ class SafeDefaultsTest {
     "0.0.0.0, --trusted-network --cluster-secret-file=a, needs credentials",
     "0.0.0.0, --cluster-secret-file=a --token-secret-file=b, needs TLS",
     "127.0.0.1, --token-secret-file=b, also set --cluster-secret-file",
+    "127.0.0.1, --cluster-secret-file=a --token-jwks-file=b, set --token-issuer",
     "127.0.0.1, --tls-key=a, must be set together",
     "127.0.0.1, --allowed-origins=*, --allowed-origins has",
   })

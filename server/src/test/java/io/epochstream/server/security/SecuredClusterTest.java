@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.net.HostAndPort;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -47,7 +49,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Three nodes with TLS, a cluster secret and both kinds of token key. */
 class SecuredClusterTest {
+  private static final String ISSUER = "https://login.example.com/acme";
+
   @TempDir static Path directory;
+  private static String audience;
   private static EmbeddedCluster cluster;
   private static HttpClient http;
   private static ECKey signingKey;
@@ -61,18 +66,21 @@ class SecuredClusterTest {
         EmbeddedCluster.start(
             directory,
             3,
-            keys.getOptions(
-                "cluster-secret-file",
-                "token-secret-file",
-                "token-jwks-file",
-                "tls-certificate",
-                "tls-key",
-                "tls-ca"));
+            ObjectArrays.concat(
+                "--token-issuer=" + ISSUER,
+                keys.getOptions(
+                    "cluster-secret-file",
+                    "token-secret-file",
+                    "token-jwks-file",
+                    "tls-certificate",
+                    "tls-key",
+                    "tls-ca")));
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(keys.clientContext())
             .build();
+    audience = fetchAudience(cluster);
   }
 
   @AfterAll
@@ -160,7 +168,7 @@ class SecuredClusterTest {
   }
 
   @Test
-  void tokenNeedsKnownKeyAudienceExpiryAndGrants() throws Exception {
+  void tokenNeedsKnownKeyIssuerAudienceExpiryAndGrants() throws Exception {
     Grant grant = Grant.forPrefix(ADMIN, "");
     JWTClaimsSet claims = SignedJWT.parse(createToken(600, grant)).getJWTClaimsSet();
     assertThat(getStatus("GET", "/v1/node", signClaims(claims))).isEqualTo(200);
@@ -170,8 +178,16 @@ class SecuredClusterTest {
             new PlainJWT(claims).serialize(),
             createToken(-1, grant),
             AccessTokens.createToken(
-                TestKeys.CLUSTER_SECRET, Instant.now().plusSeconds(600), List.of(grant)),
+                TestKeys.CLUSTER_SECRET,
+                audience,
+                ISSUER,
+                Instant.now().plusSeconds(600),
+                List.of(grant)),
             signClaims(new JWTClaimsSet.Builder(claims).audience("other").build()),
+            signClaims(new JWTClaimsSet.Builder(claims).audience("epochstream").build()),
+            signClaims(new JWTClaimsSet.Builder(claims).audience(List.of()).build()),
+            signClaims(new JWTClaimsSet.Builder(claims).issuer(ISSUER + "2").build()),
+            signClaims(new JWTClaimsSet.Builder(claims).issuer(null).build()),
             signClaims(new JWTClaimsSet.Builder(claims).expirationTime(null).build()),
             signClaims(
                 new JWTClaimsSet.Builder(claims)
@@ -197,7 +213,11 @@ class SecuredClusterTest {
     String secret = "n".repeat(40);
     String token =
         AccessTokens.createToken(
-            secret, Instant.now().plusSeconds(600), List.of(Grant.forPrefix(ADMIN, "")));
+            secret,
+            audience,
+            ISSUER,
+            Instant.now().plusSeconds(600),
+            List.of(Grant.forPrefix(ADMIN, "")));
     Files.writeString(
         directory.resolve("token-secret-file"), secret + "\n" + TestKeys.TOKEN_SECRET);
     await().atMost(Duration.ofMinutes(1)).until(() -> getStatus("GET", "/v1/node", token) == 200);
@@ -278,7 +298,11 @@ class SecuredClusterTest {
 
   private static String createToken(int ttlSeconds, Grant grant) {
     return AccessTokens.createToken(
-        TestKeys.TOKEN_SECRET, Instant.now().plusSeconds(ttlSeconds), List.of(grant));
+        TestKeys.TOKEN_SECRET,
+        audience,
+        ISSUER,
+        Instant.now().plusSeconds(ttlSeconds),
+        List.of(grant));
   }
 
   private static String signClaims(JWTClaimsSet claims) throws Exception {
@@ -301,5 +325,10 @@ class SecuredClusterTest {
     }
     return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
         .get(30, TimeUnit.SECONDS);
+  }
+
+  private static String fetchAudience(EmbeddedCluster target) throws Exception {
+    String body = sendRequest("GET", target.getUrls().get(0) + AcceptedClaims.HTTP_PATH, "").body();
+    return new ObjectMapper().readValue(body, AcceptedClaims.class).audiences().get(0);
   }
 }
