@@ -52,3 +52,28 @@ deleted answer again. The threshold is now always the delete time. Entries of ve
 they can hold an `open` that only the old rule accepts.
 
 Ten of the 19 cases in `DeadlineTest` failed before this change.
+
+## Measured on processes
+
+Three nodes ran under libfaketime, with real monotonic clocks. They held 50 streams with a TTL of 24 hours and 50 with a
+fixed expiry in 24 hours. The faults ran in this order, once for each version.
+
+| | Release 0.1.0 | Two times |
+| --- | --- | --- |
+| Streams left after one node and a worker were two days ahead for 7 s | 65 | 100 |
+| That node's `/readyz` meanwhile | 200 | 503 |
+| Streams left after two nodes restarted two days ahead | 0 | 100 |
+| Of 30 names deleted meanwhile, those usable 3 s after the correction | 0 | 30 |
+
+## What remains
+
+If a majority restarts with clocks that are behind, the shard's wall clock lacks the downtime. A delete then does not fence an
+attempt that started within that time before it and has not opened. No source of the missing time exists.
+
+## Peers' clocks
+
+A frame's wall clock is old by an unknown delay, so a paused or starved node would have seen its peers as behind. The
+frame's echo bounds that delay by the round trip, and the estimate is the time in that range that is nearest to the local clock.
+
+A node that is behind could have refused all tokens. Clients connect to leaders directly, so one wrong clock would then have
+stopped its shards, and hidden its metrics. It uses the median clock instead.

@@ -5,6 +5,11 @@ import { getUtf8Length, stringifyJson } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
 import { DEFAULT_PRODUCER, type Outcome, StreamAdmin, type WriterId } from "./stream-admin.js";
 
+/** The server's limit on the prepared attempts in one reply. */
+const MAX_LISTED_ATTEMPTS = 1024;
+/** Covers the default limits of a stream, and ends the listing if attempts keep preparing. */
+const MAX_LISTING_COUNT = 70;
+
 export interface AttemptOptions {
   stream: string;
   epoch: Epoch;
@@ -40,8 +45,8 @@ export class AttemptWriter<T = unknown> {
   #lastRequest: Promise<void> = Promise.resolve();
   #unacknowledgedBytes = 0;
   #recordCount = 0;
-  /** The attempts of other producers that were prepared when this one opened. */
-  #otherProducersAttempts: PreparedAttempt[] = [];
+  /** The attempts that were prepared when this one opened. */
+  #listedAttempts: PreparedAttempt[] = [];
   #state: "open" | "failed" | "sealed" = "open";
 
   private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
@@ -60,8 +65,7 @@ export class AttemptWriter<T = unknown> {
     options: AttemptOptions,
   ): Promise<AttemptWriter<T>> {
     const writer = new AttemptWriter<T>(pool, batcher, options);
-    const { prepared } = await writer.#sendOperation<{ prepared: PreparedAttempt[] }>("open", options);
-    writer.#otherProducersAttempts = prepared.filter(({ producer }) => producer !== writer.id.producer);
+    writer.#listedAttempts = await writer.#sendOpen();
     return writer;
   }
 
@@ -103,9 +107,7 @@ export class AttemptWriter<T = unknown> {
     this.#state = "sealed";
     await this.flush();
     // The store orders only one producer's tasks, so a parent's reaction could precede its child's output.
-    for (const attempt of this.#otherProducersAttempts) {
-      await this.#resolvePredecessor(attempt);
-    }
+    await this.#resolveOtherProducers();
     const deadlineMs = performance.now() + this.#pool.writeTimeoutMs;
     for (let failureCount = 0; ; failureCount++) {
       try {
@@ -146,6 +148,29 @@ export class AttemptWriter<T = unknown> {
     });
     this.#lastRequest.catch(() => (this.#state = "failed"));
     return batch;
+  }
+
+  async #sendOpen(): Promise<PreparedAttempt[]> {
+    return (await this.#sendOperation<{ prepared: PreparedAttempt[] }>("open", this.#options)).prepared;
+  }
+
+  /** Resends the `open` for more attempts, as long as its list is full and changes. */
+  async #resolveOtherProducers(): Promise<void> {
+    const getIds = (attempts: PreparedAttempt[]) => JSON.stringify(attempts, ["producer", "epoch"]);
+    for (let listingCount = 0; listingCount < MAX_LISTING_COUNT; listingCount++) {
+      const listed = this.#listedAttempts;
+      const others = listed.filter(({ producer }) => producer !== this.id.producer);
+      for (const attempt of others) {
+        await this.#resolvePredecessor(attempt);
+      }
+      if (listed.length < MAX_LISTED_ATTEMPTS || others.length === 0) {
+        return;
+      }
+      this.#listedAttempts = await this.#sendOpen();
+      if (getIds(this.#listedAttempts) === getIds(listed)) {
+        return;
+      }
+    }
   }
 
   async #resolvePredecessor(attempt: PreparedAttempt): Promise<void> {

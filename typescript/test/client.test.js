@@ -88,6 +88,24 @@ describe("the writer", () => {
     expect(await startReader(client, stream).finished).toEqual(["answer", "reaction"]);
   });
 
+  test("delivers more lost commits than one reply lists", async () => {
+    const stream = "writer/children";
+    const [batchCount, batchSize] = [25, 41];
+    const writers = [];
+    for (let batch = 0; batch < batchCount; batch++) {
+      const stageChild = (_, index) =>
+        stageRecords(client, stream, [0, 1, 1], [0], { producer: `child/${batch}/${index}` });
+      writers.push(await Promise.all(Array.from({ length: batchSize }, stageChild)));
+    }
+    for (const batch of writers) {
+      await Promise.all(batch.map((writer) => writer.prepare()));
+    }
+    // The first and the last batch have completed, and the first reply omits one child of the last.
+    const getOutcome = ({ producer }) => (/^child\/(0|24)\//.test(producer) ? "completed" : "running");
+    const result = await commitRecords(client, stream, [0, 2, 1], ["reaction"], { getOutcome });
+    expect(result.offset).toBe(2 * batchSize);
+  }, 120_000);
+
   test("fails with IN_DOUBT while a predecessor's outcome is unknown", async () => {
     const predecessor = await stageRecords(client, "writer/unknown", [0, 1, 1], ["first"]);
     await predecessor.prepare();

@@ -2,6 +2,7 @@ package io.epochstream.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
@@ -30,10 +31,12 @@ public final class AsyncAttemptWriter {
   private static final long MAX_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Covers the default limits of a stream, and ends the listing if attempts keep preparing. */
+  private static final int MAX_LISTING_COUNT = 70;
+
   private final AsyncClient client;
   private final AttemptId id;
-  private final long startedAtMs;
-  private final List<Long> concurrentTasks;
+  private final Command.Open open;
   private final AttemptListener listener;
 
   /** One callback for all appends, which lets the channel merge them. */
@@ -58,8 +61,7 @@ public final class AsyncAttemptWriter {
       AsyncClient client, Command.Open open, boolean singleProducer, AttemptListener listener) {
     this.client = client;
     this.id = open.attempt();
-    this.startedAtMs = open.startedAtMs();
-    this.concurrentTasks = open.concurrentTasks();
+    this.open = open;
     this.predecessorsSettled = singleProducer;
     this.listener = listener;
   }
@@ -157,7 +159,7 @@ public final class AsyncAttemptWriter {
     if (preparation != null) {
       failAttempt(new Response.Refused(ErrorCode.FENCED, id + " was aborted by its writer"));
     }
-    return sendOutcome(new Command.Abort(id, startedAtMs), Response.Done.class)
+    return sendOutcome(new Command.Abort(id, open.startedAtMs()), Response.Done.class)
         .thenAccept(done -> {});
   }
 
@@ -173,16 +175,49 @@ public final class AsyncAttemptWriter {
       failAttempt(refusal);
       return;
     }
+    settlePredecessors(((Response.Opened) response).prepared(), 1);
+    listener.onOpened();
+  }
+
+  /** Settles {@code listed}, and resends the open for more attempts while the list is full. */
+  private void settlePredecessors(List<AttemptInfo> listed, int listingCount) {
+    List<AttemptInfo> predecessors = selectPredecessors(listed);
     settleAttempts(
-        selectPredecessors(((Response.Opened) response).prepared()),
+        predecessors,
         client.getLoop().nanoTime(),
         allDecided -> {
-          if (!predecessorsSettled) {
-            predecessorsSettled = true;
-            sendPrepareIfReady();
+          boolean mayListMore =
+              listed.size() == Response.Opened.MAX_LISTED_ATTEMPTS
+                  && !predecessors.isEmpty()
+                  && listingCount < MAX_LISTING_COUNT;
+          if (mayListMore && !predecessorsSettled && !aborted && failure == null) {
+            client.send(
+                open, response -> onRepeatedOpenResponse(response, listed, listingCount + 1));
+          } else {
+            finishSettling();
           }
         });
-    listener.onOpened();
+  }
+
+  private void onRepeatedOpenResponse(
+      Response response, List<AttemptInfo> previous, int listingCount) {
+    if (response instanceof Response.Opened opened) {
+      if (Lists.transform(opened.prepared(), AttemptInfo::id)
+          .equals(Lists.transform(previous, AttemptInfo::id))) {
+        finishSettling();
+      } else {
+        settlePredecessors(opened.prepared(), listingCount);
+      }
+    } else if (!aborted) {
+      failAttempt((Response.Refused) response);
+    }
+  }
+
+  private void finishSettling() {
+    if (!predecessorsSettled) {
+      predecessorsSettled = true;
+      sendPrepareIfReady();
+    }
   }
 
   /**
@@ -194,7 +229,7 @@ public final class AsyncAttemptWriter {
     if (prepared.isEmpty()) {
       return prepared;
     }
-    Set<Long> lowerTasks = new HashSet<>(concurrentTasks);
+    Set<Long> lowerTasks = new HashSet<>(open.concurrentTasks());
     return prepared.stream().filter(other -> !isParallel(other.id(), lowerTasks)).toList();
   }
 

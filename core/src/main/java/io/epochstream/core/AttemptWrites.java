@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import static io.epochstream.protocol.Response.Opened.MAX_LISTED_ATTEMPTS;
+
 import com.google.common.math.LongMath;
 import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.AttemptId;
@@ -23,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * checks precede the first mutation.
  */
 final class AttemptWrites {
-  /** Bounds the size of a reply. A client that resolves the listed attempts gets the next ones. */
-  static final int MAX_LISTED_ATTEMPTS = 1024;
-
   private static final Response NOTHING_PREPARED = new Response.Opened(List.of());
 
   private final ShardState shard;

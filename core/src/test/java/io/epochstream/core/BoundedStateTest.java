@@ -82,7 +82,7 @@ class BoundedStateTest {
   @Test
   void openReplyListsOnlyTheOldestPreparedAttempts() {
     List<AttemptId> children = new ArrayList<>();
-    for (int child = 0; child < AttemptWrites.MAX_LISTED_ATTEMPTS + 5; child++) {
+    for (int child = 0; child < Response.Opened.MAX_LISTED_ATTEMPTS + 5; child++) {
       children.add(withProducer(createId(1, 1, 1), "child-" + child));
       replica.writePrepared(children.get(child));
     }
@@ -91,7 +91,7 @@ class BoundedStateTest {
 
     assertThat(opened.prepared())
         .extracting(AttemptInfo::id)
-        .isEqualTo(children.subList(0, AttemptWrites.MAX_LISTED_ATTEMPTS));
+        .isEqualTo(children.subList(0, Response.Opened.MAX_LISTED_ATTEMPTS));
   }
 
   @Test

@@ -8,7 +8,10 @@ public sealed interface Response {
   record Done() implements Response {}
 
   /** Lists the stream's other prepared attempts, of all producers. */
-  record Opened(List<AttemptInfo> prepared) implements Response {}
+  record Opened(List<AttemptInfo> prepared) implements Response {
+    /** Bounds the size of a reply. A client that resolves a full list resends its open for more. */
+    public static final int MAX_LISTED_ATTEMPTS = 1024;
+  }
 
   record Appended(long nextSequence) implements Response {}
 
