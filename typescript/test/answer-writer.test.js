@@ -16,7 +16,7 @@ function createFinish(unified) {
 }
 
 /** Runs `writeAnswer` on a model with one response for each of `steps`, and returns the written message. */
-async function runModel(steps, { execute = () => "found", abortSignal, stopSignal, onChunk } = {}) {
+async function runModel(steps, { execute = () => "found", abortSignal, isStopRequested, onChunk } = {}) {
   const model = new MockLanguageModelV4({
     doStream: async () => ({ stream: convertArrayToReadableStream(await steps.shift()) }),
   });
@@ -34,7 +34,7 @@ async function runModel(steps, { execute = () => "found", abortSignal, stopSigna
     chunks.push(chunk);
     onChunk?.(chunk);
   };
-  const result = await writeAnswer(modelResult, write, { stopSignal, sendFinish: false });
+  const result = await writeAnswer(modelResult, write, { isStopRequested, sendFinish: false });
   for await (const message of readUIMessageStream({ stream: convertArrayToReadableStream(chunks) })) {
     result.parts = message.parts.filter(({ type }) => type !== "step-start");
   }
@@ -73,7 +73,7 @@ test("a stop ends the unfinished parts, and any other abort rejects", async () =
     const aborted = new Promise((resolve) => controller.signal.addEventListener("abort", resolve));
     return runModel([[...PARTIAL_TEXT, TOOL_CALL, createFinish("tool-calls")]], {
       abortSignal: controller.signal,
-      stopSignal: isStop ? controller.signal : undefined,
+      isStopRequested: () => isStop,
       execute: () => aborted,
       onChunk: ({ type }) => type === "tool-input-available" && controller.abort(),
     });
@@ -82,5 +82,5 @@ test("a stop ends the unfinished parts, and any other abort rejects", async () =
     isStopped: true,
     parts: [{ text: "Half", state: "done" }, { errorText: expect.stringContaining("stopped") }],
   });
-  await expect(abortDuringTool(false)).rejects.toThrow("not by stopSignal");
+  await expect(abortDuringTool(false)).rejects.toThrow("was aborted");
 });

@@ -6,8 +6,8 @@ export interface ModelResult<Message extends UIMessage> {
 }
 
 export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessageStreamOptions<Message> {
-  /** The user's request to stop. If it has aborted the model call, the partial answer is kept. */
-  stopSignal?: AbortSignal;
+  /** Asked once the model call is aborted. If the user requested that, the partial answer is kept. */
+  isStopRequested?: () => boolean | undefined;
 }
 
 const STOPPED_TOOL_TEXT = "The user stopped the answer before this tool call had a result.";
@@ -20,14 +20,14 @@ const STOPPED_TOOL_TEXT = "The user stopped the answer before this tool call had
 export async function writeAnswer<Message extends UIMessage = UIMessage>(
   modelResult: ModelResult<NoInfer<Message>>,
   write: (chunk: UIMessageChunk) => unknown,
-  { stopSignal, ...options }: WriteAnswerOptions<Message> = {},
+  { isStopRequested, ...options }: WriteAnswerOptions<Message> = {},
 ): Promise<{ isStopped: boolean }> {
   const reader = modelResult
     .toUIMessageStream({
       ...options,
       // Only this callback sees every part before its conversion, which drops a step's finish reason.
       messageMetadata: (event) => {
-        throwIfFailed(event.part, stopSignal);
+        throwIfFailed(event.part, isStopRequested);
         return options.messageMetadata?.(event);
       },
     })
@@ -50,14 +50,14 @@ export async function writeAnswer<Message extends UIMessage = UIMessage>(
   return { isStopped };
 }
 
-function throwIfFailed(part: TextStreamPart<ToolSet>, stopSignal?: AbortSignal): void {
+function throwIfFailed(part: TextStreamPart<ToolSet>, isStopRequested?: () => boolean | undefined): void {
   if (part.type === "error") {
     throw part.error instanceof Error
       ? part.error
       : new Error(`the model call failed: ${JSON.stringify(part.error)}`, { cause: part.error });
   }
-  if (part.type === "abort" && !stopSignal?.aborted) {
-    throw new Error(`the model call was aborted, but not by stopSignal: ${part.reason}`);
+  if (part.type === "abort" && !isStopRequested?.()) {
+    throw new Error(`the model call was aborted, but isStopRequested is not true: ${part.reason}`);
   }
   if (part.type === "finish-step") {
     const { finishReason, rawFinishReason } = part;
