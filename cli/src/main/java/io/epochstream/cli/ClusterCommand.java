@@ -20,7 +20,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = "Create and administer a cluster.",
-    subcommands = {ClusterInitCommand.class, ClusterRelocateCommand.class})
+    subcommands = {
+      ClusterInitCommand.class,
+      ClusterRelocateCommand.class,
+      ClusterSalvageCommand.class
+    })
 final class ClusterCommand {
   private static final long POLL_INTERVAL_MS = 500;
 

@@ -10,6 +10,8 @@ import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
+import io.epochstream.replication.ReplicatedStateMachine.SnapshotInstaller;
+import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
@@ -53,6 +55,12 @@ public final class ControllerReplica implements ReplicatedStateMachine {
     this.context = context;
     this.store = store;
     this.writeExecutor = writeExecutor;
+  }
+
+  /** Returns the applied index of the state in {@code store}, or 0 if there is none. Blocks. */
+  public static long readAppliedIndex(KeyValueStore store) {
+    byte[] value = store.get(Table.STATE, ROW_KEY);
+    return value == null ? 0 : MetadataCodec.decodeValue(value, Row.class).appliedIndex();
   }
 
   /** Reads the state from the store. Blocks. */

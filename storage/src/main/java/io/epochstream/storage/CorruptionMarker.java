@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
  * marker lets the next start report it instead of running into it again.
  */
 public final class CorruptionMarker {
-  static final String FILE_NAME = "CORRUPT";
+  public static final String FILE_NAME = "CORRUPT";
 
   private CorruptionMarker() {}
 

@@ -81,16 +81,8 @@ public final class RocksDbStore implements KeyValueStore {
    * @throws CorruptStorageException if the store is damaged
    */
   public static RocksDbStore open(Path directory, Settings settings) {
-    Disk disk = new FileDisk(directory);
-    CorruptionMarker.checkAbsent(disk);
-    List<String> fileNames = disk.listFiles();
-    if (fileNames.stream().anyMatch(name -> name.endsWith(".sst"))
-        && !(fileNames.contains("CURRENT")
-            && fileNames.stream().anyMatch(name -> name.startsWith("MANIFEST-")))) {
-      // Without CURRENT, RocksDB would start an empty database and delete the tables.
-      throw new CorruptStorageException(
-          "store " + directory + " lacks its CURRENT or MANIFEST file");
-    }
+    CorruptionMarker.checkAbsent(new FileDisk(directory));
+    ManifestCheck.checkManifest(directory);
     NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
@@ -184,8 +176,12 @@ public final class RocksDbStore implements KeyValueStore {
         () -> {
           try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
             database.flush(flushOptions, List.copyOf(families.values()));
-            return true;
           }
+          synchronized (this) {
+            ManifestCheck.saveManifestSize(
+                directory, database.getLiveFiles(/* flushMemtable= */ false));
+          }
+          return true;
         });
   }
 

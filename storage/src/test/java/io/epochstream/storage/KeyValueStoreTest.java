@@ -1,6 +1,7 @@
 package io.epochstream.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -207,6 +208,22 @@ class KeyValueStoreTest {
       assertThatThrownBy(this::openStore)
           .isInstanceOf(CorruptStorageException.class)
           .hasMessageContaining("checksum");
+    }
+
+    @Test
+    void truncatedManifestIsCorruptionAndDeletesNoTable() {
+      try (KeyValueStore store = openStore()) {
+        writeBothTables(store, "a", "");
+        store.flush();
+      }
+      List<String> tableFiles = listTableFiles();
+      Disk disk = new FileDisk(directory);
+      try (DiskFile manifest = disk.openFile(new String(disk.readFile("CURRENT"), UTF_8).strip())) {
+        manifest.truncate(manifest.getSize() - 100);
+      }
+
+      assertThatThrownBy(this::openStore).isInstanceOf(CorruptStorageException.class);
+      assertThat(listTableFiles()).isNotEmpty().isEqualTo(tableFiles);
     }
 
     @Test

@@ -55,6 +55,7 @@ final class ClusterDiscovery {
 
   /** Blocks until the node belongs to a cluster. The result has the zone of the options. */
   NodeIdentity loadIdentity() {
+    checkAddressIsUnused();
     NodeIdentity identity = NodeIdentity.readFrom(disk);
     ClusterMapFile.Contents mapFile = ClusterMapFile.Contents.readFrom(disk);
     if (identity != null) {
@@ -81,6 +82,18 @@ final class ClusterDiscovery {
     port.finishFounding();
     FoundingRequest.deleteFrom(disk);
     return identity.withZone(options.zone);
+  }
+
+  /**
+   * The address determines the node id, and two processes with one id could vote twice. This
+   * process answers no control request yet.
+   */
+  private void checkAddressIsUnused() {
+    HostAndPort address = describeNode().address();
+    checkState(
+        queryNodes(List.of(address)).unreachableAddresses().contains(address),
+        "another node already runs at %s; give each node its own --advertise",
+        address);
   }
 
   private boolean hasLog() {
@@ -115,7 +128,7 @@ final class ClusterDiscovery {
         options.dataDirectory);
     NodeInfo node = requireNonNull(ClusterMapFile.readMap(disk).findNode(mapFile.nodeId())).info();
     checkOptions(node);
-    Map<String, List<HostAndPort>> clusters = querySeeds().addressesByClusterId();
+    Map<String, List<HostAndPort>> clusters = queryNodes(listOtherSeeds()).addressesByClusterId();
     checkState(
         clusters.keySet().stream().allMatch(mapFile.clusterId()::equals),
         "%s holds data of cluster %s, but --join names nodes of %s. Restore this node's own directory, or start it with an empty --data-dir",
@@ -176,9 +189,9 @@ final class ClusterDiscovery {
             describeNode(), request.nodeCount(), request.replicationFactor(), nodes::complete);
     port.setProgress(founder::describeProgress);
     serveControlRequests("", founder);
-    for (SeedSurvey survey = querySeeds();
+    for (SeedSurvey survey = queryNodes(listOtherSeeds());
         survey.addressesByClusterId().isEmpty();
-        survey = querySeeds()) {
+        survey = queryNodes(listOtherSeeds())) {
       if (survey.permitsFounding() && nodes.isDone()) {
         return nodes.join();
       }
@@ -197,12 +210,10 @@ final class ClusterDiscovery {
             loop, connection -> new ControlSession(loop, connection, clusterId, handler, null)));
   }
 
-  private SeedSurvey querySeeds() {
+  private SeedSurvey queryNodes(List<HostAndPort> addresses) {
     CompletableFuture<SeedSurvey> survey = new CompletableFuture<>();
     port.getLoop()
-        .execute(
-            () ->
-                SeedSurvey.querySeeds(port.getLoop(), network, listOtherSeeds(), survey::complete));
+        .execute(() -> SeedSurvey.querySeeds(port.getLoop(), network, addresses, survey::complete));
     return survey.join();
   }
 

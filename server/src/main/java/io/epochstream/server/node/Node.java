@@ -10,8 +10,9 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
-import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +89,12 @@ public final class Node {
   /** Opens the log, which is the last part of the data directory to get a new stamp. */
   private static WriteAheadLog openLog(
       NodeEnvironment environment, NodeSettings settings, NodeIdentity identity, ClusterMap map) {
+    // Only an entry that peers have committed can reach the store before the log.
+    Map<Integer, Long> requiredIndexes = new TreeMap<>();
+    if (map.getNodes().size() == 1) {
+      ShardRow.readAll(environment.store())
+          .forEach(row -> requiredIndexes.put(row.route().id(), row.appliedIndex()));
+    }
     WriteAheadLog log =
         WriteAheadLog.open(
             environment.disk(),
@@ -95,19 +102,8 @@ public final class Node {
             environment.loop(),
             environment.logExecutor(),
             environment.readExecutor(),
-            settings.logSegmentBytes());
-    // Only an entry that peers have committed can reach the store before the log.
-    if (map.getNodes().size() == 1) {
-      for (ShardRow row : ShardRow.readAll(environment.store())) {
-        long lastIndex = log.getLastIndex(row.route().id());
-        if (lastIndex < row.appliedIndex()) {
-          log.close();
-          throw new CorruptStorageException(
-              "the log of shard %d ends at index %d, but the store has applied index %d"
-                  .formatted(row.route().id(), lastIndex, row.appliedIndex()));
-        }
-      }
-    }
+            settings.logSegmentBytes(),
+            requiredIndexes);
     if (identity.previousStamp() != null) {
       identity.withPreviousStamp(null).initializeDisk(environment.disk(), map.listRecords());
     }

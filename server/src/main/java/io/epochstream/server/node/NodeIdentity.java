@@ -38,7 +38,7 @@ public record NodeIdentity(
     boolean createsShards,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Version removalVersion,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long previousStamp) {
-  private static final String FILE_NAME = "node.json";
+  static final String FILE_NAME = "node.json";
   private static final int FORMAT_VERSION = 3;
   private static final int UNSTAMPED_FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());

@@ -100,6 +100,20 @@ class ClusterDiscoveryTest {
   }
 
   @Test
+  void addressOfARunningNodeIsRefused() throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory.resolve("running"), 2)) {
+      CompletableFuture<NodeServer> duplicate =
+          startNode(
+              addresses.get(0),
+              cluster.getAddresses(),
+              "--advertise=" + cluster.getAddresses().get(0),
+              "--machine=machine-1");
+
+      assertThatThrownBy(duplicate::join).hasMessageContaining("another node already runs at");
+    }
+  }
+
+  @Test
   void restartWithAZoneMovesTheMachineIntoIt() {
     HostAndPort address = addresses.get(0);
     new FoundingRequest(1, 1).writeTo(new FileDisk(getDataDirectory(address)));

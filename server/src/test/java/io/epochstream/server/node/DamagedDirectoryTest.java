@@ -5,21 +5,26 @@ import static io.epochstream.server.node.DirectoryFixtures.flipBit;
 import static io.epochstream.server.node.DirectoryFixtures.formatRecord;
 import static io.epochstream.server.node.DirectoryFixtures.hashSegments;
 import static io.epochstream.server.node.DirectoryFixtures.listExpectedRecords;
+import static io.epochstream.server.node.DirectoryFixtures.listNodeDirectories;
 import static io.epochstream.server.node.DirectoryFixtures.readStreams;
 import static io.epochstream.server.node.DirectoryFixtures.replacePath;
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
+import static io.epochstream.server.node.DirectoryFixtures.truncateFile;
 import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.HashCode;
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import io.epochstream.storage.FileDisk;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,12 +57,15 @@ class DamagedDirectoryTest {
   @ParameterizedTest
   @ValueSource(strings = {"store", LOG_FILE, "cluster.map"})
   void partOfAnotherClusterOrNodeIsRefusedAndKept(String part) throws IOException {
-    for (Path source : List.of(foreignNodes.get(0), ownNodes.get(1))) {
-      Path node = copyDirectories(ownNodes, directory).get(0);
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    Path node = nodes.get(0);
+    startNode(node).close();
+    startNode(nodes.get(1)).close();
+    for (Path source : List.of(foreignNodes.get(0), nodes.get(1))) {
       replacePath(source.resolve(part), node.resolve(part));
       List<HashCode> expected = hashSegments(node);
 
-      assertThatThrownBy(() -> startNodes(List.of(node)))
+      assertThatThrownBy(() -> startNode(node))
           .hasMessageContainingAll(part, "was not written by the cluster and node");
       assertThat(hashSegments(node)).isEqualTo(expected);
     }
@@ -65,13 +73,13 @@ class DamagedDirectoryTest {
 
   @Test
   void releasedStoreIsRefusedOnceTheDirectoryIsStamped() throws IOException {
-    Path node = copyDirectories(ownNodes, directory).get(0);
+    Path node = copyCluster(ownNodes, "own").get(0);
+    startNode(node).close();
     replacePath(
         ReleasedData.extractArchive(directory.resolve("released")).get(0).resolve("store"),
         node.resolve("store"));
 
-    assertThatThrownBy(() -> startNodes(List.of(node)))
-        .hasMessageContaining("store/ was not written");
+    assertThatThrownBy(() -> startNode(node)).hasMessageContaining("store/ was not written");
   }
 
   @Test
@@ -188,6 +196,129 @@ class DamagedDirectoryTest {
     assertThat(hashSegments(entry.resolveSibling("damaged-0001")))
         .isEqualTo(hashSegments(ownNodes.get(0)));
     assertAllRecordsAreServed(nodes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "own/crashed"})
+  void damageInEveryLogDeletesNothingAndIsSalvagedCompletely(String source) throws IOException {
+    List<Path> nodes = copyCluster(listNodeDirectories(originals.resolve(source), 3), "own");
+    for (int i = 0; i < nodes.size(); i++) {
+      Path node = nodes.get(i);
+      // Each log keeps no complete shard, and every record is intact in some log.
+      for (int streamIndex = i; streamIndex < 24; streamIndex += 3) {
+        flipBit(node.resolve(LOG_FILE), formatRecord("own", streamIndex));
+      }
+      byte[] expected = Files.readAllBytes(node.resolve(LOG_FILE));
+
+      try (NodeServer server = startNode(node)) {
+        assertThat(server.isReady()).isFalse();
+      }
+      assertThat(node.resolve("quarantine/damaged-0001/" + LOG_FILE)).hasBinaryContent(expected);
+    }
+
+    for (Path node : nodes) {
+      salvageNode(node, nodes.stream().filter(peer -> !peer.equals(node)).toList());
+    }
+
+    assertAllRecordsAreServed(nodes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyCopyWithATruncatedLogIsRefusedAndThenSalvagedFromItsStore(boolean hasEndFile)
+      throws IOException {
+    List<Path> nodes = copyCluster(singleNode, "own");
+    Path node = nodes.get(0);
+    startNode(node).close();
+    truncateFile(node.resolve(LOG_FILE), formatRecord("own", 10));
+    if (!hasEndFile) {
+      Files.delete(node.resolve("wal.end"));
+    }
+    List<HashCode> expected = hashSegments(node);
+
+    assertThatThrownBy(() -> startNode(node)).hasMessageContaining("cluster salvage");
+    DirectorySalvage.salvageDirectory(
+        new DirectorySalvage.Request(node, List.of(), false, /* installsResult= */ false),
+        line -> {});
+    assertThat(hashSegments(node)).isEqualTo(expected);
+
+    salvageNode(node, List.of());
+    assertThat(hashSegments(node.resolve("quarantine"))).isEqualTo(expected);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      URI url = cluster.getUrls().get(0);
+      assertThat(readStreams(url)).isEqualTo(listExpectedRecords("own"));
+      sendRequest(url, "POST", "/v1/stream/s29", "new");
+      cluster.stopNode(0);
+      cluster.startNode(0);
+      assertThat(readStreams(url)).endsWith(formatRecord("own", 29) + "new");
+    }
+  }
+
+  @Test
+  void salvageReportsTheEntriesThatNoCopyHolds() throws IOException {
+    List<Path> nodes =
+        copyCluster(listNodeDirectories(originals.resolve("single/crashed"), 1), "own");
+    MoreFiles.deleteRecursively(nodes.get(0).resolve("store"));
+    for (int streamIndex = 10; streamIndex < 28; streamIndex++) {
+      flipBit(nodes.get(0).resolve(LOG_FILE), formatRecord("own", streamIndex));
+    }
+
+    assertThat(salvageNode(nodes.get(0), List.of()))
+        .anyMatch(line -> line.contains("are lost unless"));
+
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      List<String> streams = readStreams(cluster.getUrls().get(0));
+      assertThat(streams.subList(0, 10)).isEqualTo(listExpectedRecords("own").subList(0, 10));
+      assertThat(streams.subList(10, 30)).containsOnly("404");
+    }
+  }
+
+  @Test
+  void salvageNamesTheStreamOfADamagedRecordAndKeepsTheOthers() throws IOException {
+    List<Path> nodes = copyCluster(singleNode, "own");
+    flipBit(nodes.get(0).resolve(RECORD_FILE), formatRecord("own", 7));
+
+    assertThat(salvageNode(nodes.get(0), List.of()))
+        .filteredOn(line -> line.startsWith("Stream"))
+        .singleElement()
+        .asString()
+        .contains("\"s7\"");
+
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      sendRequest(cluster.getUrls().get(0), "DELETE", "/v1/stream/s7", "");
+      List<String> expected = new ArrayList<>(listExpectedRecords("own"));
+      expected.set(7, "404");
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void damagedStoresAreRebuiltFromTheLogs() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    flipBit(nodes.get(0).resolve(RECORD_FILE), formatRecord("own", 7));
+    replacePath(foreignNodes.get(1).resolve(RECORD_FILE), nodes.get(1).resolve(RECORD_FILE));
+    Files.delete(nodes.get(2).resolve("store/CURRENT"));
+
+    for (Path node : nodes) {
+      salvageNode(node, List.of());
+    }
+
+    assertAllRecordsAreServed(nodes);
+  }
+
+  private static List<String> salvageNode(Path node, List<Path> peers) throws IOException {
+    List<String> report = new ArrayList<>();
+    DirectorySalvage.salvageDirectory(
+        new DirectorySalvage.Request(node, peers, false, /* installsResult= */ true), report::add);
+    return report;
+  }
+
+  private static NodeServer startNode(Path node) throws IOException {
+    int port = NodeIdentity.readFrom(new FileDisk(node)).node().address().getPort();
+    return NodeServer.start(
+        ServerOptions.parse(List.of("--data-dir=" + node, "--port=" + port, "--io-threads=1")),
+        RuntimeDecorator.NONE,
+        failure -> {});
   }
 
   /** Returns a copy on reserved ports. */

@@ -37,7 +37,8 @@ final class DirectoryFixtures {
    */
   static List<Path> writeCluster(Path directory, int nodeCount, String text) throws IOException {
     List<Path> nodeDirectories = listNodeDirectories(directory, nodeCount);
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, nodeCount, "--io-threads=1")) {
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(directory, nodeCount, "--io-threads=1", "--compression=false")) {
       for (int i = 0; i < STREAM_COUNT; i++) {
         assertThat(
                 sendRequest(

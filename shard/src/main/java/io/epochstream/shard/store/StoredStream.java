@@ -9,6 +9,7 @@ import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,17 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
         RowKind.STREAM.createKey(hash + 1),
         (key, value) -> names.add(RowKind.getName(key, 0)));
     return names;
+  }
+
+  /** Returns the name of the live stream that owns the record row {@code key}, if any. Blocks. */
+  public static Optional<String> findOwnerName(KeyValueReader reader, byte[] key) {
+    long hash = RowKind.getHash(key);
+    return readNames(reader, hash).stream()
+        .filter(
+            name ->
+                read(reader, name, hash, null).state().getIncarnation()
+                    == RowKind.getNumber(key, 0))
+        .findFirst();
   }
 
   /** Counts the undecided attempts of all stored streams of a shard. Blocks. */

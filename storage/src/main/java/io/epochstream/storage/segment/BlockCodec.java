@@ -163,7 +163,8 @@ final class BlockCodec implements AutoCloseable {
     }
   }
 
-  private static void setHeader(ByteBuf output, int start, int decodedBytes) {
+  /** Makes the bytes from {@code start} on a valid block. */
+  static void setHeader(ByteBuf output, int start, int decodedBytes) {
     int blockBytes = output.writerIndex() - start;
     output.setInt(start + Integer.BYTES, blockBytes - HEADER_BYTES);
     output.setInt(start + 2 * Integer.BYTES, decodedBytes);

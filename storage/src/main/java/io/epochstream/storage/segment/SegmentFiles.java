@@ -85,6 +85,10 @@ final class SegmentFiles {
               : disk.openFile(name)) {
         rows = decodeBlock(readBytes(file, address.offset(), address.sizeBytes()), address);
       }
+      if (!rows.hasRemaining()) {
+        // SegmentRepair has replaced the block with padding.
+        throw reportDamage(address.segmentId(), address.offset());
+      }
       decodedBlocks.put(address, rows);
     }
     return BlockCodec.readValue(rows, location);

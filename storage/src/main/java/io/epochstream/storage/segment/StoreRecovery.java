@@ -76,7 +76,7 @@ final class StoreRecovery {
     }
   }
 
-  private static SegmentUsage appendStamp(Disk disk, SegmentUsage segment, long stamp) {
+  static SegmentUsage appendStamp(Disk disk, SegmentUsage segment, long stamp) {
     ByteBuf padding = Unpooled.buffer();
     BlockCodec.encodePadding(padding, disk.getBlockBytes(), stamp);
     try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {

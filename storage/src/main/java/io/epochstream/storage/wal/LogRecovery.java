@@ -8,6 +8,7 @@ import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,7 @@ final class LogRecovery {
     this.owner = owner;
   }
 
-  static LogRecovery recoverLog(Disk disk, StorageOwner owner) {
+  static LogRecovery recoverLog(Disk disk, StorageOwner owner, Map<Integer, Long> requiredIndexes) {
     LogRecovery recovery = new LogRecovery(disk, owner);
     try {
       Segment.listFileNames(disk).forEach(recovery::replaySegment);
@@ -51,6 +52,7 @@ final class LogRecovery {
                 + expectedEndPosition);
       }
       recovery.groups.forEach(LogRecovery::verifyGroup);
+      requiredIndexes.forEach(recovery::verifyLastIndex);
       if (!recovery.segments.isEmpty()) {
         recovery.prepareForWriting();
       }
@@ -133,6 +135,15 @@ final class LogRecovery {
       }
     }
     return block.endOffset();
+  }
+
+  private void verifyLastIndex(int groupId, long requiredIndex) {
+    long lastIndex = groups.getOrDefault(groupId, new GroupIndex()).getLastIndex();
+    if (lastIndex < requiredIndex) {
+      throw new CorruptStorageException(
+          "the log of group %d ends at index %d, but the store has applied index %d"
+              .formatted(groupId, lastIndex, requiredIndex));
+    }
   }
 
   private static void verifyGroup(int groupId, GroupIndex group) {

@@ -11,6 +11,7 @@ import io.epochstream.storage.StorageOwner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -71,13 +72,14 @@ public final class WriteAheadLog implements AutoCloseable {
       EventLoop loop,
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
-      long segmentBytes) {
+      long segmentBytes,
+      LogRecovery recovery) {
     this.disk = disk;
     this.loop = loop;
     this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;
     this.segmentBytes = segmentBytes;
-    LogRecovery recovery = LogRecovery.recoverLog(disk, owner);
+
     ownerStamp = owner.stamp();
     endFile = new LogEndFile(disk, loop, readExecutor, ownerStamp);
     writer = new BlockWriter(disk, segmentBytes);
@@ -110,12 +112,31 @@ public final class WriteAheadLog implements AutoCloseable {
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
       long segmentBytes) {
+    return open(disk, owner, loop, writeExecutor, readExecutor, segmentBytes, Map.of());
+  }
+
+  /** Also reports corruption if a group's log ends before its index in {@code requiredIndexes}. */
+  public static WriteAheadLog open(
+      Disk disk,
+      StorageOwner owner,
+      EventLoop loop,
+      BlockingExecutor writeExecutor,
+      BlockingExecutor readExecutor,
+      long segmentBytes,
+      Map<Integer, Long> requiredIndexes) {
     checkArgument(
         segmentBytes > Segment.HEADER_BYTES,
         "segmentBytes must exceed %s: %s",
         Segment.HEADER_BYTES,
         segmentBytes);
-    return new WriteAheadLog(disk, owner, loop, writeExecutor, readExecutor, segmentBytes);
+    return new WriteAheadLog(
+        disk,
+        owner,
+        loop,
+        writeExecutor,
+        readExecutor,
+        segmentBytes,
+        LogRecovery.recoverLog(disk, owner, requiredIndexes));
   }
 
   /** Returns the names of the files on {@code disk} that belong to a log. Blocks. */

@@ -1,0 +1,100 @@
+package io.epochstream.replication;
+
+import io.epochstream.storage.wal.HardState;
+import io.epochstream.storage.wal.LogEntry;
+import io.epochstream.storage.wal.OfflineLogWriter;
+import io.epochstream.storage.wal.ScannedGroup;
+import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.storage.wal.SnapshotMarker;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds one group's log from the intact parts of damaged ones. The new log starts at the stored
+ * state and is a prefix of some leader's log, so {@link Recovery} can treat it as an old disk's.
+ */
+public final class GroupSalvage {
+  private final int groupId;
+  private final ScannedGroup local;
+  private final List<ScannedGroup> sources;
+
+  /**
+   * The range of a rebuilt log.
+   *
+   * @param startIndex the applied index that the replica needs, from its store or from a peer
+   * @param lastSeenIndex the highest index in the damaged local log
+   */
+  public record Result(long startIndex, long lastIndex, long lastSeenIndex) {}
+
+  /** {@code logs} has this node's log first. Those of its peers fill the gaps. */
+  public GroupSalvage(int groupId, List<ScannedLog> logs) {
+    this.groupId = groupId;
+    sources = logs.stream().map(log -> log.getGroup(groupId)).toList();
+    local = sources.get(0);
+  }
+
+  /**
+   * Writes the group to {@code output}. Blocks.
+   *
+   * @param appliedIndex the index of the stored state, or 0
+   * @param knownMembership used if the log has lost the membership
+   */
+  public Result writeGroup(long appliedIndex, Membership knownMembership, OfflineLogWriter output) {
+    NavigableMap<Long, SnapshotMarker> markers = local.getMarkers();
+    SnapshotMarker start =
+        createMarker(
+            appliedIndex > 0 || markers.isEmpty() ? appliedIndex : markers.firstKey(),
+            knownMembership);
+    output.startGroup(groupId, start);
+    LogPosition last = new LogPosition(start.term(), start.index());
+    for (LogEntry entry = readSuccessor(last); entry != null; entry = readSuccessor(last)) {
+      output.appendEntry(groupId, entry);
+      last = new LogPosition(entry.term(), entry.index());
+    }
+    HardState hardState = local.getHardState();
+    output.saveHardState(
+        groupId,
+        hardState.term() >= last.term()
+            ? hardState
+            : new HardState(last.term(), HardState.NO_VOTE));
+    return new Result(start.index(), last.index(), local.getLastIndex());
+  }
+
+  private SnapshotMarker createMarker(long index, Membership knownMembership) {
+    Map.Entry<Long, SnapshotMarker> previous = local.getMarkers().floorEntry(index);
+    GroupMetadata metadata =
+        previous != null
+            ? GroupMetadata.decode(previous.getValue().metadata())
+            : new GroupMetadata(
+                GroupMetadata.State.COMPLETE, knownMembership, 0, LogPosition.ORIGIN);
+    LogEntry change =
+        local.readLastEntry(
+            ReplicaLog.MEMBERSHIP_ENTRY, previous == null ? 0 : previous.getKey(), index);
+    long term =
+        sources.stream()
+            .filter(source -> source.hasTerm(index))
+            .findFirst()
+            .orElse(local)
+            .estimateTerm(index);
+    return new SnapshotMarker(
+        index,
+        index == 0 ? 0 : Math.max(1, term),
+        new GroupMetadata(
+                metadata.state(),
+                change == null ? metadata.membership() : MembershipEntry.decode(change.payload()),
+                index,
+                metadata.split())
+            .encode());
+  }
+
+  private @Nullable LogEntry readSuccessor(LogPosition position) {
+    return sources.stream()
+        .map(source -> source.readSuccessor(position.index(), position.term()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,63 @@
+package io.epochstream.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.RocksDB;
+
+/**
+ * Detects that RocksDB's manifest is missing or truncated. RocksDB would take that for a new
+ * database or an interrupted write, and delete the tables that the manifest no longer names.
+ */
+final class ManifestCheck {
+  /** Holds the name of a manifest, a space, and a size at which that manifest was durable. */
+  private static final String FILE_NAME = "manifest.end";
+
+  private static final String MANIFEST_PREFIX = "MANIFEST-";
+
+  private ManifestCheck() {}
+
+  /** Throws {@link CorruptStorageException} if opening the database could delete live tables. */
+  static void checkManifest(Path directory) {
+    Disk disk = new FileDisk(directory);
+    List<String> fileNames = disk.listFiles();
+    if (fileNames.stream().noneMatch(name -> name.endsWith(".sst"))) {
+      return;
+    }
+    String manifestName = readText(disk, "CURRENT");
+    if (!fileNames.contains(manifestName)) {
+      throw new CorruptStorageException(
+          "store " + directory + " lacks its CURRENT or MANIFEST file");
+    }
+    String end = readText(disk, FILE_NAME);
+    Long expectedBytes =
+        end.startsWith(manifestName + " ")
+            ? Longs.tryParse(end.substring(manifestName.length() + 1))
+            : null;
+    try (DiskFile manifest = disk.openFile(manifestName)) {
+      if (expectedBytes != null && manifest.getSize() < expectedBytes) {
+        throw new CorruptStorageException(
+            "%s has %d bytes, expected at least %d"
+                .formatted(directory.resolve(manifestName), manifest.getSize(), expectedBytes));
+      }
+    }
+  }
+
+  /** Records the durable size of the manifest. Calls for one directory must not overlap. */
+  static void saveManifestSize(Path directory, RocksDB.LiveFiles liveFiles) {
+    for (String file : liveFiles.files) {
+      String name = Path.of(file).getFileName().toString();
+      if (name.startsWith(MANIFEST_PREFIX)) {
+        new FileDisk(directory)
+            .replaceFile(FILE_NAME, (name + " " + liveFiles.manifestFileSize).getBytes(UTF_8));
+      }
+    }
+  }
+
+  private static String readText(Disk disk, String name) {
+    byte[] contents = disk.readFile(name);
+    return contents == null ? "" : new String(contents, UTF_8).strip();
+  }
+}

@@ -1,0 +1,105 @@
+package io.epochstream.storage.wal;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the intact blocks of a {@link ScannedLog} hold of one group. */
+public final class ScannedGroup {
+  private final NavigableMap<Long, Slot> slots = new TreeMap<>();
+  private final NavigableMap<Long, SnapshotMarker> markers = new TreeMap<>();
+  private HardState hardState = HardState.INITIAL;
+
+  /**
+   * An index whose term is known.
+   *
+   * @param gapCount the number of gaps in the log before the record
+   * @param location null if only a marker names the index
+   */
+  private record Slot(long term, byte kind, int gapCount, @Nullable EntryLocation location) {}
+
+  ScannedGroup() {}
+
+  void addRecord(LogRecord record, EntryLocation location, int gapCount) {
+    switch (record.type()) {
+      case ENTRY -> {
+        slots.tailMap(record.index()).clear();
+        slots.put(
+            record.index(), new Slot(record.term(), (byte) record.argument(), gapCount, location));
+      }
+      case TRUNCATE_SUFFIX -> slots.tailMap(record.index()).clear();
+      case HARD_STATE -> hardState = new HardState(record.term(), record.argument());
+      case SNAPSHOT_MARKER -> addMarker(record, gapCount);
+      case RESET -> {
+        slots.clear();
+        markers.clear();
+        addMarker(record, gapCount);
+      }
+      case LOG_END -> slots.tailMap(record.index() + 1).clear();
+    }
+  }
+
+  public HardState getHardState() {
+    return hardState;
+  }
+
+  /** Returns the markers since the last reset, by index. */
+  public NavigableMap<Long, SnapshotMarker> getMarkers() {
+    return markers;
+  }
+
+  public long getLastIndex() {
+    return slots.isEmpty() ? 0 : slots.lastKey();
+  }
+
+  /** Returns the term at {@code index}, or else the nearest known one before it, or else 0. */
+  public long estimateTerm(long index) {
+    Map.Entry<Long, Slot> nearest = slots.floorEntry(index);
+    return nearest == null ? 0 : nearest.getValue().term();
+  }
+
+  public boolean hasTerm(long index) {
+    return slots.containsKey(index);
+  }
+
+  /**
+   * Reads the entry that follows the one with {@code index} and {@code term}, or returns null. A
+   * gap may hide a truncation, so only an entry of the same term is known to continue across one.
+   */
+  public @Nullable LogEntry readSuccessor(long index, long term) {
+    Slot previous = slots.get(index);
+    Slot next = slots.get(index + 1);
+    if (next == null || next.location() == null) {
+      return null;
+    }
+    boolean isSuccessor =
+        index == 0
+            || next.term() == term
+            || (previous != null
+                && previous.term() == term
+                && previous.gapCount() == next.gapCount());
+    return isSuccessor ? next.location().readEntry() : null;
+  }
+
+  /**
+   * Reads the last entry of {@code kind} in {@code (afterIndex, throughIndex]}, or returns null.
+   */
+  public @Nullable LogEntry readLastEntry(byte kind, long afterIndex, long throughIndex) {
+    for (Slot slot : slots.subMap(afterIndex, false, throughIndex, true).descendingMap().values()) {
+      if (slot.kind() == kind && slot.location() != null) {
+        return slot.location().readEntry();
+      }
+    }
+    return null;
+  }
+
+  private void addMarker(LogRecord record, int gapCount) {
+    markers.put(
+        record.index(), new SnapshotMarker(record.index(), record.term(), record.payload()));
+    slots.merge(
+        record.index(),
+        new Slot(record.term(), (byte) 0, gapCount, null),
+        (entry, marker) -> entry.term() == marker.term() ? entry : marker);
+  }
+}

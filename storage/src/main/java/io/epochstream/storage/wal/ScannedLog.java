@@ -1,0 +1,85 @@
+package io.epochstream.storage.wal;
+
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.StorageOwner;
+import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The intact blocks of a log that may be damaged anywhere. It changes no file. All methods block.
+ */
+public final class ScannedLog implements Closeable {
+  private final List<DiskFile> files = new ArrayList<>();
+  private final SortedMap<Integer, ScannedGroup> groups = new TreeMap<>();
+  private long endPosition = -1;
+  private int gapCount;
+
+  /** Throws {@link IllegalStateException} if a segment does not belong to {@code owner}. */
+  public ScannedLog(Disk disk, StorageOwner owner) {
+    try {
+      Segment.listFileNames(disk).forEach(name -> scanSegment(name, disk.openFile(name), owner));
+      gapCount += LogEndFile.readPosition(disk, owner) > endPosition ? 1 : 0;
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Returns the number of ranges that are known to be damaged or missing. */
+  public int getGapCount() {
+    return gapCount;
+  }
+
+  public Set<Integer> getGroupIds() {
+    return groups.keySet();
+  }
+
+  public ScannedGroup getGroup(int groupId) {
+    return groups.getOrDefault(groupId, new ScannedGroup());
+  }
+
+  @Override
+  public void close() {
+    files.forEach(DiskFile::close);
+  }
+
+  private void scanSegment(String fileName, DiskFile file, StorageOwner owner) {
+    files.add(file);
+    Segment segment = Segment.readHeader(fileName, file);
+    if (segment == null) {
+      gapCount++;
+      return;
+    }
+    owner.checkStamp("log segment " + fileName, segment.getOwnerStamp());
+    long fileSize = file.getSize();
+    endPosition = endPosition < 0 ? segment.basePosition : endPosition;
+    endPosition += Segment.HEADER_BYTES;
+    long offset = Segment.HEADER_BYTES;
+    while (offset >= 0) {
+      Segment.StoredBlock block = segment.readBlock(offset, fileSize);
+      if (block == null) {
+        offset = segment.findBlockAfter(offset, fileSize);
+        continue;
+      }
+      gapCount += segment.basePosition + offset == endPosition ? 0 : 1;
+      long position = segment.basePosition + offset + Segment.BLOCK_HEADER_BYTES;
+      for (LogRecord record : block.records()) {
+        groups
+            .computeIfAbsent(record.groupId(), unused -> new ScannedGroup())
+            .addRecord(
+                record,
+                new EntryLocation(
+                    record.groupId(), record.index(), segment, position, record.payload().length),
+                gapCount);
+        position += record.getEncodedBytes();
+      }
+      offset = block.endOffset();
+      endPosition = segment.basePosition + offset;
+    }
+  }
+}
