@@ -36,6 +36,11 @@ final class StartupHttpHandler extends SimpleChannelInboundHandler<HttpRequest> 
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+    if ("text/event-stream".equals(request.headers().get("Accept"))) {
+      // An EventSource reconnects after a network error, but never after a status other than 200.
+      context.close();
+      return;
+    }
     FullHttpResponse response;
     if (new QueryStringDecoder(request.uri()).rawPath().equals("/healthz")) {
       response = createResponse(HttpResponseStatus.OK, "application/json", "{\"alive\":true}");
