@@ -14,6 +14,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.PendingRequests.Reply;
@@ -39,6 +40,7 @@ final class Leader {
   private final Proposer proposer;
   private final Admission admission;
   private final PendingRequests pendingRequests;
+  private final AttemptListBudget attemptLists = new AttemptListBudget();
   private final ScopedExecutor readExecutor;
   private final ScopedExecutor bulkReadExecutor;
   private final QueryHandler queryHandler;
@@ -283,8 +285,13 @@ final class Leader {
       CachedStream stream,
       Command command,
       @Nullable AttemptHandle handle,
-      Consumer<Response> callback) {
+      Consumer<Response> originalCallback) {
     StreamState speculative = stream.getSpeculativeState();
+    if (!attemptLists.admitsCommand(command, speculative)) {
+      context.counters.addCount(ShardCounters.Counter.BACKPRESSURE_REFUSALS, 1);
+      originalCallback.accept(ResponseSize.BUFFERS_FULL);
+      return;
+    }
     long changeCount = speculative.getChangeCount();
     Attempt attempt = findAttempt(speculative, command);
     long sequence = attempt == null ? 0 : attempt.getRecordCount();
@@ -293,6 +300,7 @@ final class Leader {
         invalid != null
             ? invalid
             : requireNonNull(machine).execute(command, speculative, proposer.getOperationTimeMs());
+    Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);
     }

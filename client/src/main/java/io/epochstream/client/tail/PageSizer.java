@@ -16,12 +16,28 @@ final class PageSizer {
   /** The size of the pages that were delivered since the cursor last had nothing to read. */
   private long backlogBytes;
 
+  /** The likely size of the next page, which one record can make larger than was requested. */
+  private long expectedBytes;
+
+  long getExpectedBytes() {
+    return expectedBytes;
+  }
+
+  void onPageReceived(long sizeBytes) {
+    expectedBytes = sizeBytes;
+  }
+
+  void onOverloaded() {
+    expectedBytes = Math.max(expectedBytes, PageScheduler.REFUSED_PAGE_BYTES);
+  }
+
   void onPageDelivered(long sizeBytes) {
     backlogBytes += sizeBytes;
   }
 
   void onTailReached() {
     backlogBytes = 0;
+    expectedBytes = 0;
   }
 
   int getPageBytes() {

@@ -7,6 +7,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   record Page(List<TailEvent> events, long sizeBytes, Response.@Nullable Refused refusal) {}
 
   private final ClusterChannel channel;
+  private final PageScheduler pageScheduler;
   private final String stream;
   private final Runnable onClosed;
   private final Cancellable subscription;
@@ -42,11 +44,21 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private TailEvent.@Nullable End end;
   private boolean closed;
 
-  StreamFeed(ClusterChannel channel, String stream, TailView view, Runnable onClosed) {
+  StreamFeed(
+      ClusterChannel channel,
+      PageScheduler pageScheduler,
+      String stream,
+      TailView view,
+      Runnable onClosed) {
     this.channel = channel;
+    this.pageScheduler = pageScheduler;
     this.stream = stream;
     this.onClosed = onClosed;
     this.subscription = channel.subscribe(stream, view == TailView.PROVISIONAL, this);
+  }
+
+  PageScheduler getPageScheduler() {
+    return pageScheduler;
   }
 
   String getStream() {
@@ -88,17 +100,23 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   }
 
   void describeStream(Consumer<Response> callback) {
-    channel.send(new Query.Describe(stream), callback);
+    pageScheduler.sendQuery(channel, new Query.Describe(stream), /* expectedBytes= */ 0, callback);
+  }
+
+  boolean isReading(Query query) {
+    return pendingReads.containsKey(query);
   }
 
   /** Sends a read, or joins an equal one in flight, which is safe because records never change. */
-  void readPage(Query query, Consumer<Page> callback) {
+  void readPage(Query query, long expectedBytes, Consumer<Page> callback) {
     List<Consumer<Page>> callbacks =
         pendingReads.computeIfAbsent(query, unused -> new ArrayList<>());
     callbacks.add(callback);
     if (callbacks.size() == 1) {
-      channel.send(
+      pageScheduler.sendQuery(
+          channel,
           query,
+          expectedBytes,
           response -> {
             pendingReads.remove(query);
             Page page = createPage(query, response);
@@ -120,14 +138,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
           records.getRecordCount() == 0 ? List.of() : List.of(event), records.getSizeBytes(), null);
     }
     List<TailEvent> events = new ArrayList<>();
-    long sizeBytes = 0;
     for (CommittedRecords range : ((Response.Records) response).ranges()) {
       events.add(
           new TailEvent.Records(
               stream, range.offset(), range.producer(), range.epoch(), range.records()));
-      sizeBytes += range.records().getSizeBytes();
     }
-    return new Page(events, sizeBytes, null);
+    return new Page(events, ResponseSize.estimateBytes(response), null);
   }
 
   @Override
@@ -138,7 +154,11 @@ final class StreamFeed implements ClusterChannel.Subscriber {
               stream, staged.producer(), staged.epoch(), staged.sequence(), staged.records());
       stagedCounts.setCount(
           event.attemptKey(), staged.sequence() + staged.records().getRecordCount());
-      getCursors().forEach(cursor -> cursor.onStaged(event));
+      if (staged.records().getSizeBytes() <= ResponseSize.MAX_SMALL_BYTES) {
+        getCursors().forEach(cursor -> cursor.onStaged(event));
+      } else {
+        offerLargeEvent(event);
+      }
     } else if (change instanceof StreamChange.Committed committed) {
       applyCommit(committed);
     } else if (change instanceof StreamChange.Withdrawn withdrawn) {
@@ -151,6 +171,17 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       getCursors().forEach(TailCursor::advance);
     } else {
       applySnapshot((StreamChange.Snapshot) change);
+    }
+  }
+
+  /** A cursor for which the output memory has no room reads the records later. */
+  private void offerLargeEvent(TailEvent.Provisional event) {
+    for (TailCursor cursor : getCursors()) {
+      if (pageScheduler.canDeliver(event.records().getSizeBytes())) {
+        cursor.onStaged(event);
+      } else {
+        cursor.advance();
+      }
     }
   }
 
@@ -169,7 +200,13 @@ final class StreamFeed implements ClusterChannel.Subscriber {
             ? null
             : new TailEvent.Records(
                 stream, change.offset(), change.producer(), change.epoch(), batch);
-    getCursors().forEach(cursor -> cursor.onCommitted(commit, records));
+    if (batch == null || batch.getSizeBytes() <= ResponseSize.MAX_SMALL_BYTES) {
+      getCursors().forEach(cursor -> cursor.onCommitted(commit, records));
+      return;
+    }
+    for (TailCursor cursor : getCursors()) {
+      cursor.onCommitted(commit, pageScheduler.canDeliver(batch.getSizeBytes()) ? records : null);
+    }
   }
 
   private void applySnapshot(StreamChange.Snapshot change) {

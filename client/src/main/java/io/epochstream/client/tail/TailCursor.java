@@ -274,27 +274,57 @@ public final class TailCursor implements Cancellable {
 
   private void readPage(Query query) {
     pendingRequestCount++;
-    feed.readPage(query, this::onPage);
+    long expectedBytes = pageSizer.getExpectedBytes();
+    if (feed.isReading(query)) {
+      feed.readPage(query, expectedBytes, this::onPage);
+    } else {
+      feed.getPageScheduler()
+          .scheduleRead(query, expectedBytes, () -> startRead(query, expectedBytes));
+    }
+  }
+
+  private void startRead(Query query, long expectedBytes) {
+    if (closed || paused) {
+      // In a task, because the caller may be advanceAtTail, which must see this read as pending.
+      loop.execute(
+          () -> {
+            pendingRequestCount--;
+            advance();
+          });
+    } else {
+      feed.readPage(query, expectedBytes, this::onPage);
+    }
   }
 
   private void onPage(StreamFeed.Page page) {
     pendingRequestCount--;
     Response.Refused refusal = page.refusal();
-    if (refusal != null
-        && refusal.code() != ErrorCode.NOT_OPEN
-        && refusal.code() != ErrorCode.OVERLOADED) {
+    if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
+      pageSizer.onOverloaded();
+      scheduleRetry();
+    } else if (refusal != null && refusal.code() != ErrorCode.NOT_OPEN) {
       fail(refusal);
     } else if (page.events().isEmpty()) {
       // After NOT_OPEN the feed reports the outcome, unless it already has.
-      if (refusal != null && refusal.code() == ErrorCode.NOT_OPEN && !outcomesDelivered) {
+      if (refusal != null && !outcomesDelivered) {
         advance();
       } else {
         scheduleRetry();
       }
-    } else if (!paused || page.sizeBytes() <= 2L * PageSizer.MIN_PAGE_BYTES) {
-      pageSizer.onPageDelivered(page.sizeBytes());
-      page.events().forEach(this::deliverIfContiguous);
+    } else {
+      offerPage(page);
       advance();
+    }
+  }
+
+  /** Discards a page for which the consumer has no room. It is read again later. */
+  private void offerPage(StreamFeed.Page page) {
+    long sizeBytes = page.sizeBytes();
+    PageScheduler scheduler = feed.getPageScheduler();
+    pageSizer.onPageReceived(sizeBytes);
+    if (paused ? scheduler.canDeliverWhilePaused(sizeBytes) : scheduler.canDeliver(sizeBytes)) {
+      pageSizer.onPageDelivered(sizeBytes);
+      page.events().forEach(this::deliverIfContiguous);
     }
   }
 

@@ -15,9 +15,15 @@ public final class TailHub {
 
   private final EventLoop loop;
   private final ClusterChannel channel;
+  private final PageScheduler pageScheduler;
   private final Map<FeedKey, StreamFeed> feeds = new HashMap<>();
 
   public TailHub(EventLoop loop, ClusterChannel channel) {
+    this(loop, channel, new PageScheduler(loop, OutputMemory.UNLIMITED));
+  }
+
+  public TailHub(EventLoop loop, ClusterChannel channel, PageScheduler pageScheduler) {
+    this.pageScheduler = pageScheduler;
     this.loop = loop;
     this.channel = channel;
   }
@@ -46,7 +52,9 @@ public final class TailHub {
     StreamFeed feed =
         feeds.computeIfAbsent(
             key,
-            unused -> new StreamFeed(channel, key.stream(), key.view(), () -> feeds.remove(key)));
+            unused ->
+                new StreamFeed(
+                    channel, pageScheduler, key.stream(), key.view(), () -> feeds.remove(key)));
     TailCursor cursor = new TailCursor(loop, feed, start, reset, listener);
     feed.addCursor(cursor);
     cursor.describeStream();

@@ -10,6 +10,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.wire.ResponseSize;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class AttemptEndpoint {
   private static final Response UNANSWERED =
       new Response.Refused(ErrorCode.UNAVAILABLE, "the operation has no response");
+
+  /** A reply takes no further list of prepared attempts once its lists have this size. */
+  private static final long MAX_LISTED_BYTES = 4 << 20;
 
   private final ContentKindCache kindCache;
 
@@ -85,6 +89,7 @@ final class AttemptEndpoint {
     private final Set<String> unknownStreams = new LinkedHashSet<>();
     private final Map<String, Response> descriptions = new HashMap<>();
     private int answeredStepCount;
+    private long listedBytes;
 
     Batch(HttpExchange exchange, Consumer<List<Response>> onResults) {
       this.exchange = exchange;
@@ -170,9 +175,23 @@ final class AttemptEndpoint {
       if (kind != null && !(response instanceof Response.Refused)) {
         kindCache.putKind(step.command().attempt(), kind);
       }
-      results.set(step.index(), response);
+      results.set(step.index(), admitResult(response));
       answeredStepCount++;
       reportIfComplete();
+    }
+
+    /** Returns {@code response}, or a retryable refusal if its list of attempts does not fit. */
+    private Response admitResult(Response response) {
+      long sizeBytes = ResponseSize.estimateBytes(response);
+      if (sizeBytes == 0) {
+        return response;
+      }
+      if (listedBytes >= MAX_LISTED_BYTES || !exchange.tryAdmitOutput(listedBytes + sizeBytes)) {
+        return ResponseSize.getReplacement(response);
+      }
+      listedBytes += sizeBytes;
+      exchange.reserveOutputUntilFinished(sizeBytes);
+      return response;
     }
 
     private void reportIfComplete() {

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A queue of bytes that refers to immutable arrays, which many queues may share. */
 final class ByteQueue {
-  private static final class Node {
+  /** A smaller array is not worth a reference count. */
+  private static final int MIN_SHARED_ARRAY_BYTES = 1 << 10;
+
+  private static class Node {
     final byte[] bytes;
     @Nullable Node next;
 
@@ -16,17 +19,39 @@ final class ByteQueue {
     }
   }
 
+  /** A node whose array is retained in the {@link OutputBudget}. */
+  private static final class SharedNode extends Node {
+    SharedNode(byte[] bytes) {
+      super(bytes);
+    }
+  }
+
+  private final OutputBudget budget;
   private @Nullable Node head;
   private @Nullable Node tail;
   private int headOffset;
   private long sizeBytes;
+  private long sharedBytes;
+
+  ByteQueue(OutputBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Returns the size without the arrays that this queue has retained in the budget. */
+  long getUnsharedBytes() {
+    return sizeBytes + headOffset - sharedBytes;
+  }
 
   long getSizeBytes() {
     return sizeBytes;
   }
 
   void addBytes(byte[] bytes) {
-    Node node = new Node(bytes);
+    Node node =
+        bytes.length >= MIN_SHARED_ARRAY_BYTES
+                && sizeBytes + bytes.length > OutputBudget.EXEMPT_BYTES
+            ? createSharedNode(bytes)
+            : new Node(bytes);
     if (tail == null) {
       head = node;
     } else {
@@ -34,6 +59,29 @@ final class ByteQueue {
     }
     tail = node;
     sizeBytes += bytes.length;
+  }
+
+  private Node createSharedNode(byte[] bytes) {
+    budget.retainArray(bytes);
+    sharedBytes += bytes.length;
+    return new SharedNode(bytes);
+  }
+
+  private void removeHead(Node node) {
+    head = node.next;
+    headOffset = 0;
+    if (node instanceof SharedNode) {
+      sharedBytes -= node.bytes.length;
+      budget.releaseArray(node.bytes);
+    }
+  }
+
+  void clear() {
+    while (head != null) {
+      removeHead(head);
+    }
+    tail = null;
+    sizeBytes = 0;
   }
 
   /** Moves the first {@code byteCount} bytes to {@code output}. */
@@ -45,8 +93,7 @@ final class ByteQueue {
       remainingBytes -= length;
       headOffset += length;
       if (headOffset == node.bytes.length) {
-        head = node.next;
-        headOffset = 0;
+        removeHead(node);
       }
     }
     sizeBytes -= byteCount;

@@ -1,12 +1,15 @@
 package io.epochstream.gateway.http;
 
+import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
@@ -115,6 +118,15 @@ public final class HttpExchange {
       responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
     }
     setConnectionHeader();
+    if (!isHead && !finished && body.readableBytes() > OutputBudget.EXEMPT_BYTES) {
+      getContext()
+          .write(
+              new DefaultHttpResponse(
+                  HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders));
+      new LargeBodyWriter(getLoop(), getContext(), gateway.getOutputBudget()).writeBody(body);
+      finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      return;
+    }
     finishResponse(
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -235,9 +247,52 @@ public final class HttpExchange {
                           gateway
                               .getChannel()
                               .send(clusterRequest, this::findStaleRefusal, handler)));
+    } else if (clusterRequest instanceof Query query) {
+      scheduleQuery(query, /* expectedBytes= */ 0, handler);
     } else {
       gateway.getChannel().send(clusterRequest, handler);
     }
+  }
+
+  private void scheduleQuery(Query query, long expectedBytes, Consumer<Response> handler) {
+    gateway
+        .getOutputBudget()
+        .getPageScheduler()
+        .scheduleRead(
+            query, expectedBytes, () -> runHandler(() -> sendQuery(query, expectedBytes, handler)));
+  }
+
+  /** Repeats {@code query} if its response arrives while the output memory has no room for it. */
+  private void sendQuery(Query query, long expectedBytes, Consumer<Response> handler) {
+    PageScheduler scheduler = gateway.getOutputBudget().getPageScheduler();
+    scheduler.sendQuery(
+        gateway.getChannel(),
+        query,
+        expectedBytes,
+        response -> {
+          long sizeBytes = ResponseSize.estimateBytes(response);
+          if (response.equals(ResponseSize.BUFFERS_FULL)) {
+            scheduleQuery(
+                query, Math.max(expectedBytes, PageScheduler.REFUSED_PAGE_BYTES), handler);
+          } else if (scheduler.canDeliver(sizeBytes)) {
+            handler.accept(response);
+          } else {
+            scheduleQuery(query, sizeBytes, handler);
+          }
+        });
+  }
+
+  void reserveOutputUntilFinished(long sizeBytes) {
+    OutputBudget budget = gateway.getOutputBudget();
+    budget.addUsedBytes(sizeBytes);
+    cancelOnFinish(() -> budget.addUsedBytes(-sizeBytes));
+  }
+
+  /**
+   * Returns whether the output memory, after evictions if necessary, can take {@code sizeBytes}.
+   */
+  boolean tryAdmitOutput(long sizeBytes) {
+    return gateway.getOutputBudget().getPageScheduler().tryAdmitOutput(sizeBytes);
   }
 
   /**

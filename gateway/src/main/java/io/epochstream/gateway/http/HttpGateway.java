@@ -35,6 +35,7 @@ public final class HttpGateway {
   private final ClusterChannel channel;
   private final HttpSettings settings;
   private final IsolationGuard isolationGuard;
+  private final OutputBudget outputBudget;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private Access.Policy accessPolicy = (exchange, access) -> null;
@@ -53,8 +54,9 @@ public final class HttpGateway {
     this.channel = channel;
     this.settings = settings;
     this.isolationGuard = new IsolationGuard(loop);
-    TailHub hub = new TailHub(loop, tailChannel);
-    SseContext sseContext = new SseContext(loop, flushScheduler, saturation);
+    this.outputBudget = new OutputBudget(loop, settings.maxOutputBytes());
+    TailHub hub = new TailHub(loop, tailChannel, outputBudget.getPageScheduler());
+    SseContext sseContext = new SseContext(loop, flushScheduler, saturation, outputBudget);
     EventEncoder encoder = new EventEncoder(loop);
 
     AttemptEndpoint attempts = new AttemptEndpoint(new ContentKindCache(loop, channel));
@@ -167,6 +169,10 @@ public final class HttpGateway {
 
   void removeConnection(HttpConnection connection) {
     connections.remove(connection);
+  }
+
+  OutputBudget getOutputBudget() {
+    return outputBudget;
   }
 
   IsolationGuard getIsolationGuard() {

@@ -9,12 +9,25 @@ import java.time.Duration;
  * @param requestTimeout how long a connection may take to read a response and send its next request
  * @param longPollTimeout how long {@code live=long-poll} waits for a record
  * @param keepAliveInterval the longest silence on an event stream
+ * @param maxOutputBytes the memory for the unsent output of all responses
  */
 public record HttpSettings(
-    Limits limits, Duration requestTimeout, Duration longPollTimeout, Duration keepAliveInterval) {
+    Limits limits,
+    Duration requestTimeout,
+    Duration longPollTimeout,
+    Duration keepAliveInterval,
+    long maxOutputBytes) {
   public static HttpSettings withLimits(Limits limits) {
     return new HttpSettings(
-        limits, Duration.ofSeconds(75), Duration.ofSeconds(4), Duration.ofSeconds(15));
+        limits,
+        Duration.ofSeconds(75),
+        Duration.ofSeconds(4),
+        Duration.ofSeconds(15),
+        Long.MAX_VALUE);
+  }
+
+  public HttpSettings withMaxOutputBytes(long value) {
+    return new HttpSettings(limits, requestTimeout, longPollTimeout, keepAliveInterval, value);
   }
 
   /** Returns a size that fits the most streams with the longest names, fully percent-encoded. */

@@ -19,10 +19,16 @@ final class SseContext {
   final FlushScheduler flushScheduler;
   final ProvisionalDelay provisionalDelay;
   final CoarseTimers keepAliveTimers;
+  final OutputBudget outputBudget;
   private final ByteBuffer writeBuffer =
       ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
 
-  SseContext(EventLoop loop, FlushScheduler flushScheduler, SaturationMonitor saturation) {
+  SseContext(
+      EventLoop loop,
+      FlushScheduler flushScheduler,
+      SaturationMonitor saturation,
+      OutputBudget outputBudget) {
+    this.outputBudget = outputBudget;
     this.flushScheduler = flushScheduler;
     this.provisionalDelay = new ProvisionalDelay(saturation, loop.nanoTime());
     this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);

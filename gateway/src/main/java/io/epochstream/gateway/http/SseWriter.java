@@ -9,6 +9,7 @@ import io.epochstream.gateway.flush.FlushTarget;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.DirectSocket;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.unix.Socket;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>At most one write is in progress in the channel, and the cursors pause meanwhile. Otherwise
  * the channel holds no output, so a chunk can use {@link DirectSocket}.
  */
-final class SseWriter extends FlushTarget {
+final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   /** The cursors also pause while this much waits for the {@link FlushScheduler}. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
@@ -38,7 +39,7 @@ final class SseWriter extends FlushTarget {
     FINISHED
   }
 
-  private final ByteQueue output = new ByteQueue();
+  private final ByteQueue output;
   private final HttpExchange exchange;
   private final EventLoop loop;
   private final SseContext shared;
@@ -61,10 +62,17 @@ final class SseWriter extends FlushTarget {
   private boolean writeInProgress;
   private boolean cursorsPaused = true;
 
+  // These concern only a response with a backlog.
+  private boolean holdsBudget;
+  private long accountedBytes;
+  private int blockedWriteBytes;
+  private long blockedSinceNanos;
+
   SseWriter(HttpExchange exchange, SseContext shared) {
     this.exchange = exchange;
     this.loop = exchange.getLoop();
     this.shared = shared;
+    this.output = new ByteQueue(shared.outputBudget);
     this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
     this.socket = DirectSocket.findSocket(context.channel());
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
@@ -152,6 +160,10 @@ final class SseWriter extends FlushTarget {
   private ByteBuffer removeChunk() {
     ByteBuffer chunk = shared.getWriteBuffer();
     int size = (int) Math.min(output.getSizeBytes(), SseContext.MAX_WRITE_BYTES);
+    if (size > OutputBudget.EXEMPT_BYTES && shared.outputBudget.isHalfUsed()) {
+      // The channel copies what the socket does not accept.
+      size = OutputBudget.EXEMPT_BYTES;
+    }
     if (chunked && size > 0) {
       for (int shift = (31 - Integer.numberOfLeadingZeros(size)) & ~3; shift >= 0; shift -= 4) {
         chunk.put((byte) Character.forDigit((size >> shift) & 15, 16));
@@ -172,29 +184,74 @@ final class SseWriter extends FlushTarget {
       }
     }
     headersFlushed = true;
+    int writeBytes = chunk.remaining();
     ChannelFuture write =
-        context.writeAndFlush(context.alloc().ioBuffer(chunk.remaining()).writeBytes(chunk));
+        context.writeAndFlush(context.alloc().ioBuffer(writeBytes).writeBytes(chunk));
     // After a failure this stays set, which stops all further writes.
     writeInProgress = !write.isSuccess();
     if (writeInProgress) {
+      blockedWriteBytes = writeBytes;
+      blockedSinceNanos = loop.nanoTime();
       write.addListener(
           result -> {
+            blockedWriteBytes = 0;
             if (result.isSuccess()) {
               writeInProgress = false;
               requestFlush(FlushPriority.BULK);
             } else {
               context.close();
+              output.clear();
+              updateBudget();
             }
           });
     }
   }
 
   private void updateBackpressure() {
-    boolean congested = writeInProgress || output.getSizeBytes() >= MAX_QUEUED_BYTES;
+    boolean congested = writeInProgress;
+    if (congested || holdsBudget || output.getSizeBytes() > OutputBudget.EXEMPT_BYTES) {
+      updateBudget();
+      congested |=
+          output.getSizeBytes()
+              >= (shared.outputBudget.isHalfUsed() ? OutputBudget.EXEMPT_BYTES : MAX_QUEUED_BYTES);
+    }
     if (congested != cursorsPaused) {
       cursorsPaused = congested;
       cursors.forEach(congested ? TailCursor::pause : TailCursor::resume);
     }
+  }
+
+  private void updateBudget() {
+    OutputBudget budget = shared.outputBudget;
+    if (!getChannel().isOpen()) {
+      output.clear();
+    }
+    long previousBytes = accountedBytes;
+    accountedBytes =
+        Math.max(0, output.getUnsharedBytes() + blockedWriteBytes - OutputBudget.EXEMPT_BYTES);
+    budget.addUsedBytes(accountedBytes - previousBytes);
+    holdsBudget =
+        getUnsentBytes() > OutputBudget.EXEMPT_BYTES || (holdsBudget && getUnsentBytes() > 0);
+    if (holdsBudget) {
+      budget.addHolder(this);
+    } else {
+      budget.removeHolder(this);
+    }
+  }
+
+  @Override
+  public Channel getChannel() {
+    return context.channel();
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return output.getSizeBytes() + blockedWriteBytes;
+  }
+
+  @Override
+  public long getStallNanos(long nowNanos) {
+    return writeInProgress ? nowNanos - blockedSinceNanos : 0;
   }
 
   private void checkKeepAlive() {

@@ -14,6 +14,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
@@ -69,7 +70,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.connection = connection;
     this.decoder = new ClientMessageDecoder(this, group.limits.maxNameBytes());
     this.output =
-        new SessionOutput(group, new FrameWriter(connection::allocateFrame, this::sendFrame));
+        new SessionOutput(
+            group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
     this.requests = new SessionRequests(group, output, UNAUTHENTICATED);
   }
 
@@ -109,6 +111,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     closeTimer.cancel();
     requests.close();
     group.removeSession(this);
+    group.responseBudget.removeConnection(connection);
     subscriptions.values().forEach(ReplicaSubscription::cancel);
     subscriptions.clear();
   }
@@ -266,7 +269,11 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       frame.release();
       closeConnection("the client has left " + pendingBytes + " bytes unread");
     } else {
+      boolean mayHaveBacklog = pendingBytes + frame.readableBytes() > ResponseSize.MAX_SMALL_BYTES;
       connection.send(frame);
+      if (mayHaveBacklog) {
+        group.responseBudget.recordBacklog(connection, pendingBytes);
+      }
     }
   }
 

@@ -31,8 +31,10 @@ final class LocalReplicaChannel implements ClusterChannel {
           () ->
               submitToReplica(
                   query,
-                  response ->
-                      group.toIoLoop.execute(() -> finishQuery(query, response, callback))));
+                  response -> {
+                    Response admitted = group.responseBudget.startHandOff(response);
+                    group.toIoLoop.execute(() -> finishQuery(query, admitted, callback));
+                  }));
     } else {
       leaderChannel.send(request, callback);
     }
@@ -48,6 +50,7 @@ final class LocalReplicaChannel implements ClusterChannel {
   }
 
   private void finishQuery(Query query, Response response, Consumer<Response> callback) {
+    group.responseBudget.finishHandOff(response);
     if (response instanceof Response.NotLeader) {
       leaderChannel.send(query, callback);
     } else {

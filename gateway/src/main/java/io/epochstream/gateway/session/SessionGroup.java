@@ -58,6 +58,7 @@ public final class SessionGroup {
   final FlushScheduler flushScheduler;
   final BatchingAdvisor advisor;
   final RequestBudget budget = new RequestBudget();
+  final ResponseBudget responseBudget = new ResponseBudget();
   final BatchingExecutor toShardLoop;
   final Executor toIoLoop;
 
@@ -163,6 +164,11 @@ public final class SessionGroup {
    */
   public void setSharedPayloadBudget(Semaphore budget) {
     this.budget.setSharedPayloadBudget(budget);
+  }
+
+  /** Bounds the unsent output of all connections. Must be called before the first is accepted. */
+  public void setMaxOutputBytes(long byteCount) {
+    responseBudget.setLimitBytes(byteCount);
   }
 
   /**

@@ -5,17 +5,21 @@ import io.epochstream.gateway.flush.FlushTarget;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
+import io.epochstream.runtime.Connection;
 import java.util.concurrent.TimeUnit;
 
 /** The messages that a session has yet to send, and their deadline. Owned by the I/O loop. */
 final class SessionOutput extends FlushTarget {
   private final SessionGroup group;
+  private final Connection connection;
   private final ServerMessageEncoder encoder;
   private int maxDelayMs;
   private BatchingAdvice sentAdvice = BatchingAdvice.NONE;
 
-  SessionOutput(SessionGroup group, FrameWriter frames) {
+  SessionOutput(SessionGroup group, Connection connection, FrameWriter frames) {
+    this.connection = connection;
     this.group = group;
     this.encoder = new ServerMessageEncoder(frames);
   }
@@ -35,6 +39,16 @@ final class SessionOutput extends FlushTarget {
 
   BatchingAdvice getAdvice() {
     return group.advisor.getAdvice().limitDelay(maxDelayMs);
+  }
+
+  /** Returns {@code response}, or a retryable refusal if the connection has no room for it. */
+  Response admitResponse(Response response) {
+    if (ResponseSize.estimateBytes(response) <= ResponseSize.MAX_SMALL_BYTES) {
+      return response;
+    }
+    return group.responseBudget.acceptsLargeResponse(connection)
+        ? response
+        : ResponseSize.getReplacement(response);
   }
 
   /** Returns the encoder, for a message that is sent after the loop's current tasks. */

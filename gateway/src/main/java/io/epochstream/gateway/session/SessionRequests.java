@@ -158,7 +158,9 @@ final class SessionRequests {
     if (isAck) {
       output.getEncoder(priority, delayMs).writeAppendAck(call.requestId);
     } else {
-      output.getEncoder(priority, delayMs).writeResponse(call.requestId, response);
+      output
+          .getEncoder(priority, delayMs)
+          .writeResponse(call.requestId, output.admitResponse(response));
     }
     if (response instanceof Response.Committed) {
       group.advisor.recordResponseTime(group.ioLoop.nanoTime() - call.receivedNanos);
@@ -205,6 +207,7 @@ final class SessionRequests {
       if (response == null) {
         submitToShard();
       } else {
+        group.responseBudget.finishHandOff(response);
         finishRequest(response);
       }
     }
@@ -232,7 +235,10 @@ final class SessionRequests {
     @Override
     public void accept(Response result) {
       checkState(response == null, "request %s was answered twice", requestId);
-      response = result;
+      response =
+          result instanceof Response.Appended
+              ? result
+              : sessionGroup.responseBudget.startHandOff(result);
       sessionGroup.toIoLoop.execute(this);
     }
 

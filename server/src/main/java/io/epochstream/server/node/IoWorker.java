@@ -42,6 +42,9 @@ final class IoWorker implements AutoCloseable {
           .withOverloadTimeout(Duration.ofMillis(200))
           .withSubscriptionTimeout(Duration.ofSeconds(5));
 
+  /** The memory for a node's unsent HTTP output. Its binary connections get as much again. */
+  private static final long NODE_OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
   private static final long DRAIN_TIMEOUT_SECONDS = 9;
 
@@ -65,6 +68,8 @@ final class IoWorker implements AutoCloseable {
     Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
     sessions.setSharedPayloadBudget(payloadBudget);
+    long maxOutputBytes = NODE_OUTPUT_BYTES / options.ioThreadCount;
+    sessions.setMaxOutputBytes(maxOutputBytes);
     loop.execute(
         () ->
             sessions.setTargetAppendRate(
@@ -80,7 +85,7 @@ final class IoWorker implements AutoCloseable {
             sessions.getSaturationMonitor(),
             channel,
             sessions.createTailChannel(channel),
-            HttpSettings.withLimits(limits));
+            HttpSettings.withLimits(limits).withMaxOutputBytes(maxOutputBytes));
     gateway.setReceiveBudget(security.getLimits().getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
     gateway.setPauseCheck(pauseDetector::mayPredatePause);
