@@ -43,7 +43,9 @@ function createProblemError({ status, code, detail }) {
 
 /** Returns a successful response, or throws an error with the problem's status, code and detail. */
 export async function fetchResponse(url, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
-  const response = await fetch(url, { headers: getHeaders(), signal });
+  const response = await fetch(url, { headers: getHeaders(), signal }).catch((cause) => {
+    throw new Error("The node does not answer.", { cause });
+  });
   if (response.ok) {
     return response;
   }

@@ -16,7 +16,9 @@ function createRecordElement(record, textField, previousFields) {
   }
   const fields = JSON.stringify(otherFields);
   const label =
-    fields === (previousFields ?? "{}") ? [] : [createElement("span", { className: "fields" }, fields)];
+    fields === (previousFields ?? "{}")
+      ? []
+      : [createElement("span", { className: "fields" }, fields === "{}" ? "" : fields)];
   return createElement("span", { fields }, ...label, text);
 }
 
