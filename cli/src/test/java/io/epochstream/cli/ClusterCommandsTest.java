@@ -73,11 +73,16 @@ final class ClusterCommandsTest {
 
     stopNode(1);
     stopNode(0);
-    NodeServer restarted = startNode(directory, 0).join();
-    assertThat(runCommand(0, "recover", getUrlOption()))
+    await().atMost(Duration.ofMinutes(1)).until(startNode(directory, 0).join()::isReady);
+
+    // Only the second node is suspended, so it cannot return without the third.
+    stopNode(2);
+    NodeServer restarted = startNode(directory, 1).join();
+    String restartedUrlOption = "--url=http://" + nodes.get(1).address();
+    assertThat(runCommand(0, "recover", restartedUrlOption))
         .contains("waits for nodes", "--accept-data-loss");
     assertThat(restarted.isReady()).isFalse();
-    runCommand(0, "recover", getUrlOption(), "--accept-data-loss");
+    runCommand(0, "recover", restartedUrlOption, "--accept-data-loss");
     await().atMost(Duration.ofMinutes(1)).until(restarted::isReady);
   }
 

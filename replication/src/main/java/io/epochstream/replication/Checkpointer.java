@@ -76,6 +76,7 @@ final class Checkpointer {
 
   void maintainLog() {
     releaseEntries();
+    replicas.values().forEach(replica -> saveCommittedSuspensions(replica.getLog()));
     long limitBytes =
         loop.nanoTime() - lastStartNanos < PREFERRED_INTERVAL_NANOS
             ? settings.retainedLogBytes()
@@ -144,9 +145,25 @@ final class Checkpointer {
    * the removed node.
    */
   private static boolean hasNewMembership(Replica replica) {
-    long index = replica.getLog().getMembershipIndex();
-    return index > replica.getLog().getMarkerIndex()
-        && index <= replica.getDriver().getCheckpointableIndex();
+    return hasMembershipAboveMarker(replica.getLog())
+        && replica.getLog().getConfigurationIndex() <= replica.getDriver().getCheckpointableIndex();
+  }
+
+  private static boolean hasMembershipAboveMarker(ReplicaLog log) {
+    return !log.getMembership().equals(log.getConfigurationAt(log.getMarkerIndex()).membership());
+  }
+
+  /**
+   * Lets a cold start know that a suspension committed. A checkpoint would add load just when a
+   * node has failed or is catching up.
+   */
+  private static void saveCommittedSuspensions(ReplicaLog log) {
+    long index = log.getConfigurationIndex();
+    if (index > Math.max(log.getMarkerIndex(), log.getSavedCommitIndex())
+        && index <= log.getCommitIndex()
+        && !hasMembershipAboveMarker(log)) {
+      log.saveCommitIndex();
+    }
   }
 
   private boolean needsCheckpoint(int groupId, long limitBytes) {

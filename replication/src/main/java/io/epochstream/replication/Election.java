@@ -152,7 +152,7 @@ final class Election {
 
   private void countPreVote(int voterId) {
     preVotes.add(voterId);
-    if (log.getMembership().hasQuorum(preVotes::contains)) {
+    if (log.getQuorum().isMetBy(preVotes::contains)) {
       startCampaign();
     }
   }
@@ -160,7 +160,7 @@ final class Election {
   private void countVote(int voterId, long term) {
     if (isCandidate() && term == campaignTerm) {
       votes.add(voterId);
-      if (votes.contains(node.nodeId()) && log.getMembership().hasQuorum(votes::contains)) {
+      if (votes.contains(node.nodeId()) && log.getQuorum().isMetBy(votes::contains)) {
         onElected.run();
       }
     }

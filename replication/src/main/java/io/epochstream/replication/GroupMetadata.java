@@ -11,8 +11,10 @@ import io.netty.buffer.Unpooled;
  * @param commitIndex the commit index when the marker was written
  * @param split the group's latest split entry, or the origin if there is none
  */
-record GroupMetadata(State state, Membership membership, long commitIndex, LogPosition split) {
-  private static final int FORMAT_VERSION = 3;
+record GroupMetadata(
+    State state, Configuration configuration, long commitIndex, LogPosition split) {
+  private static final int FORMAT_VERSION = 4;
+  private static final int VERSION_WITHOUT_SUSPENSIONS = 3;
 
   /** The condition of the replica's state machine. */
   enum State {
@@ -26,7 +28,7 @@ record GroupMetadata(State state, Membership membership, long commitIndex, LogPo
   byte[] encode() {
     ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
     Fields.writeString(output, state.name());
-    membership.write(output);
+    configuration.write(output);
     Fields.writeVarLong(output, commitIndex);
     Fields.writeVarLong(output, split.term());
     Fields.writeVarLong(output, split.index());
@@ -36,13 +38,15 @@ record GroupMetadata(State state, Membership membership, long commitIndex, LogPo
   /** Decodes {@code bytes}, which are empty for a group that the log does not hold. */
   static GroupMetadata decode(byte[] bytes) {
     if (bytes.length == 0) {
-      return new GroupMetadata(State.INSTALLING, Membership.NONE, 0, LogPosition.ORIGIN);
+      return new GroupMetadata(State.INSTALLING, Configuration.NONE, 0, LogPosition.ORIGIN);
     }
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
-    Fields.checkFormatVersion(input, "group metadata", FORMAT_VERSION);
+    boolean hasSuspensions = bytes[0] != VERSION_WITHOUT_SUSPENSIONS;
+    Fields.checkFormatVersion(
+        input, "group metadata", hasSuspensions ? FORMAT_VERSION : VERSION_WITHOUT_SUSPENSIONS);
     return new GroupMetadata(
         State.valueOf(Fields.readString(input)),
-        Membership.read(input),
+        hasSuspensions ? Configuration.read(input) : new Configuration(Membership.read(input)),
         Fields.readVarLong(input),
         new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)));
   }

@@ -69,7 +69,10 @@ public final class GroupSalvage {
         previous != null
             ? GroupMetadata.decode(previous.getValue().metadata())
             : new GroupMetadata(
-                GroupMetadata.State.COMPLETE, knownMembership, 0, LogPosition.ORIGIN);
+                GroupMetadata.State.COMPLETE,
+                new Configuration(knownMembership),
+                0,
+                LogPosition.ORIGIN);
     LogEntry change =
         local.readLastEntry(
             ReplicaLog.MEMBERSHIP_ENTRY, previous == null ? 0 : previous.getKey(), index);
@@ -84,7 +87,9 @@ public final class GroupSalvage {
         index == 0 ? 0 : Math.max(1, term),
         new GroupMetadata(
                 metadata.state(),
-                change == null ? metadata.membership() : MembershipEntry.decode(change.payload()),
+                change == null
+                    ? metadata.configuration()
+                    : MembershipEntry.decode(change.payload()),
                 index,
                 metadata.split())
             .encode());

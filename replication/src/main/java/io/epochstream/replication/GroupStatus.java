@@ -9,7 +9,9 @@ import java.util.Map;
  * @param leaderId 0 if unknown
  * @param membership the latest committed membership that this replica knows
  * @param followerLag on a leader, the number of entries that each other member has not acknowledged
- * @param awaitedNodeIds while recovering, the members that have not answered
+ * @param awaitedNodeIds while recovering, the members that have not answered. Otherwise the
+ *     unreachable voters, if the reachable ones are a majority only with a suspended voter
+ * @param suspendedNodeIds the voters that count in no quorum, and that no restart waits for
  */
 public record GroupStatus(
     int shardId,
@@ -21,7 +23,8 @@ public record GroupStatus(
     long appliedIndex,
     Membership membership,
     Map<Integer, Long> followerLag,
-    List<Integer> awaitedNodeIds) {
+    List<Integer> awaitedNodeIds,
+    List<Integer> suspendedNodeIds) {
   /** A replica's part in its group. */
   public enum Role {
     /** Probes its peers or copies their state, and neither votes nor acknowledges entries. */

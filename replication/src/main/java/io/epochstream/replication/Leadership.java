@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.replication.PeerMessage.AppendRejection;
 import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.RaftMessage;
+import io.epochstream.replication.PeerMessage.ReachabilityReport;
 import io.epochstream.replication.PeerMessage.Resignation;
 import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.VoteRequest;
@@ -15,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state of a leader in one term.
@@ -23,6 +26,7 @@ import java.util.function.ToLongFunction;
  * any majority, which need not include the leader, so one slow disk delays nothing.
  */
 final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final long TRANSFER_TIMEOUT_NANOS = 250_000_000;
 
   /** Receives the events of a leadership. Either call may end it. */
@@ -38,6 +42,7 @@ final class Leadership {
   private final NodeContext node;
   private final ReplicaLog log;
   private final Listener listener;
+  private final SuspensionPolicy suspensionPolicy;
   private final long term;
   private final long firstIndex;
   private final Map<Integer, FollowerProgress> followers = new LinkedHashMap<>();
@@ -61,6 +66,7 @@ final class Leadership {
     this.node = node;
     this.log = log;
     this.listener = listener;
+    suspensionPolicy = new SuspensionPolicy(node);
     term = log.getCurrentTerm();
     firstIndex = log.getLastIndex() + 1;
   }
@@ -157,6 +163,8 @@ final class Leadership {
       follower.sendKeepalive();
     } else if (message instanceof PeerMessage.ReadIndexRequest request) {
       answerReadIndexRequest(peerId, request.nonce());
+    } else if (message instanceof ReachabilityReport report) {
+      recordReport(peerId, report);
     }
     scheduleFlush();
     advanceCommitIndex();
@@ -170,8 +178,13 @@ final class Leadership {
     }
   }
 
+  void recordReport(int voterId, ReachabilityReport report) {
+    suspensionPolicy.recordReport(voterId, report);
+  }
+
   /** The peer may have restarted with less than it acknowledged. */
   void onSessionChange(int peerId) {
+    suspensionPolicy.discardReport(peerId);
     FollowerProgress follower = followers.get(peerId);
     if (follower != null) {
       follower.restart(log.getLastIndex());
@@ -182,8 +195,11 @@ final class Leadership {
   void runTick(boolean eligible) {
     followers.values().forEach(FollowerProgress::runTick);
     dropRemovedFollowers();
+    updateSuspensions();
     noQuorumNanos =
-        hasResponsiveQuorum(log.getMembership()) ? 0 : noQuorumNanos + FailureDetector.TICK_NANOS;
+        log.getQuorum().isMetBy(this::isResponsive)
+            ? 0
+            : noQuorumNanos + FailureDetector.TICK_NANOS;
     if (noQuorumNanos > node.settings().failureTimeout().toNanos()) {
       listener.onResignation(0);
     } else if (transferTargetId != 0) {
@@ -203,7 +219,7 @@ final class Leadership {
       return ChangeResult.INVALID;
     } else if (transferTargetId != 0) {
       return ChangeResult.BUSY;
-    } else if (!getFollower(targetId).isCaughtUp()) {
+    } else if (!getFollower(targetId).isCaughtUp() || !log.getQuorum().isActiveVoter(targetId)) {
       return ChangeResult.NOT_CAUGHT_UP;
     }
     transferTargetId = targetId;
@@ -221,8 +237,7 @@ final class Leadership {
    */
   ChangeResult changeMembership(Membership target) {
     Membership current = log.getMembership();
-    if (log.getCommitIndex() < Math.max(firstIndex, log.getMembershipIndex())
-        || transferTargetId != 0) {
+    if (!isConfigurationChangeable()) {
       return ChangeResult.BUSY;
     } else if (target.equals(current)) {
       return ChangeResult.UNCHANGED;
@@ -230,11 +245,12 @@ final class Leadership {
     List<Integer> added =
         target.voters().stream().filter(nodeId -> !current.voters().contains(nodeId)).toList();
     int removedCount = current.voters().size() + added.size() - target.voters().size();
+    Configuration next = new Configuration(target, log.getConfiguration().suspendedIds(), term);
     if (target.voters().isEmpty()
         || added.size() + removedCount > 1
         || !current.learners().containsAll(added)) {
       return ChangeResult.INVALID;
-    } else if (!hasResponsiveQuorum(target)
+    } else if (!new Quorum(log.getConfiguration(), next, term).isMetBy(this::isResponsive)
         || !added.stream().allMatch(nodeId -> getFollower(nodeId).isCaughtUp())) {
       return ChangeResult.NOT_CAUGHT_UP;
     } else if (!target.voters().contains(node.nodeId())) {
@@ -243,8 +259,34 @@ final class Leadership {
     target.getMembers().stream()
         .filter(nodeId -> !current.contains(nodeId))
         .forEach(this::addFollower);
-    appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(target));
+    appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
     return ChangeResult.ACCEPTED;
+  }
+
+  private boolean isConfigurationChangeable() {
+    return log.getCommitIndex() >= Math.max(firstIndex, log.getConfigurationIndex())
+        && transferTargetId == 0;
+  }
+
+  /** Also renews the suspensions of an earlier term, which a forced recovery may have cancelled. */
+  private void updateSuspensions() {
+    Configuration current = log.getConfiguration();
+    if (!node.hasFailedOrSuspendedVoter(current)
+        || !isConfigurationChangeable()
+        || !log.getQuorum().isMetBy(this::isResponsive)) {
+      return;
+    }
+    List<Integer> responsiveIds =
+        current.membership().voters().stream().filter(this::isResponsive).toList();
+    Configuration next =
+        new Configuration(
+            current.membership(),
+            suspensionPolicy.selectSuspendedIds(current, responsiveIds),
+            term);
+    if (!next.equals(current)) {
+      LOG.info("Shard {} sets its suspended voters to {}", log.getGroupId(), next.suspendedIds());
+      appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
+    }
   }
 
   private boolean transferToAny(Membership membership) {
@@ -273,7 +315,7 @@ final class Leadership {
 
   /** A removed member receives the log until it can be told that its removal has committed. */
   private void dropRemovedFollowers() {
-    long membershipIndex = log.getMembershipIndex();
+    long membershipIndex = log.getConfigurationIndex();
     followers
         .entrySet()
         .removeIf(
@@ -295,9 +337,8 @@ final class Leadership {
     return requireNonNull(followers.get(peerId));
   }
 
-  private boolean hasResponsiveQuorum(Membership membership) {
-    return membership.hasQuorum(
-        nodeId -> nodeId == node.nodeId() || getFollower(nodeId).isResponsive());
+  private boolean isResponsive(int nodeId) {
+    return nodeId == node.nodeId() || getFollower(nodeId).isResponsive();
   }
 
   private void appendEntry(byte kind, byte[] payload) {
@@ -372,8 +413,8 @@ final class Leadership {
   }
 
   private long computeQuorumValue(long localValue, ToLongFunction<FollowerProgress> followerValue) {
-    return log.getMembership()
-        .computeQuorumValue(
+    return log.getQuorum()
+        .computeValue(
             voterId ->
                 voterId == node.nodeId()
                     ? localValue

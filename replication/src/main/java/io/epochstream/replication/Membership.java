@@ -90,17 +90,20 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
   }
 
   void write(ByteBuf output) {
-    for (List<Integer> nodeIds : List.of(voters, learners)) {
-      Fields.writeVarLong(output, nodeIds.size());
-      nodeIds.forEach(nodeId -> Fields.writeVarLong(output, nodeId));
-    }
+    writeNodeIds(output, voters);
+    writeNodeIds(output, learners);
+  }
+
+  static void writeNodeIds(ByteBuf output, List<Integer> nodeIds) {
+    Fields.writeVarLong(output, nodeIds.size());
+    nodeIds.forEach(nodeId -> Fields.writeVarLong(output, nodeId));
   }
 
   static Membership read(ByteBuf input) {
     return new Membership(readNodeIds(input), readNodeIds(input));
   }
 
-  private static List<Integer> readNodeIds(ByteBuf input) {
+  static List<Integer> readNodeIds(ByteBuf input) {
     List<Integer> nodeIds = new ArrayList<>();
     for (int remaining = Fields.readLength(input); remaining > 0; remaining--) {
       nodeIds.add(Fields.readVarInt(input));

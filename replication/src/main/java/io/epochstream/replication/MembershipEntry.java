@@ -5,21 +5,25 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
-/** The payload format of a log entry that changes the membership. */
+/** The payload format of a log entry that changes the {@link Configuration}. */
 final class MembershipEntry {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+  private static final int VERSION_WITHOUT_SUSPENSIONS = 4;
 
   private MembershipEntry() {}
 
-  static byte[] encode(Membership membership) {
+  static byte[] encode(Configuration configuration) {
     ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
-    membership.write(output);
+    configuration.write(output);
     return ByteBufUtil.getBytes(output);
   }
 
-  static Membership decode(byte[] payload) {
+  static Configuration decode(byte[] payload) {
     ByteBuf input = Unpooled.wrappedBuffer(payload);
+    if (payload[0] == VERSION_WITHOUT_SUSPENSIONS) {
+      return new Configuration(Membership.read(input.skipBytes(1)));
+    }
     Fields.checkFormatVersion(input, "membership entry", FORMAT_VERSION);
-    return Membership.read(input);
+    return Configuration.read(input);
   }
 }

@@ -25,6 +25,7 @@ import io.epochstream.replication.PeerMessage.PressureReport;
 import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.ProbeReply;
 import io.epochstream.replication.PeerMessage.RaftMessage;
+import io.epochstream.replication.PeerMessage.ReachabilityReport;
 import io.epochstream.replication.PeerMessage.ReadIndexReply;
 import io.epochstream.replication.PeerMessage.ReadIndexRequest;
 import io.epochstream.replication.PeerMessage.Resignation;
@@ -43,7 +44,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 8;
+  static final int WIRE_VERSION = 9;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -66,6 +67,7 @@ final class MessageCodec {
   private static final int COMMIT_NOTICE = 24;
   private static final int READ_INDEX_REQUEST = 25;
   private static final int READ_INDEX_REPLY = 26;
+  private static final int REACHABILITY_REPORT = 19;
   private static final int PRESSURE_REPORT = 30;
   private static final int LEADERSHIP_OFFER = 31;
   private static final int LEADERSHIP_REQUEST = 32;
@@ -96,8 +98,8 @@ final class MessageCodec {
           reply.last().term(),
           reply.last().index(),
           reply.commitIndex());
-      reply.membership().write(output);
-      reply.committedMembership().write(output);
+      reply.latest().write(output);
+      reply.committed().write(output);
       output.writeBoolean(reply.hasState()).writeBoolean(reply.leading());
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
@@ -129,7 +131,7 @@ final class MessageCodec {
           header.split().index(),
           header.marker().term(),
           header.marker().index());
-      header.membership().write(output);
+      header.configuration().write(output);
     } else if (message instanceof FetchPage fetch) {
       writeNumbers(output, FETCH_PAGE, fetch.nonce(), fetch.pageIndex());
     } else if (message instanceof SnapshotPage page) {
@@ -166,6 +168,9 @@ final class MessageCodec {
       case RESIGNATION -> new Resignation(readVarLong(input), readVarInt(input));
       case TRANSFER_REQUIRED -> new TransferRequired(readVarLong(input));
 
+      case REACHABILITY_REPORT ->
+          new ReachabilityReport(
+              readVarLong(input), Membership.readNodeIds(input), readBoolean(input));
       case PROBE -> new Probe(readVarLong(input), readPosition(input), readVarLong(input));
       case PROBE_REPLY ->
           new ProbeReply(
@@ -173,8 +178,8 @@ final class MessageCodec {
               readVarLong(input),
               readPosition(input),
               readVarLong(input),
-              Membership.read(input),
-              Membership.read(input),
+              Configuration.read(input),
+              Configuration.read(input),
               readBoolean(input),
               readBoolean(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
@@ -192,7 +197,7 @@ final class MessageCodec {
               readVarLong(input),
               readPosition(input),
               readPosition(input),
-              Membership.read(input));
+              Configuration.read(input));
       case FETCH_PAGE -> new FetchPage(readVarLong(input), readVarLong(input));
       case SNAPSHOT_PAGE ->
           new SnapshotPage(readVarLong(input), readVarLong(input), readBytes(input));
@@ -251,6 +256,10 @@ final class MessageCodec {
       writeNumbers(output, STALE_TERM, term);
     } else if (message instanceof TransferRequired) {
       writeNumbers(output, TRANSFER_REQUIRED, term);
+    } else if (message instanceof ReachabilityReport report) {
+      writeNumbers(output, REACHABILITY_REPORT, term);
+      Membership.writeNodeIds(output, report.unreachableIds());
+      output.writeBoolean(report.shuttingDown());
     } else {
       throw new IllegalArgumentException("no encoding for " + message.getClass());
     }

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.List;
 
 /** What all replicas of one node share. Owned by the shard loop. */
 record NodeContext(
@@ -14,5 +15,26 @@ record NodeContext(
     ReplicationSettings settings) {
   boolean isDiskStalled() {
     return wal.getSyncDelayNanos() > settings.diskStallTimeout().toNanos();
+  }
+
+  boolean isReachable(int memberId) {
+    return memberId == nodeId || transport.isAlive(memberId);
+  }
+
+  List<Integer> listUnreachableVoters(Membership membership) {
+    return membership.voters().stream().filter(voterId -> !isReachable(voterId)).toList();
+  }
+
+  /**
+   * Returns whether the group has any work on suspensions. A voter that is unreachable for less
+   * than {@code failureTimeout} causes none, so that a failover or a reconnection adds no messages.
+   */
+  boolean hasFailedOrSuspendedVoter(Configuration configuration) {
+    for (int voterId : configuration.membership().voters()) {
+      if (transport.getUnreachableNanos(voterId) > settings.failureTimeout().toNanos()) {
+        return true;
+      }
+    }
+    return !configuration.suspendedIds().isEmpty();
   }
 }

@@ -46,6 +46,10 @@ sealed interface PeerMessage {
   /** The leader has released the entries that the recipient needs. */
   record TransferRequired(long term) implements RaftMessage {}
 
+  /** Tells the leader's {@link SuspensionPolicy} which voters the sender cannot reach. */
+  record ReachabilityReport(long term, List<Integer> unreachableIds, boolean shuttingDown)
+      implements RaftMessage {}
+
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 
@@ -81,11 +85,19 @@ sealed interface PeerMessage {
       long term,
       LogPosition last,
       long commitIndex,
-      Membership membership,
-      Membership committedMembership,
+      Configuration latest,
+      Configuration committed,
       boolean hasState,
       boolean leading)
-      implements TransferReply {}
+      implements TransferReply {
+    Membership membership() {
+      return latest.membership();
+    }
+
+    Quorum getQuorum() {
+      return new Quorum(committed, latest, term);
+    }
+  }
 
   /** Asks for the entries after {@code previous}. */
   record FetchLog(long nonce, LogPosition previous) implements TransferRequest {}
@@ -107,7 +119,7 @@ sealed interface PeerMessage {
       long minStateIndex,
       LogPosition split,
       LogPosition marker,
-      Membership membership)
+      Configuration configuration)
       implements TransferReply {}
 
   /** Asks for the next page of the snapshot that was opened with {@code nonce}. */

@@ -140,6 +140,18 @@ final class PeerTransport {
     return peer != null && peer.link != null && !peer.detector.isTimedOut();
   }
 
+  /** Returns for how long {@code peerId} has not been alive, counted in ticks that the loop ran. */
+  long getUnreachableNanos(int peerId) {
+    Peer peer = peers.get(peerId);
+    return peer == null ? 0 : peer.unreachableNanos;
+  }
+
+  /** Returns whether {@code peerId} closed its session and refuses connections. It is a hint. */
+  boolean hasExited(int peerId) {
+    Peer peer = peers.get(peerId);
+    return peer != null && peer.closedLastSession && peer.refusedDial;
+  }
+
   /** Returns the estimated wall clock of {@code peerId}, or 0 if it is unknown. */
   long getWallClockMs(int peerId) {
     Peer peer = peers.get(peerId);
@@ -178,6 +190,8 @@ final class PeerTransport {
     for (Peer peer : List.copyOf(peers.values())) {
       peer.detector.runTick(tickInterval.getNanos(), localDelayNanos);
       peer.unusedNanos += tickInterval.getNanos();
+      peer.unreachableNanos =
+          isAlive(peer.id) ? 0 : peer.unreachableNanos + tickInterval.getNanos();
       peersResponsive &= peer.link != null && !peer.detector.isFrameOverdue();
       if (peer.unusedNanos > UNUSED_PEER_TIMEOUT_NANOS) {
         peer.replaceLink(null);
@@ -231,6 +245,9 @@ final class PeerTransport {
     @Nullable Endpoint dial;
     long nextDialNanos = loop.nanoTime();
     long unusedNanos;
+    long unreachableNanos;
+    boolean closedLastSession;
+    boolean refusedDial;
     boolean refusedSimultaneousDial;
 
     Peer(int id) {
@@ -278,6 +295,8 @@ final class PeerTransport {
       }
       if (link != newLink) {
         link = newLink;
+        closedLastSession = false;
+        refusedDial = false;
         refusedSimultaneousDial = false;
         detector.resetSilence();
         updateWatchdogPeers();
@@ -333,11 +352,14 @@ final class PeerTransport {
 
     @Override
     public void onClose() {
+      boolean closedRemotely = connection != null;
       connection = null;
       if (peer != null && peer.dial == this) {
         peer.dial = null;
+        peer.refusedDial = closedRemotely;
       } else if (peer != null && link != null && peer.link == link) {
         peer.replaceLink(null);
+        peer.closedLastSession = closedRemotely;
       }
     }
 

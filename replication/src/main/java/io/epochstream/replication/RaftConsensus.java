@@ -7,12 +7,14 @@ import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendRejection;
 import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.RaftMessage;
+import io.epochstream.replication.PeerMessage.ReachabilityReport;
 import io.epochstream.replication.PeerMessage.Resignation;
 import io.epochstream.replication.PeerMessage.StaleTerm;
 import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.HardState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftConsensus implements Leadership.Listener {
   /** Covers a node that is alive but whose replica sends nothing. */
   private static final long LEADER_TIMEOUT_NANOS = 5 * FollowerProgress.KEEPALIVE_NANOS;
+
+  /** A report is repeated, because a new leader or session starts without one. */
+  private static final long REPORT_INTERVAL_NANOS = 250_000_000;
 
   /** Receives the events of the consensus. Any call may stop it. */
   interface Listener {
@@ -64,6 +69,8 @@ final class RaftConsensus implements Leadership.Listener {
 
   private boolean reportedLogEnd;
   private boolean retired;
+  private List<Integer> reportedUnreachableIds = List.of();
+  private long sinceReportNanos;
 
   RaftConsensus(NodeContext node, ReplicaLog log, StateMachineDriver driver, Listener listener) {
     this.node = node;
@@ -99,6 +106,7 @@ final class RaftConsensus implements Leadership.Listener {
 
   void runTick() {
     reads.runTick();
+    reportReachability();
     if (leadership != null) {
       leadership.runTick(isEligible());
     } else if (leaderId != 0) {
@@ -138,6 +146,11 @@ final class RaftConsensus implements Leadership.Listener {
     }
   }
 
+  /** Moves to a term in which the suspended voters count; see {@link Configuration#isSuspended}. */
+  void cancelSuspensions() {
+    adoptTerm(log.getCurrentTerm() + Recovery.FORCED_TERM_INCREMENT);
+  }
+
   @Nullable Leadership getLeadership() {
     return leadership;
   }
@@ -174,6 +187,28 @@ final class RaftConsensus implements Leadership.Listener {
   public void onResignation(int successorId) {
     endLeadership(successorId);
     forgetLeader(successorId);
+  }
+
+  private void reportReachability() {
+    sinceReportNanos += FailureDetector.TICK_NANOS;
+    if (leaderId == 0
+        || (reportedUnreachableIds.isEmpty()
+            && !node.hasFailedOrSuspendedVoter(log.getConfiguration()))) {
+      return;
+    }
+    List<Integer> unreachableIds = node.listUnreachableVoters(log.getMembership());
+    if (unreachableIds.equals(reportedUnreachableIds) && sinceReportNanos < REPORT_INTERVAL_NANOS) {
+      return;
+    }
+    reportedUnreachableIds = unreachableIds;
+    sinceReportNanos = 0;
+    ReachabilityReport report =
+        new ReachabilityReport(log.getCurrentTerm(), unreachableIds, retired);
+    if (leadership == null) {
+      send(leaderId, report);
+    } else {
+      leadership.recordReport(leaderId, report);
+    }
   }
 
   private void handleCurrentMessage(int peerId, RaftMessage message) {
@@ -287,7 +322,7 @@ final class RaftConsensus implements Leadership.Listener {
     election.restartTimer();
     if (successorId == 0) {
       startPreVoteIfEligible();
-    } else if (successorId == node.nodeId() && isEligible()) {
+    } else if (successorId == node.nodeId() && mayCampaign()) {
       election.startCampaign();
     }
     listener.onStateChange();
@@ -298,7 +333,7 @@ final class RaftConsensus implements Leadership.Listener {
       // Only after a forced recovery: no log holds these entries, so followers need a snapshot.
       log.reset(
           new LogPosition(log.getCurrentTerm(), driver.getAppliedIndex()),
-          log.getMembership(),
+          log.getConfiguration(),
           GroupMetadata.State.COMPLETE);
     }
     election.reset();
@@ -318,9 +353,13 @@ final class RaftConsensus implements Leadership.Listener {
   }
 
   private void startPreVoteIfEligible() {
-    if (isVoter() && isEligible()) {
+    if (mayCampaign()) {
       election.startPreVote();
     }
+  }
+
+  private boolean mayCampaign() {
+    return log.getQuorum().isActiveVoter(node.nodeId()) && isEligible();
   }
 
   private boolean isVoter() {

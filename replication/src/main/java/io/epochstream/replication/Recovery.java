@@ -18,19 +18,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Restores what a replica may have forgotten, before it takes part in Raft.
  *
- * <p>A replica cannot tell that its disk is old or was replaced. But every election or commit that
- * it took part in was started by another voter, or needed one, and that voter remembers. So on
- * every start the replica probes <em>all</em> other voters, adopts the highest term with its vote
- * spent, and copies the most up-to-date log. A majority is not enough: the voter left out may be a
- * candidate that holds the forgotten vote. Recovering replicas answer probes and serve their logs,
- * so a cold start needs no leader.
+ * <p>A replica cannot tell that its disk is old or was replaced. So on every start it probes the
+ * members that {@link ProbeReplies} requires, adopts the highest term with its vote spent, and
+ * copies the most up-to-date log. Recovering replicas answer probes and serve their logs, so a cold
+ * start needs no leader.
  *
- * <p>The members are those named by the most up-to-date log reported, so an old membership leads to
- * the current one. Learners, and voters whose removal has not committed, are probed as well: either
- * may be a candidate under a membership that this replica has forgotten. A learner is not awaited
- * while the group has an {@linkplain #hasEstablishedLeader established leader}. A running replica
- * that has fallen behind the leader's retained log uses the same steps, but has forgotten nothing
- * and needs only one source.
+ * <p>A running replica that has fallen behind the leader's retained log uses the same steps, but
+ * has forgotten nothing and needs only one source.
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -43,11 +37,6 @@ final class Recovery {
   /** Puts a forced recovery above any term that the unreachable voters are likely to hold. */
   static final long FORCED_TERM_INCREMENT = 1 << 16;
 
-  private static final Comparator<ProbeReply> BY_LOG =
-      Comparator.comparing(ProbeReply::last)
-          .thenComparing(ProbeReply::hasState)
-          .thenComparingLong(ProbeReply::commitIndex);
-
   /**
    * A leader has every entry of its term, even if it answered before a follower did. It retains the
    * log in proportion to the pages that it sends.
@@ -55,7 +44,7 @@ final class Recovery {
   private static final Comparator<ProbeReply> AS_SNAPSHOT_SOURCE =
       Comparator.<ProbeReply>comparingLong(reply -> reply.last().term())
           .thenComparing(ProbeReply::leading)
-          .thenComparing(BY_LOG);
+          .thenComparing(ProbeReplies.BY_LOG);
 
   private final NodeContext node;
   private final ReplicaLog log;
@@ -180,68 +169,25 @@ final class Recovery {
    * be former members that have lost their tombstones.
    */
   boolean isMembershipInDoubt() {
-    return log.getMembership()
-        .hasQuorum(nodeId -> getReply(nodeId).membership().equals(Membership.NONE));
+    return log.getMembership().hasQuorum(getReplies()::isGroupUnknownTo);
   }
 
   /** Returns whether this replica is a voter that is copying a snapshot. */
   boolean isRebuildingVoter() {
     return transfer != null
         && !driver.hasState()
-        && getReply(findBestNodeId()).membership().voters().contains(node.nodeId());
+        && getReplies().findBestReply().membership().voters().contains(node.nodeId());
   }
 
   List<Integer> getAwaitedNodeIds() {
-    ProbeReply best = getReply(findBestNodeId());
-    Set<Integer> nodeIds =
-        new TreeSet<>(
-            hasEstablishedLeader() ? best.membership().voters() : best.membership().getMembers());
-    nodeIds.addAll(nodeIds.isEmpty() ? seedNodeIds : best.committedMembership().voters());
-    nodeIds.remove(node.nodeId());
-    nodeIds.removeAll(replies.keySet());
-    return List.copyOf(nodeIds);
+    return getReplies().listAwaitedIds(seedNodeIds);
   }
 
-  /**
-   * Returns whether another node leads the highest term, and a majority of the voters without this
-   * one holds an entry of that term. No learner can then become leader: the leader would know of a
-   * promotion in its own term, and that majority refuses a log that ends in an earlier term.
-   */
-  private boolean hasEstablishedLeader() {
-    long term = getHighestTerm();
-    return replies.values().stream()
-        .filter(reply -> reply.leading() && reply.term() == term)
-        .anyMatch(
-            leader ->
-                leader
-                    .membership()
-                    .hasQuorum(
-                        nodeId ->
-                            replies.containsKey(nodeId) && getReply(nodeId).last().term() == term));
-  }
-
-  private long getHighestTerm() {
-    return replies.values().stream()
-        .mapToLong(ProbeReply::term)
-        .reduce(log.getCurrentTerm(), Math::max);
-  }
-
-  private ProbeReply getReply(int nodeId) {
-    ProbeReply reply = replies.get(nodeId);
-    return reply != null
-        ? reply
-        : TransferSource.answerProbe(new Probe(nonce), log, driver.hasState(), false);
-  }
-
-  /** Returns the node with the most up-to-date log, which is this node in a tie. */
-  private int findBestNodeId() {
-    int bestId = node.nodeId();
-    for (Map.Entry<Integer, ProbeReply> reply : replies.entrySet()) {
-      if (BY_LOG.compare(reply.getValue(), getReply(bestId)) > 0) {
-        bestId = reply.getKey();
-      }
-    }
-    return bestId;
+  private ProbeReplies getReplies() {
+    return new ProbeReplies(
+        node.nodeId(),
+        TransferSource.answerProbe(new Probe(nonce), log, driver.hasState(), false),
+        replies);
   }
 
   private boolean hasEnoughReplies() {
@@ -255,33 +201,22 @@ final class Recovery {
     } else if (forced) {
       return timedOut;
     }
-    // A learner must be able to replace a dead voter. If a majority of an odd number of voters
-    // knows of no promotion, none has committed, and any two quorums of an uncommitted one share
-    // another voter. So nothing depends on what this replica has forgotten.
-    ProbeReply best = getReply(findBestNodeId());
-    List<Integer> voters = best.membership().voters();
-    long informedCount =
-        voters.stream()
-            .filter(nodeId -> replies.containsKey(nodeId) && getReply(nodeId).hasState())
-            .count();
-    return !voters.contains(node.nodeId())
-        && !best.committedMembership().voters().contains(node.nodeId())
-        && voters.size() % 2 == 1
-        && informedCount > voters.size() / 2;
+    return getReplies().isConfirmedLearner();
   }
 
   private void evaluateReplies() {
     if (!hasEnoughReplies()) {
       return;
     }
-    int bestId = findBestNodeId();
-    LogPosition target = getReply(bestId).last();
+    ProbeReplies received = getReplies();
+    int bestId = received.findBestNodeId();
+    LogPosition target = received.getReply(bestId).last();
     recordProvenCommit(target);
     // A node without state serves no snapshot, so whatever another node has is copied first.
     int snapshotSourceId = findSnapshotSourceId();
     boolean copiesStateFirst =
-        !getReply(bestId).hasState()
-            && !log.getLastPosition().isAtLeast(getReply(snapshotSourceId).last());
+        !received.getReply(bestId).hasState()
+            && !log.getLastPosition().isAtLeast(received.getReply(snapshotSourceId).last());
     int sourceId = driver.hasState() && !copiesStateFirst ? bestId : snapshotSourceId;
     if (sourceId == 0) {
       // No replica holds the group. It is never created implicitly.
@@ -289,7 +224,7 @@ final class Recovery {
       return;
     }
     if (mayHaveForgotten) {
-      long term = getHighestTerm();
+      long term = received.getHighestTerm();
       log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
     }
     transfer = new StateTransfer(node, log, driver, sourceId, target, this::finishTransfer);
@@ -306,8 +241,7 @@ final class Recovery {
         && !driver.hasState()
         && best.index() >= requiredIndex
         && getAwaitedNodeIds().isEmpty()
-        && seedNodeIds.stream()
-            .allMatch(nodeId -> nodeId == node.nodeId() || replies.containsKey(nodeId))) {
+        && seedNodeIds.stream().noneMatch(getReplies()::isReplyMissing)) {
       provenPosition = best;
       provenCommitIndex = requiredIndex;
     }
@@ -340,7 +274,7 @@ final class Recovery {
           driver.getAppliedIndex());
       mayHaveForgotten = true;
       driver.invalidateState();
-      log.reset(LogPosition.ORIGIN, log.getMembership(), State.INSTALLING);
+      log.reset(LogPosition.ORIGIN, log.getConfiguration(), State.INSTALLING);
     }
     transfer = null;
     discardReplies();

@@ -241,8 +241,31 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   boolean forceRecovery() {
     if (recovery != null) {
       recovery.force();
+      return true;
     }
-    return recovery != null;
+    List<Integer> awaitedIds = listAwaitedIds();
+    if (consensus != null && !awaitedIds.isEmpty()) {
+      LOG.warn("Shard {} is forced to continue without nodes {}", log.getGroupId(), awaitedIds);
+      consensus.cancelSuspensions();
+    }
+    return !awaitedIds.isEmpty();
+  }
+
+  /**
+   * Returns whether the group is about to suspend a voter that this replica's restart would wait
+   * for, or to reinstate one that can take its place.
+   */
+  boolean isSuspensionChangePending() {
+    Quorum quorum = log.getQuorum();
+    return consensus != null
+        && quorum.isActiveVoter(node.nodeId())
+        && quorum.isMetBy(node::isReachable)
+        && !log.getMembership().voters().stream()
+            .allMatch(
+                id ->
+                    node.isReachable(id)
+                        ? quorum.isActiveVoter(id)
+                        : quorum.hasCommittedSuspension(id));
   }
 
   /** Returns whether the group has a live quorum, but no other node is known to lead it yet. */
@@ -256,9 +279,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   /** Returns whether this node is a member that hears from no majority of the voters. */
   boolean isQuorumUnreachable() {
     Membership membership = log.getMembership();
-    return membership.contains(node.nodeId())
-        && !membership.hasQuorum(
-            voterId -> voterId == node.nodeId() || node.transport().isAlive(voterId));
+    return membership.contains(node.nodeId()) && !membership.hasQuorum(node::isReachable);
   }
 
   GroupStatus getStatus() {
@@ -277,9 +298,24 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         log.getLastIndex(),
         log.getCommitIndex(),
         driver.getAppliedIndex(),
-        log.getCommittedMembership(),
+        log.getCommittedConfiguration().membership(),
         followerLag,
-        recovery == null ? List.of() : recovery.getAwaitedNodeIds());
+        listAwaitedIds(),
+        log.getMembership().voters().stream()
+            .filter(log.getQuorum()::hasCommittedSuspension)
+            .toList());
+  }
+
+  private List<Integer> listAwaitedIds() {
+    if (recovery != null) {
+      return recovery.getAwaitedNodeIds();
+    }
+    boolean blockedBySuspension =
+        consensus != null
+            && consensus.getLeaderId() == 0
+            && log.getMembership().hasQuorum(node::isReachable)
+            && !log.getQuorum().isMetBy(node::isReachable);
+    return blockedBySuspension ? node.listUnreachableVoters(log.getMembership()) : List.of();
   }
 
   @Override
@@ -378,7 +414,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   private void publishMembership() {
-    Membership committed = log.getCommittedMembership();
+    Membership committed = log.getCommittedConfiguration().membership();
     if (!committed.equals(publishedMembership)) {
       publishedMembership = committed;
       // In a later task, because the listener may delete this replica.

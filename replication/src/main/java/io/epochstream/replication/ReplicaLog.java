@@ -9,6 +9,7 @@ import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,12 +32,16 @@ final class ReplicaLog {
   private final WriteAheadLog wal;
   private final int groupId;
 
-  /** Memberships by the index at which they take effect, from the marker on. */
-  private final TreeMap<Long, Membership> memberships = new TreeMap<>();
+  /** Configurations by the index at which they take effect, from the marker on. */
+  private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
 
   private final EntryCache cache = new EntryCache();
   private State state;
   private long commitIndex;
+
+  /** The commit index in the marker, at which the next start resumes. */
+  private long savedCommitIndex;
+
   private LogPosition splitPosition;
   private long writePosition;
 
@@ -52,7 +57,8 @@ final class ReplicaLog {
     splitPosition = metadata.split();
     releasedPosition = new LogPosition(marker.term(), marker.index());
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
-    memberships.put(marker.index(), metadata.membership());
+    savedCommitIndex = commitIndex;
+    configurations.put(marker.index(), metadata.configuration());
   }
 
   /** Reads the membership entries above {@code afterIndex} from disk. Required once, before use. */
@@ -162,20 +168,34 @@ final class ReplicaLog {
 
   /** Returns the membership in effect, which is the latest in the log, committed or not. */
   Membership getMembership() {
-    return memberships.lastEntry().getValue();
+    return getConfiguration().membership();
   }
 
-  Membership getCommittedMembership() {
-    return getMembershipAt(commitIndex);
+  Configuration getConfiguration() {
+    return configurations.lastEntry().getValue();
   }
 
-  long getMembershipIndex() {
-    return memberships.lastKey();
+  Configuration getCommittedConfiguration() {
+    return getConfigurationAt(commitIndex);
   }
 
-  /** Returns the membership at {@code index}, which is at least the marker index. */
-  Membership getMembershipAt(long index) {
-    return requireNonNull(memberships.floorEntry(index)).getValue();
+  long getConfigurationIndex() {
+    return configurations.lastKey();
+  }
+
+  /** Returns the configuration at {@code index}, which is at least the marker index. */
+  Configuration getConfigurationAt(long index) {
+    return requireNonNull(configurations.floorEntry(index)).getValue();
+  }
+
+  /**
+   * Returns the quorum in effect. A leader appends a configuration only after the previous one has
+   * committed, so only the last can be uncommitted, however old the local commit index is.
+   */
+  Quorum getQuorum() {
+    Map.Entry<Long, Configuration> latest = configurations.lastEntry();
+    Configuration committed = getConfigurationAt(Math.max(commitIndex, latest.getKey() - 1));
+    return new Quorum(committed, latest.getValue(), getCurrentTerm());
   }
 
   void append(LogEntry entry) {
@@ -213,7 +233,7 @@ final class ReplicaLog {
 
   private void truncateSuffix(long fromIndex) {
     writePosition = wal.truncateSuffix(groupId, fromIndex);
-    memberships.tailMap(fromIndex).clear();
+    configurations.tailMap(fromIndex).clear();
     cache.clear();
   }
 
@@ -242,12 +262,22 @@ final class ReplicaLog {
 
   /** Moves the marker to the committed {@code index}, and keeps all entries. */
   void saveMarker(long index, State newState) {
-    Membership membership = getMembershipAt(index);
+    Configuration configuration = getConfigurationAt(index);
     state = newState;
-    writePosition = wal.saveSnapshotMarker(groupId, createMarker(getPosition(index), membership));
-    memberships.headMap(index).clear();
-    memberships.put(index, membership);
+    writePosition =
+        wal.saveSnapshotMarker(groupId, createMarker(getPosition(index), configuration));
+    configurations.headMap(index).clear();
+    configurations.put(index, configuration);
     advanceCommitIndex(index);
+  }
+
+  /** Stores the commit index without a checkpoint, by rewriting the marker. */
+  void saveCommitIndex() {
+    saveMarker(getMarkerIndex(), state);
+  }
+
+  long getSavedCommitIndex() {
+    return savedCommitIndex;
   }
 
   /** Drops the entries through {@code index}, which must not exceed the marker. */
@@ -257,24 +287,25 @@ final class ReplicaLog {
   }
 
   /** Drops all entries, and continues after the committed {@code position}. Keeps term and vote. */
-  void reset(LogPosition position, Membership membership, State newState) {
+  void reset(LogPosition position, Configuration configuration, State newState) {
     state = newState;
     commitIndex = position.index();
     releasedPosition = position;
-    writePosition = wal.resetGroup(groupId, createMarker(position, membership));
-    memberships.clear();
-    memberships.put(position.index(), membership);
+    writePosition = wal.resetGroup(groupId, createMarker(position, configuration));
+    configurations.clear();
+    configurations.put(position.index(), configuration);
     cache.clear();
   }
 
-  private SnapshotMarker createMarker(LogPosition position, Membership membership) {
+  private SnapshotMarker createMarker(LogPosition position, Configuration configuration) {
+    savedCommitIndex = commitIndex;
     return new SnapshotMarker(
         position.index(),
         position.term(),
-        new GroupMetadata(state, membership, commitIndex, splitPosition).encode());
+        new GroupMetadata(state, configuration, commitIndex, splitPosition).encode());
   }
 
   private void recordMembership(LogEntry entry) {
-    memberships.put(entry.index(), MembershipEntry.decode(entry.payload()));
+    configurations.put(entry.index(), MembershipEntry.decode(entry.payload()));
   }
 }

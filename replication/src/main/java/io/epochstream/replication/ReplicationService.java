@@ -144,15 +144,15 @@ public final class ReplicationService {
     Membership membership = new Membership(voters, List.of());
     Replica replica = addReplica(shardId, stateMachine);
     if (create && !node.wal().getGroupIds().contains(shardId)) {
-      replica.getLog().reset(LogPosition.ORIGIN, membership, State.COMPLETE);
+      replica.getLog().reset(LogPosition.ORIGIN, new Configuration(membership), State.COMPLETE);
     }
     node.loop().execute(() -> replica.start(membership.voters()));
     return replica;
   }
 
   /**
-   * Starts the group that a split entry creates, with the parent's members at that entry. Every
-   * replica of the parent calls this when it applies the entry, also in a replay.
+   * Starts the group that a split entry creates, with the parent's configuration at that entry.
+   * Every replica of the parent calls this when it applies the entry, also in a replay.
    *
    * @param stateMachine the child's state, whose applied index is {@code splitIndex}
    */
@@ -160,14 +160,20 @@ public final class ReplicationService {
       int parentShardId, long splitIndex, int childShardId, ReplicatedStateMachine stateMachine) {
     Replica parent = replicas.get(parentShardId);
     checkArgument(parent != null, "parent shard %s is not started", parentShardId);
-    Membership membership = parent.getLog().getMembershipAt(splitIndex);
+    Configuration inherited = parent.getLog().getConfigurationAt(splitIndex);
+    Membership membership = inherited.membership();
     parent.getLog().setSplitPosition(parent.getLog().getPosition(splitIndex));
     // The marker holds the commit index, so that a restart repeats the split without a leader.
-    parent.getLog().saveMarker(parent.getLog().getMarkerIndex(), parent.getLog().getState());
+    parent.getLog().saveCommitIndex();
     Replica child = addReplica(childShardId, stateMachine);
     boolean stored = node.wal().getGroupIds().contains(childShardId);
     if (!stored) {
-      child.getLog().reset(new LogPosition(1, splitIndex), membership, State.COMPLETE);
+      child
+          .getLog()
+          .reset(
+              new LogPosition(1, splitIndex),
+              new Configuration(membership, inherited.suspendedIds(), 1),
+              State.COMPLETE);
       child.getLog().saveTerm(1, node.nodeId());
     }
     if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
@@ -196,7 +202,8 @@ public final class ReplicationService {
       replica.getDriver().invalidateState();
       replica.stop();
     }
-    log.reset(log.getPosition(log.getCommitIndex()), log.getCommittedMembership(), State.DELETED);
+    log.reset(
+        log.getPosition(log.getCommitIndex()), log.getCommittedConfiguration(), State.DELETED);
     log.whenDurable(callback);
   }
 
@@ -281,10 +288,10 @@ public final class ReplicationService {
   }
 
   /**
-   * Lets a recovering replica proceed without the voters that are unreachable. If its disk is old
-   * or empty, entries that only those voters hold are lost.
+   * Lets a replica proceed without its {@link GroupStatus#awaitedNodeIds}, and cancels the group's
+   * suspensions. If its disk is old or empty, entries that only those nodes hold are lost.
    *
-   * @return false if this node has no recovering replica of {@code shardId}
+   * @return false if this node has no recovering or waiting replica of {@code shardId}
    */
   public boolean forceRecovery(int shardId) {
     Replica replica = replicas.get(shardId);
@@ -292,8 +299,8 @@ public final class ReplicationService {
   }
 
   /**
-   * Hands over every leadership, closes the peer connections and writes a checkpoint. The caller
-   * closes the log and the store after {@code callback}.
+   * Hands over every leadership, has unreachable voters suspended, closes the peer connections and
+   * writes a checkpoint. The caller closes the log and the store after {@code callback}.
    */
   public void shutdown(Runnable callback) {
     checkState(!shuttingDown, "shutdown was already called");
@@ -304,7 +311,9 @@ public final class ReplicationService {
 
   private void awaitHandover(long deadlineNanos, Runnable callback) {
     if (node.loop().nanoTime() - deadlineNanos < 0
-        && replicas.values().stream().anyMatch(Replica::isHandoverPending)) {
+        && replicas.values().stream()
+            .anyMatch(
+                replica -> replica.isHandoverPending() || replica.isSuspensionChangePending())) {
       node.loop()
           .schedule(FailureDetector.TICK_NANOS, () -> awaitHandover(deadlineNanos, callback));
       return;

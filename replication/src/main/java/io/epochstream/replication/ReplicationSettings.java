@@ -10,6 +10,9 @@ import java.time.Duration;
  * @param failureTimeout silence after which a peer counts as failed, before the allowances for
  *     round-trip time and scheduling delay
  * @param diskStallTimeout duration of one fsync after which a leader hands its groups over
+ * @param suspensionDelay time for which a voter is unreachable before its groups suspend it, so
+ *     that the other voters can restart without it. A tenth of it applies if its process has
+ *     exited, or another voter is shutting down
  * @param balanceWindow time over which loop utilization is averaged before leadership moves. It
  *     should be longer than a collector cycle or a burst
  * @param checkpointBytes log growth that triggers a checkpoint, and so bounds the replay after a
@@ -23,6 +26,7 @@ import java.time.Duration;
 public record ReplicationSettings(
     Duration failureTimeout,
     Duration diskStallTimeout,
+    Duration suspensionDelay,
     Duration balanceWindow,
     long checkpointBytes,
     long retainedLogBytes,
@@ -33,6 +37,7 @@ public record ReplicationSettings(
       new ReplicationSettings(
           Duration.ofMillis(150),
           Duration.ofMillis(1000),
+          Duration.ofSeconds(10),
           Duration.ofSeconds(3),
           128L << 20,
           512L << 20,
@@ -47,6 +52,8 @@ public record ReplicationSettings(
         failureTimeout);
     checkArgument(
         diskStallTimeout.toMillis() > 0, "diskStallTimeout %s is below 1 ms", diskStallTimeout);
+    checkArgument(
+        suspensionDelay.toMillis() > 0, "suspensionDelay %s is below 1 ms", suspensionDelay);
     checkArgument(balanceWindow.toMillis() > 0, "balanceWindow %s is below 1 ms", balanceWindow);
     checkArgument(checkpointBytes > 0, "checkpointBytes %s is not positive", checkpointBytes);
     checkArgument(
@@ -66,10 +73,24 @@ public record ReplicationSettings(
         catchUpBytesPerSecond);
   }
 
+  public ReplicationSettings withSuspensionDelay(Duration suspensionDelay) {
+    return new ReplicationSettings(
+        failureTimeout,
+        diskStallTimeout,
+        suspensionDelay,
+        balanceWindow,
+        checkpointBytes,
+        retainedLogBytes,
+        outageLogBytes,
+        logCacheBytes,
+        catchUpBytesPerSecond);
+  }
+
   public ReplicationSettings withBalanceWindow(Duration balanceWindow) {
     return new ReplicationSettings(
         failureTimeout,
         diskStallTimeout,
+        suspensionDelay,
         balanceWindow,
         checkpointBytes,
         retainedLogBytes,
@@ -89,6 +110,7 @@ public record ReplicationSettings(
     return new ReplicationSettings(
         failureTimeout,
         diskStallTimeout,
+        suspensionDelay,
         balanceWindow,
         checkpointBytes,
         retainedLogBytes,

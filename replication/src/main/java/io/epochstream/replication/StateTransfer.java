@@ -231,7 +231,7 @@ final class StateTransfer {
       // The entries above the marker may have been acknowledged, so they must stay.
       log.saveMarker(Math.max(marker.index(), log.getMarkerIndex()), State.COMPLETE);
     } else {
-      log.reset(marker, installed.membership(), State.COMPLETE);
+      log.reset(marker, installed.configuration(), State.COMPLETE);
       adoptLastTerm();
     }
     driver.start();

@@ -41,8 +41,8 @@ final class TransferSource {
         log.getCurrentTerm(),
         log.getLastPosition(),
         log.getCommitIndex(),
-        log.getMembership(),
-        log.getCommittedMembership(),
+        log.getConfiguration(),
+        log.getQuorum().committed(),
         hasState,
         leading);
   }
@@ -157,7 +157,7 @@ final class TransferSource {
     PinnedSnapshot snapshot = new PinnedSnapshot(peerId, nonce);
     snapshotsByPeer.put(peerId, snapshot);
     LogPosition marker = log.getPosition(snapshot.markerIndex);
-    Membership membership = log.getMembershipAt(snapshot.markerIndex);
+    Configuration configuration = log.getConfigurationAt(snapshot.markerIndex);
     driver.openSnapshot(
         reader ->
             snapshot.sendReply(
@@ -168,7 +168,7 @@ final class TransferSource {
                     driver.getRangeIndex(),
                     log.getSplitPosition(),
                     marker,
-                    membership)));
+                    configuration)));
   }
 
   private void send(int peerId, PeerMessage message) {

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 class PeerInputTest {
   private static final LogPosition POSITION = new LogPosition(7, 300);
   private static final Membership MEMBERS = new Membership(List.of(3, 1, 2), List.of(900));
+  private static final Configuration CONFIGURATION = new Configuration(MEMBERS, List.of(2), 6);
   private static final List<LogEntry> ENTRIES =
       List.of(new LogEntry(301, 8, ReplicaLog.MEMBERSHIP_ENTRY, new byte[] {1, 2, 3}));
   private static final List<PeerMessage> MESSAGES =
@@ -43,15 +44,24 @@ class PeerInputTest {
           new VoteReply(8, false, true),
           new Resignation(8, 2),
           new TransferRequired(8),
+          new PeerMessage.ReachabilityReport(8, List.of(2), true),
           new Probe(-1),
           new PeerMessage.PressureReport(Pressure.DISK_FULL),
-          new ProbeReply(-1, 8, POSITION, 299, MEMBERS, MEMBERS.without(900), true, false),
+          new ProbeReply(
+              -1,
+              8,
+              POSITION,
+              299,
+              CONFIGURATION,
+              new Configuration(MEMBERS.without(900)),
+              true,
+              false),
           new FetchLog(-1, POSITION),
           new LogBatch(-1, 299, ENTRIES),
           new LogMismatch(-1, POSITION),
           new Unavailable(-1),
           new OpenSnapshot(-1),
-          new SnapshotHeader(-1, 305, 301, new LogPosition(2, 301), POSITION, MEMBERS),
+          new SnapshotHeader(-1, 305, 301, new LogPosition(2, 301), POSITION, CONFIGURATION),
           new FetchPage(-1, 7),
           new SnapshotPage(-1, 7, new byte[] {4, 5}));
 

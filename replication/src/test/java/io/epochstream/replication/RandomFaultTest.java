@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static io.epochstream.replication.Scheduler.MILLISECOND;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ class RandomFaultTest {
   private TestCluster cluster;
   private Random random;
   private boolean retainsWholeLog;
+  private Duration suspensionDelay = ReplicationSettings.DEFAULTS.suspensionDelay();
   private int minoritySize;
   private List<Integer> targetVoters = List.of(1, 2, 3);
   private boolean movingVoters = true;
@@ -83,6 +85,17 @@ class RandomFaultTest {
     keepsOneHistoryAndResumes(seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void keepsOneHistoryWhenMostFaultsSuspendAVoter(long seed) {
+    suspensionDelay = Duration.ofMillis(1);
+    if (seed % 2 == 0) {
+      keepsOneHistoryWhileVotersMove(seed);
+    } else {
+      keepsOneHistoryAndResumes(seed);
+    }
+  }
+
   private static void reportSeed(long seed, Runnable simulation) {
     try {
       simulation.run();
@@ -105,6 +118,7 @@ class RandomFaultTest {
     if (retainsWholeLog) {
       cluster.settings = ReplicationSettings.DEFAULTS;
     }
+    cluster.settings = cluster.settings.withSuspensionDelay(suspensionDelay);
     minoritySize = voterCount / 2;
     random = cluster.scheduler.random;
     cluster.network.latencyNanos = 50_000L << random.nextInt(10);

@@ -52,6 +52,7 @@ class RebuildTest {
         new ReplicationSettings(
             base.failureTimeout(),
             base.diskStallTimeout(),
+            base.suspensionDelay(),
             base.balanceWindow(),
             base.checkpointBytes(),
             base.retainedLogBytes(),

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus.Role;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,8 +41,10 @@ class RecoveryTest {
   /** Node 1 has the best log but no state, and node 2 cannot lead without node 3. */
   @Test
   void laggingReplicaTakesItsSnapshotFromANodeWithState() {
-    TestCluster cluster = new TestCluster(1, 3, 1).start();
-    cluster.runMillis(100);
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    // A suspended node 3 could not take the place of node 1; see SuspensionTest.
+    cluster.settings = cluster.settings.withSuspensionDelay(Duration.ofHours(1));
+    cluster.start().runMillis(100);
     cluster.getNode(3).crash();
     cluster.runMillis(20_000);
     cluster.isolateNode(1);

@@ -61,8 +61,8 @@ final class ScriptedPeer implements PeerTransport.Listener {
               reportedTerm,
               LogPosition.ORIGIN,
               0,
-              Membership.NONE,
-              Membership.NONE,
+              Configuration.NONE,
+              Configuration.NONE,
               false,
               false));
     }

@@ -41,7 +41,8 @@ record SimulationSettings(
         replicationFactor,
         random.nextInt(1, 4),
         random.nextBoolean() ? drawControllerSettings(scheduler) : FIXED_PLACEMENT,
-        random.nextInt(4) == 0 ? drawShardSettings(scheduler) : ShardSettings.DEFAULT);
+        random.nextInt(4) == 0 ? drawShardSettings(scheduler) : ShardSettings.DEFAULT,
+        /* variesSuspensionDelay= */ true);
   }
 
   static SimulationSettings drawSettings(
@@ -52,7 +53,8 @@ record SimulationSettings(
         replicationFactor,
         shardCount,
         FIXED_PLACEMENT,
-        ShardSettings.DEFAULT);
+        ShardSettings.DEFAULT,
+        /* variesSuspensionDelay= */ false);
   }
 
   private static SimulationSettings drawSettings(
@@ -61,7 +63,8 @@ record SimulationSettings(
       int replicationFactor,
       int shardCount,
       ControllerSettings controller,
-      ShardSettings shard) {
+      ShardSettings shard,
+      boolean variesSuspensionDelay) {
     long checkpointBytes = scheduler.drawLogUniform(1 << 10, 256 << 10);
     long retainedLogBytes = scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes);
     // Most seeds do not extend the log in an outage, so that outages end in snapshots.
@@ -75,6 +78,10 @@ record SimulationSettings(
                 scheduler.drawLogUniform(512, 64 << 10))
             // Short enough for a starved leader to shed its groups within one fault.
             .withBalanceWindow(Duration.ofMillis(300));
+    if (variesSuspensionDelay && retainedLogBytes % 2 == 0) {
+      // No single fault lasts as long as the default delay.
+      replication = replication.withSuspensionDelay(Duration.ofMillis(200));
+    }
     ReplicaSettings replica =
         ReplicaSettings.DEFAULT
             .withShardSettings(shard)

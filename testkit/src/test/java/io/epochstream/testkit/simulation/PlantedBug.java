@@ -39,7 +39,7 @@ record PlantedBug(
           "no durable commit of a split",
           "replication.ReplicationService",
           "startChildGroup",
-          removeCalls("saveMarker"));
+          removeCalls("saveCommitIndex"));
 
   static final PlantedBug SNAPSHOT_SKIPS_SPLIT =
       new PlantedBug(

@@ -36,6 +36,7 @@ class SimulationTest {
     assertThat(String.join("\n", events))
         .contains(
             "installs a snapshot",
+            "sets its suspended voters",
             "torn tail",
             "a stream expired",
             "placement: SPLIT",

@@ -115,7 +115,10 @@ class SplitDurabilityTest {
     NodeSettings node =
         new NodeSettings(
             ReplicaSettings.DEFAULT,
-            ReplicationSettings.DEFAULTS.withLogLimits(8 << 10, 8 << 10, 1 << 10),
+            ReplicationSettings.DEFAULTS
+                .withLogLimits(8 << 10, 8 << 10, 1 << 10)
+                // C replaces B after an isolation that would suspend it by default.
+                .withSuspensionDelay(Duration.ofHours(1)),
             SimulationSettings.FIXED_PLACEMENT,
             2 << 10);
     try (SimulatedCluster cluster =

@@ -1,0 +1,118 @@
+package io.epochstream.replication;
+
+import io.epochstream.replication.PeerMessage.ProbeReply;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The recovery rule: decides from the answers so far whom a restarted replica must still ask.
+ * {@code RecoveryModelTest} checks this class and {@link Quorum} exhaustively.
+ *
+ * <p>Every election or commit that the replica took part in was started by another voter, or needed
+ * one, and that voter remembers. So the replica asks <em>all</em> other voters. A majority is not
+ * enough: the voter left out may be a candidate that holds the forgotten vote. The exception is a
+ * voter with a committed suspension, which can neither lead nor complete a quorum.
+ *
+ * <p>The members are those named by the most up-to-date log reported, so an old membership leads to
+ * the current one. Learners, and voters whose removal has not committed, are asked as well: either
+ * may be a candidate under a membership that this replica has forgotten. A learner is not awaited
+ * while the group has an {@linkplain #hasEstablishedLeader established leader}.
+ *
+ * @param localReply the answer that the recovering replica on node {@code localId} would give
+ */
+record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply> repliesByPeer) {
+  static final Comparator<ProbeReply> BY_LOG =
+      Comparator.comparing(ProbeReply::last)
+          .thenComparing(ProbeReply::hasState)
+          .thenComparingLong(ProbeReply::commitIndex);
+
+  /** Returns the node with the most up-to-date log, which is the local node in a tie. */
+  int findBestNodeId() {
+    int bestId = localId;
+    for (Map.Entry<Integer, ProbeReply> reply : repliesByPeer.entrySet()) {
+      if (BY_LOG.compare(reply.getValue(), getReply(bestId)) > 0) {
+        bestId = reply.getKey();
+      }
+    }
+    return bestId;
+  }
+
+  ProbeReply findBestReply() {
+    return getReply(findBestNodeId());
+  }
+
+  /** Returns the local reply if {@code nodeId} has not answered. */
+  ProbeReply getReply(int nodeId) {
+    return repliesByPeer.getOrDefault(nodeId, localReply);
+  }
+
+  long getHighestTerm() {
+    return repliesByPeer.values().stream()
+        .mapToLong(ProbeReply::term)
+        .reduce(localReply.term(), Math::max);
+  }
+
+  /** Returns the members that have yet to answer, which are the seeds if no log names any. */
+  List<Integer> listAwaitedIds(List<Integer> seedNodeIds) {
+    ProbeReply best = findBestReply();
+    Set<Integer> nodeIds =
+        new TreeSet<>(
+            hasEstablishedLeader() ? best.membership().voters() : best.membership().getMembers());
+    nodeIds.addAll(nodeIds.isEmpty() ? seedNodeIds : best.committed().membership().voters());
+    return nodeIds.stream().filter(this::isReplyMissing).toList();
+  }
+
+  /**
+   * Returns whether {@code nodeId} has neither answered nor been suspended. A suspension is no
+   * evidence if a voter knows nothing of the group, because that voter may have ended it.
+   */
+  boolean isReplyMissing(int nodeId) {
+    if (nodeId == localId || repliesByPeer.containsKey(nodeId)) {
+      return false;
+    }
+    ProbeReply best = findBestReply();
+    return !best.getQuorum().hasCommittedSuspension(nodeId)
+        || best.membership().voters().stream().anyMatch(this::isGroupUnknownTo);
+  }
+
+  /**
+   * Returns whether the local replica is a learner that needs no further answer, so that it can
+   * replace a dead voter. If a majority of an odd number of voters knows of no promotion, none has
+   * committed, and any two quorums of an uncommitted one share another voter. So nothing depends on
+   * what this replica has forgotten.
+   */
+  boolean isConfirmedLearner() {
+    ProbeReply best = findBestReply();
+    Membership membership = best.membership();
+    return !membership.voters().contains(localId)
+        && !best.committed().membership().voters().contains(localId)
+        && membership.voters().size() % 2 == 1
+        && membership.hasQuorum(
+            nodeId -> repliesByPeer.containsKey(nodeId) && getReply(nodeId).hasState());
+  }
+
+  /** Returns whether the peer {@code nodeId} answered that it knows nothing of the group. */
+  boolean isGroupUnknownTo(int nodeId) {
+    ProbeReply reply = repliesByPeer.get(nodeId);
+    return reply != null && reply.membership().equals(Membership.NONE);
+  }
+
+  /**
+   * Returns whether another node leads the highest term, and a majority of the voters without this
+   * one holds an entry of that term. No learner can then become leader: the leader would know of a
+   * promotion in its own term, and that majority refuses a log that ends in an earlier term.
+   */
+  private boolean hasEstablishedLeader() {
+    long term = getHighestTerm();
+    return repliesByPeer.values().stream()
+        .filter(reply -> reply.leading() && reply.term() == term)
+        .anyMatch(leader -> leader.membership().hasQuorum(nodeId -> hasEntryOf(nodeId, term)));
+  }
+
+  private boolean hasEntryOf(int peerId, long term) {
+    return repliesByPeer.containsKey(peerId) && getReply(peerId).last().term() == term;
+  }
+}

@@ -1,0 +1,23 @@
+package io.epochstream.replication;
+
+import io.epochstream.replication.ModelState.Budget;
+import java.util.List;
+
+/**
+ * The bounds of one check of the {@link RecoveryModel}. At first every node has committed {@code
+ * initial}, and node 1 leads.
+ *
+ * @param suspendableIds the voters that a leader may suspend and reinstate
+ * @param movableIds the nodes that a leader may add, promote and remove, while all nodes but one
+ *     vote
+ * @param candidateIds the nodes that may campaign
+ * @param restartableIds the nodes that may crash, or return with an old or empty disk
+ */
+record ModelScenario(
+    int nodeCount,
+    Configuration initial,
+    List<Integer> suspendableIds,
+    List<Integer> movableIds,
+    List<Integer> candidateIds,
+    List<Integer> restartableIds,
+    Budget budget) {}

@@ -1,0 +1,376 @@
+package io.epochstream.replication;
+
+import static io.epochstream.replication.ModelState.copyWith;
+
+import io.epochstream.replication.ModelState.Absent;
+import io.epochstream.replication.ModelState.Budget;
+import io.epochstream.replication.ModelState.Candidate;
+import io.epochstream.replication.ModelState.Follower;
+import io.epochstream.replication.ModelState.Leader;
+import io.epochstream.replication.ModelState.Recovering;
+import io.epochstream.replication.ModelState.ReplicaState;
+import io.epochstream.replication.ModelState.Reply;
+import io.epochstream.replication.PeerMessage.ProbeReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raft with membership changes, suspensions, crashes, old disks and recovery. The decisions are
+ * those of the production classes {@link Quorum} and {@link ProbeReplies}.
+ *
+ * <p>An action is one request with its reply, between any two nodes, so every partition is covered.
+ * A leader may suspend any other voter at any time. Candidates and leaders keep the replies of
+ * nodes that have since forgotten them. An old disk holds any prefix of the replica's log.
+ *
+ * <p>The model omits snapshots, splits, reads and forced recovery, and copies a log in one action.
+ * {@link RandomFaultTest} and the scripted tests cover those.
+ */
+final class RecoveryModel implements ModelChecker.Model<ModelState> {
+  /** A deviation from the production rules. */
+  enum Defect {
+    NONE,
+    MAJORITY_OF_REPLIES_SUFFICES,
+    TERM_IS_NOT_ADOPTED,
+    LOG_IS_NOT_COPIED,
+    LEARNERS_ARE_NOT_AWAITED,
+    UNCOMMITTED_SUSPENSION_IS_TRUSTED,
+    SUSPENSION_IS_TRUSTED_BESIDE_AN_EMPTY_DISK,
+    SUSPENSION_STARTS_AT_COMMIT,
+    SUSPENSION_ENDS_BEFORE_COMMIT,
+    SUSPENDED_VOTER_CAMPAIGNS,
+    SUSPENDED_VOTE_COUNTS
+  }
+
+  private final ModelScenario scenario;
+  private final Defect defect;
+  private final ModelLog emptyLog = ModelLog.createEmpty();
+
+  RecoveryModel(ModelScenario scenario, Defect defect) {
+    this.scenario = scenario;
+    this.defect = defect;
+  }
+
+  @Override
+  public ModelState getInitialState() {
+    ModelLog log = emptyLog.appendEntry(1, scenario.initial());
+    ReplicaState follower = new ReplicaState(1, true, log, 1, new Follower());
+    return ModelState.createUniform(scenario.nodeCount(), follower, scenario.budget())
+        .withReplica(1, follower.withRole(new Leader(Map.of())));
+  }
+
+  @Override
+  public @Nullable String findViolation(ModelState state) {
+    ModelLog committed = state.committed();
+    if (Set.copyOf(state.ledTerms()).size() < state.ledTerms().size()) {
+      return "a term has had two leaders";
+    }
+    for (ReplicaState replica : state.replicas()) {
+      if (!committed.startsWith(replica.log().prefixes.get(replica.commitIndex()))) {
+        return "two different entries are committed at one index";
+      } else if (replica.role() instanceof Leader
+          && replica.term() >= committed.last.term()
+          && !replica.log().startsWith(committed)) {
+        return "a leader lacks a committed entry";
+      }
+    }
+    return state.replicas().stream().anyMatch(replica -> replica.log().startsWith(committed))
+        ? null
+        : "no replica holds a committed entry";
+  }
+
+  @Override
+  public void forEachSuccessor(ModelState state, BiConsumer<String, ModelState> consumer) {
+    for (int nodeId = 1; nodeId <= scenario.nodeCount(); nodeId++) {
+      new Actions(state, nodeId, consumer).runAll();
+    }
+  }
+
+  private Quorum getQuorum(ReplicaState replica) {
+    Quorum quorum = replica.createReply().getQuorum();
+    Configuration latest = quorum.latest();
+    return switch (defect) {
+      case SUSPENSION_STARTS_AT_COMMIT ->
+          new Quorum(quorum.committed(), new Configuration(latest.membership()), quorum.term());
+      case SUSPENSION_ENDS_BEFORE_COMMIT -> new Quorum(latest, latest, quorum.term());
+      default -> quorum;
+    };
+  }
+
+  private ProbeReply toMessage(Reply reply) {
+    Quorum quorum = reply.getQuorum();
+    Configuration latest = quorum.latest();
+    return reply.toMessage(
+        defect == Defect.UNCOMMITTED_SUSPENSION_IS_TRUSTED
+            ? new Quorum(latest, latest, quorum.term())
+            : quorum);
+  }
+
+  private boolean hasEnoughReplies(ProbeReplies replies) {
+    ProbeReply best = replies.findBestReply();
+    List<Integer> awaitedIds = replies.listAwaitedIds(scenario.initial().membership().voters());
+    if (awaitedIds.isEmpty() || replies.isConfirmedLearner()) {
+      return true;
+    }
+    return switch (defect) {
+      case MAJORITY_OF_REPLIES_SUFFICES ->
+          best.membership().hasQuorum(nodeId -> !awaitedIds.contains(nodeId));
+      case LEARNERS_ARE_NOT_AWAITED -> best.membership().learners().containsAll(awaitedIds);
+      case SUSPENSION_IS_TRUSTED_BESIDE_AN_EMPTY_DISK ->
+          awaitedIds.stream().allMatch(best.getQuorum()::hasCommittedSuspension);
+      default -> false;
+    };
+  }
+
+  /** The actions that one node can start in one state. */
+  private final class Actions {
+    private final ModelState state;
+    private final int localId;
+    private final ReplicaState local;
+    private final BiConsumer<String, ModelState> consumer;
+
+    Actions(ModelState state, int localId, BiConsumer<String, ModelState> consumer) {
+      this.state = state;
+      this.localId = localId;
+      this.consumer = consumer;
+      local = state.getReplica(localId);
+    }
+
+    void runAll() {
+      if (local.role() instanceof Leader leader) {
+        proposeEntries();
+        forEachPeer(peerId -> replicateEntries(leader, peerId));
+      } else if (local.role() instanceof Recovering recovering) {
+        forEachPeer(peerId -> probePeer(recovering, peerId));
+      } else if (local.isInConsensus() && scenario.candidateIds().contains(localId)) {
+        startCampaign();
+      }
+      if (local.role() instanceof Candidate candidate) {
+        forEachPeer(peerId -> requestVote(candidate, peerId));
+        countVotes(candidate);
+      }
+      if (state.remaining().restartCount() > 0 && scenario.restartableIds().contains(localId)) {
+        restartAfterCrash();
+        restartWithOldDisk();
+      }
+    }
+
+    private void forEachPeer(IntConsumer action) {
+      for (int peerId = 1; peerId <= scenario.nodeCount(); peerId++) {
+        if (peerId != localId) {
+          action.accept(peerId);
+        }
+      }
+    }
+
+    private Membership getMembership() {
+      return local.log().configuration.membership();
+    }
+
+    private void startCampaign() {
+      boolean eligible =
+          defect == Defect.SUSPENDED_VOTER_CAMPAIGNS
+              ? getMembership().voters().contains(localId)
+              : getQuorum(local).isActiveVoter(localId);
+      if (eligible && state.remaining().campaignCount() > 0) {
+        Candidate role = new Candidate(1 << localId);
+        ReplicaState candidate =
+            new ReplicaState(local.term() + 1, true, local.log(), local.commitIndex(), role);
+        consumer.accept(
+            "campaign", state.spendBudget(Budget.CAMPAIGN).withReplica(localId, candidate));
+      }
+    }
+
+    private void requestVote(Candidate candidate, int peerId) {
+      ReplicaState peer = state.getReplica(peerId);
+      if (!getMembership().voters().contains(peerId)
+          || !peer.isInConsensus()
+          || peer.term() > local.term()
+          || (peer.term() == local.term() && peer.voted())) {
+        return;
+      }
+      boolean granted = local.log().last.isAtLeast(peer.log().last);
+      int voteMask = candidate.voteMask() | (granted ? 1 << peerId : 0);
+      ReplicaState voter =
+          new ReplicaState(local.term(), granted, peer.log(), peer.commitIndex(), new Follower());
+      consumer.accept(
+          "vote",
+          state
+              .withReplica(peerId, voter)
+              .withReplica(localId, local.withRole(new Candidate(voteMask))));
+    }
+
+    /** This is a separate action, because a candidate waits for the fsync of its own vote. */
+    private void countVotes(Candidate candidate) {
+      IntPredicate hasVoted = nodeId -> (candidate.voteMask() & (1 << nodeId)) != 0;
+      if (defect == Defect.SUSPENDED_VOTE_COUNTS
+          ? getMembership().hasQuorum(hasVoted)
+          : getQuorum(local).isMetBy(hasVoted)) {
+        ReplicaState leader = appendEntry(local.log().configuration).withRole(new Leader(Map.of()));
+        consumer.accept("win", state.withLedTerm(local.term()).withReplica(localId, leader));
+      }
+    }
+
+    private ReplicaState appendEntry(Configuration configuration) {
+      ModelLog log = local.log().appendEntry(local.term(), configuration);
+      return new ReplicaState(local.term(), true, log, local.commitIndex(), local.role());
+    }
+
+    private void proposeEntries() {
+      if (state.remaining().proposalCount() > 0) {
+        ReplicaState leader = appendEntry(local.log().configuration);
+        consumer.accept("propose", state.spendBudget(Budget.PROPOSAL).withReplica(localId, leader));
+      }
+      if (state.remaining().changeCount() > 0
+          && local.commitIndex() >= local.log().configurationIndex
+          && local.log().prefixes.get(local.commitIndex()).last.term() == local.term()) {
+        for (Configuration next : listNextConfigurations()) {
+          consumer.accept(
+              "change", state.spendBudget(Budget.CHANGE).withReplica(localId, appendEntry(next)));
+        }
+      }
+    }
+
+    private List<Configuration> listNextConfigurations() {
+      Membership members = getMembership();
+      List<Integer> suspendedIds = local.log().configuration.suspendedIds();
+      List<Configuration> configurations = new ArrayList<>();
+      for (Integer nodeId : scenario.suspendableIds()) {
+        List<Integer> toggledIds = new ArrayList<>(suspendedIds);
+        if (!toggledIds.remove(nodeId)) {
+          toggledIds.add(nodeId);
+        }
+        configurations.add(new Configuration(members, toggledIds, 1));
+      }
+      for (int nodeId : scenario.movableIds()) {
+        Membership added =
+            members.contains(nodeId) ? members.withVoter(nodeId) : members.withLearner(nodeId);
+        configurations.add(new Configuration(added, suspendedIds, 1));
+        configurations.add(new Configuration(members.without(nodeId), suspendedIds, 1));
+      }
+      configurations.removeIf(next -> !isValidChange(next));
+      return configurations;
+    }
+
+    private boolean isValidChange(Configuration next) {
+      Quorum quorum = new Quorum(local.log().configuration, next, local.term());
+      return !next.equals(quorum.committed())
+          && next.membership().voters().size() >= scenario.nodeCount() - 1
+          && quorum.isActiveVoter(localId)
+          && quorum.isMetBy(nodeId -> true);
+    }
+
+    private void replicateEntries(Leader leader, int peerId) {
+      ReplicaState peer = state.getReplica(peerId);
+      if (!peer.isInConsensus() || peer.term() > local.term()) {
+        return;
+      }
+      boolean voted = peer.term() == local.term() && peer.voted();
+      for (ModelLog sent : local.log().prefixes) {
+        if (sent != local.log() && peer.log().startsWith(sent)) {
+          continue;
+        }
+        int commitIndex = Math.max(peer.commitIndex(), local.commitIndex());
+        ReplicaState follower =
+            new ReplicaState(local.term(), voted, sent, commitIndex, new Follower());
+        ReplicaState acknowledged = recordAcknowledgement(leader, peerId, sent);
+        consumer.accept(
+            "replicate",
+            state
+                .withReplica(peerId, follower)
+                .withReplica(localId, acknowledged)
+                .withCommitted(local.log().prefixes.get(acknowledged.commitIndex())));
+      }
+    }
+
+    /** Keeps only the match indexes that can still commit an entry, which is of this term. */
+    private ReplicaState recordAcknowledgement(Leader leader, int peerId, ModelLog matched) {
+      if (matched.last.term() < local.term()) {
+        return local;
+      }
+      Map<Integer, Integer> matchIndexes = new TreeMap<>(leader.matchIndexes());
+      matchIndexes.merge(peerId, matched.getLastIndex(), Math::max);
+      long quorumIndex =
+          getQuorum(local)
+              .computeValue(
+                  id ->
+                      id == localId
+                          ? local.log().getLastIndex()
+                          : matchIndexes.getOrDefault(id, 0));
+      int commitIndex = Math.max(local.commitIndex(), (int) quorumIndex);
+      matchIndexes.values().removeIf(index -> index <= commitIndex);
+      return new ReplicaState(
+          local.term(), true, local.log(), commitIndex, new Leader(Map.copyOf(matchIndexes)));
+    }
+
+    /** A leader sends entries before its own fsync, so it can lose those that are uncommitted. */
+    private void restartAfterCrash() {
+      if (!local.isInConsensus()) {
+        return;
+      }
+      for (ModelLog log : local.log().prefixes) {
+        if (log == local.log()
+            || (local.role() instanceof Leader
+                && log.getLastIndex() >= local.commitIndex()
+                && local.log().prefixes.get(log.getLastIndex() + 1).last.term() == local.term())) {
+          Recovering role = new Recovering(false, Map.of());
+          for (int commitIndex : List.of(1, local.commitIndex())) {
+            restartAs("crash", new ReplicaState(local.term(), true, log, commitIndex, role));
+          }
+        }
+      }
+    }
+
+    private void restartWithOldDisk() {
+      long otherLossCount =
+          state.withReplica(localId, local.withRole(new Follower())).replicas().stream()
+              .filter(replica -> replica.role() instanceof Recovering role && role.lostState())
+              .count();
+      if (otherLossCount >= (scenario.initial().membership().voters().size() - 1) / 2) {
+        return;
+      }
+      for (ModelLog log : local.log().prefixes) {
+        Recovering role = new Recovering(true, Map.of());
+        restartAs(
+            "old disk", new ReplicaState(log.last.term(), true, log, local.commitIndex(), role));
+      }
+      if (!state.committed().configuration.membership().contains(localId)) {
+        restartAs("erase", new ReplicaState(0, true, emptyLog, 0, new Absent()));
+      }
+    }
+
+    private void restartAs(String action, ReplicaState replica) {
+      consumer.accept(action, state.spendBudget(Budget.RESTART).withReplica(localId, replica));
+    }
+
+    private void probePeer(Recovering recovering, int peerId) {
+      Map<Integer, Reply> replies =
+          copyWith(recovering.replies(), peerId, state.getReplica(peerId).createReply());
+      Map<Integer, ProbeReply> messages = new TreeMap<>();
+      replies.forEach((nodeId, reply) -> messages.put(nodeId, toMessage(reply)));
+      Reply localReply = local.createReply();
+      ProbeReplies received = new ProbeReplies(localId, toMessage(localReply), messages);
+      if (!hasEnoughReplies(received)) {
+        Recovering role = new Recovering(recovering.lostState(), replies);
+        consumer.accept("probe", state.withReplica(localId, local.withRole(role)));
+        return;
+      }
+      long term = defect == Defect.TERM_IS_NOT_ADOPTED ? local.term() : received.getHighestTerm();
+      Reply source =
+          defect == Defect.LOG_IS_NOT_COPIED
+              ? localReply
+              : replies.getOrDefault(received.findBestNodeId(), localReply);
+      ModelLog log = source.log();
+      int commitIndex = log == local.log() ? local.commitIndex() : source.commitIndex();
+      ReplicaState recovered =
+          new ReplicaState(Math.max(term, log.last.term()), true, log, commitIndex, new Follower());
+      consumer.accept("recover", state.withReplica(localId, recovered));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.epochstream.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.replication.GroupMetadata.State;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StoredFormatTest {
+  private static final Configuration CONFIGURATION =
+      new Configuration(new Membership(List.of(3, 1, 2), List.of(4)));
+
+  @Test
+  void readsAMembershipEntryOfVersion4() {
+    assertThat(MembershipEntry.decode(HexFormat.of().parseHex("04030301020104")))
+        .isEqualTo(CONFIGURATION);
+  }
+
+  @Test
+  void readsGroupMetadataOfVersion3() {
+    assertThat(
+            GroupMetadata.decode(HexFormat.of().parseHex("0308434f4d504c455445030301020104090207")))
+        .isEqualTo(new GroupMetadata(State.COMPLETE, CONFIGURATION, 9, new LogPosition(2, 7)));
+  }
+}
