@@ -1,5 +1,7 @@
 package io.epochstream.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
@@ -52,7 +54,7 @@ public final class HttpExchange {
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private final List<Cancellable> resources = new ArrayList<>(0);
 
-  private Consumer<Response.Refused> abortHandler = this::sendRefusal;
+  private Consumer<Response.Refused> abortHandler = this::abortBeforeResponse;
   private boolean finished;
   private boolean hasDeadline;
 
@@ -349,6 +351,18 @@ public final class HttpExchange {
 
   void abort(Response.Refused refusal) {
     abortHandler.accept(refusal);
+  }
+
+  private void abortBeforeResponse(Response.Refused refusal) {
+    if (refusal.code().isRetryable()
+        && request.getRawPath().equals("/v1/events")
+        && "text/event-stream".equals(request.getHeader("Accept"))) {
+      // An EventSource reconnects only after status 200.
+      responseHeaders.set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+      sendBytes(200, "text/event-stream", "retry: 1000\n".getBytes(UTF_8));
+    } else {
+      sendRefusal(refusal);
+    }
   }
 
   /** Replaces the problem response, for use once the headers are sent. */

@@ -357,6 +357,18 @@ class HttpConnectionTest {
   }
 
   @Test
+  void eventSourceReconnectsIfItsTokenCannotBeCheckedYet() {
+    gateway.setAccessPolicy(
+        (exchange, access) -> new Response.Refused(ErrorCode.UNAVAILABLE, "starting"));
+
+    assertThat(sendText("GET /v1/events?stream=a HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n"))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("\r\n\r\nretry: 1000\n");
+    assertThat(sendText("GET /v1/events?stream=a HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
+    assertThat(cluster.callbacks).isEmpty();
+  }
+
+  @Test
   void accessPolicySeesEachStreamBeforeTheCluster() {
     List<Access> accesses = new ArrayList<>();
     gateway.addRoute(

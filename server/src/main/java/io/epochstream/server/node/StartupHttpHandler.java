@@ -1,72 +1,44 @@
 package io.epochstream.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.epochstream.runtime.netty.UnavailableResponder;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
-/** Answers one request to a node that does not serve yet: 200 for {@code /healthz}, or else 503. */
-final class StartupHttpHandler extends SimpleChannelInboundHandler<HttpRequest> {
-  private static final long CONNECTION_TIMEOUT_SECONDS = 10;
+/**
+ * Answers {@code /healthz} for a node that does not serve yet. Other requests are to be retried.
+ */
+final class StartupHttpHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Pattern HEALTH_REQUEST = Pattern.compile("GET /healthz[ ?]");
+  private static final String BODY = "{\"alive\":true}";
+  private static final String RESPONSE =
+      "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: "
+          + BODY.length()
+          + "\r\n\r\n"
+          + BODY;
 
-  private final String progress;
-
-  private StartupHttpHandler(String progress) {
-    this.progress = progress;
-  }
+  private StartupHttpHandler() {}
 
   static void install(ChannelPipeline pipeline, String progress) {
-    pipeline.addLast(new HttpServerCodec(), new StartupHttpHandler(progress));
-    pipeline
-        .channel()
-        .eventLoop()
-        .schedule(() -> pipeline.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    pipeline.addLast(
+        new StartupHttpHandler(), new UnavailableResponder(progress.replaceAll("[^ -~]", " ")));
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
-    if ("text/event-stream".equals(request.headers().get("Accept"))) {
-      // An EventSource reconnects after a network error, but never after a status other than 200.
-      context.close();
-      return;
-    }
-    FullHttpResponse response;
-    if (new QueryStringDecoder(request.uri()).rawPath().equals("/healthz")) {
-      response = createResponse(HttpResponseStatus.OK, "application/json", "{\"alive\":true}");
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf requestStart) {
+    if (HEALTH_REQUEST.matcher(requestStart.toString(US_ASCII)).lookingAt()) {
+      context.channel().config().setAutoRead(false);
+      context
+          .writeAndFlush(Unpooled.copiedBuffer(RESPONSE, US_ASCII))
+          .addListener(ChannelFutureListener.CLOSE);
     } else {
-      response =
-          createResponse(HttpResponseStatus.SERVICE_UNAVAILABLE, "text/plain", progress + "\n");
-      response.headers().set("Retry-After", 1);
+      context.fireChannelRead(requestStart.retain());
     }
-    context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
-  }
-
-  private static FullHttpResponse createResponse(
-      HttpResponseStatus status, String contentType, String body) {
-    FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(body, UTF_8));
-    response
-        .headers()
-        .set("Connection", "close")
-        .set("Content-Type", contentType)
-        .set("Content-Length", response.content().readableBytes());
-    return response;
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    context.close();
   }
 }
