@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const LAUNCHER = fileURLToPath(new URL("../bin/epochstream", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../bin/epochstream", import.meta.url));
 // The launcher may have to build the project first.
 const START_TIMEOUT_MS = 600_000;
 

@@ -11,7 +11,7 @@ class NginxFirstSequencer extends BaseSequencer {
 
 export default defineConfig({
   test: {
-    globalSetup: "../conformance/start-cluster.js",
+    globalSetup: ["test/support/build-resolver.js", "../conformance/start-cluster.js"],
     sequence: { sequencer: NginxFirstSequencer },
     maxWorkers: 3,
     // This reporter prints the reason of each skip.

@@ -71,15 +71,16 @@ export class AttemptWriter<T = unknown> {
 
   /** Queues a copy of `record`. Resolves at once unless the queue is full; `flush` waits for durability. */
   async append(record: T): Promise<void> {
+    await this.appendJson(serializeRecord(record));
+  }
+
+  /** @internal Queues a result of `serializeRecord`. */
+  async appendJson(json: string): Promise<void> {
     if (this.#state === "failed") {
       return this.flush();
     }
     if (this.#state === "sealed") {
       throw new Error(`append to ${this.id.stream} after prepare or abort`);
-    }
-    const json = stringifyJson(record);
-    if (json === undefined) {
-      throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
     }
     const sizeBytes = getUtf8Length(json) + ",".length;
     if (this.#openBatch === undefined || this.#openBatch.sizeBytes + sizeBytes > MAX_BATCH_BYTES) {
@@ -181,4 +182,12 @@ export class AttemptWriter<T = unknown> {
   #sendOperation<Reply>(operation: string, fields: object): Promise<Reply> {
     return this.#pool.postJson(`/v1/attempts/${operation}`, JSON.stringify({ ...this.id, ...fields }));
   }
+}
+
+export function serializeRecord(record: unknown): string {
+  const json = stringifyJson(record);
+  if (json === undefined) {
+    throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
+  }
+  return json;
 }

@@ -27,7 +27,12 @@ test("a new project installs the tarball and runs the manual's first example", a
   const example = manual.match(/```js\n(.*?)```/s)[1].replace(/http:\/\/[\d.:]+/, nodeUrl);
   await writeFile(join(cwd, "package.json"), '{"type": "module"}');
   await writeFile(join(cwd, "main.js"), `import "epochstream/ai";\n${example}`);
-  const packed = await runProgram("npm", ["pack", "--silent", join(ROOT_DIRECTORY, "typescript")], { cwd });
+  // `npm test` has built the package, and a second build would replace files that other tests are loading.
+  const packed = await runProgram(
+    "npm",
+    ["pack", "--silent", "--ignore-scripts", join(ROOT_DIRECTORY, "typescript")],
+    { cwd },
+  );
   await runProgram("npm", ["install", "--prefer-offline", "--no-audit", `./${packed.stdout.trim()}`], {
     cwd,
   });

@@ -1,14 +1,19 @@
 package io.epochstream.temporal;
 
+import com.google.protobuf.ByteString;
 import io.epochstream.protocol.AttemptId;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.util.Optional;
 
 /**
  * The proof of which execution completed: its writer id, appended to the completion's identity.
- * Temporal copies the identity into the Completed event in the same transaction.
+ * Temporal copies the identity into the Completed event in the same transaction. A TypeScript
+ * worker puts the writer id in the metadata of the result instead. See docs/temporal-formats.md.
  */
 final class CompletionStamp {
   private static final String SEPARATOR = " epochstream1:";
+  private static final String RESULT_STAMP_SUFFIX = SEPARATOR + "result";
+  private static final String METADATA_KEY = "epochstream-writer";
 
   private CompletionStamp() {}
 
@@ -21,6 +26,24 @@ final class CompletionStamp {
         event.hasActivityTaskCompletedEventAttributes()
             ? event.getActivityTaskCompletedEventAttributes().getIdentity()
             : event.getWorkflowTaskCompletedEventAttributes().getIdentity();
-    return identity.endsWith(SEPARATOR + attempt.writer());
+    return identity.endsWith(RESULT_STAMP_SUFFIX)
+        ? findResultStamp(event).filter(attempt.writer()::equals).isPresent()
+        : identity.endsWith(SEPARATOR + attempt.writer());
+  }
+
+  /** Returns whether the stamp was removed from the result, so that any writer may have sent it. */
+  static boolean isStampMissing(HistoryEvent event) {
+    return event
+            .getActivityTaskCompletedEventAttributes()
+            .getIdentity()
+            .endsWith(RESULT_STAMP_SUFFIX)
+        && findResultStamp(event).isEmpty();
+  }
+
+  private static Optional<String> findResultStamp(HistoryEvent event) {
+    return event.getActivityTaskCompletedEventAttributes().getResult().getPayloadsList().stream()
+        .findFirst()
+        .map(payload -> payload.getMetadataMap().get(METADATA_KEY))
+        .map(ByteString::toStringUtf8);
   }
 }

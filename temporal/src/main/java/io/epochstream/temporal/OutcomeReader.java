@@ -89,11 +89,16 @@ record OutcomeReader(HistoryReader history) {
     long startedEventId = isUnnumberedActivity(attempt) ? 0 : TaskPosition.getStartedEventId(task);
     boolean isWorkflowTask = startedEventId > 0;
     Set<Long> closedActivities = new HashSet<>();
+    Set<Long> unstampedActivities = new HashSet<>();
     boolean taskClosed = false;
     for (Iterator<HistoryEvent> events = history.readEventsInReverse(run); events.hasNext(); ) {
       HistoryEvent event = events.next();
       if (CompletionStamp.isCompletionOf(event, attempt)) {
         return new HistoryResult(Outcome.COMPLETED, "");
+      }
+      if (CompletionStamp.isStampMissing(event)) {
+        unstampedActivities.add(
+            event.getActivityTaskCompletedEventAttributes().getScheduledEventId());
       }
       switch (event.getEventType()) {
         case EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED,
@@ -122,6 +127,9 @@ record OutcomeReader(HistoryReader history) {
         default -> {}
       }
       if (isWorkflowTask ? event.getEventId() <= startedEventId : isScheduleOf(event, attempt)) {
+        if (!isWorkflowTask && unstampedActivities.contains(event.getEventId())) {
+          return new HistoryResult(Outcome.UNKNOWN, "");
+        }
         return taskClosed || closedActivities.contains(event.getEventId())
             ? new HistoryResult(Outcome.FAILED, "")
             : new HistoryResult(

@@ -1,0 +1,137 @@
+import { asyncLocalStorage, CompleteAsyncError, type Context } from "@temporalio/activity";
+import { ApplicationFailure, type Payload, type SerializationContext } from "@temporalio/common";
+import type { ActivityExecuteInput, ActivityInboundCallsInterceptor } from "@temporalio/worker";
+import { type AttemptWriter, serializeRecord } from "../attempt-writer.js";
+import { HEADER_NAME } from "./header.js";
+import type { OutcomeDelivery } from "./outcome-delivery.js";
+import type { Run } from "./reference.js";
+import { NO_WRITER } from "./stamp.js";
+import type { WorkflowStreams } from "./workflow-streams.js";
+
+const outputs = new WeakMap<Context, ActivityOutput>();
+
+/**
+ * Writes a copy of `record`, as one JSON value, from an activity. It is committed if and only if Temporal
+ * records the completion of the calling attempt. Await the result for backpressure. Records keep their
+ * order without that, and a refused write fails the attempt even if its rejection is ignored.
+ */
+export function write(record: unknown): Promise<void> {
+  return getWriter()(record);
+}
+
+/** Returns `write` bound to the calling activity, for callbacks that run outside its asynchronous context. */
+export function getWriter(): (record: unknown) => Promise<void> {
+  const output = findOutput();
+  if (output === undefined) {
+    throw new Error(
+      "write must be called in an activity of a worker that has EpochStreamPlugin in its plugins",
+    );
+  }
+  return (record) => output.writeRecord(record);
+}
+
+/** Returns the stamp for a payload that is encoded in `serialization`, if that is an activity's result. */
+export function findStamp(serialization?: SerializationContext): string | undefined {
+  return serialization?.type === "activity" ? findOutput()?.findStamp(serialization) : undefined;
+}
+
+function findOutput(): ActivityOutput | undefined {
+  const context = asyncLocalStorage.getStore();
+  return context && outputs.get(context);
+}
+
+/** Writes the output of one activity attempt, and prepares it before the SDK reports completion. */
+export class ActivityOutput implements ActivityInboundCallsInterceptor {
+  readonly #context: Context;
+  readonly #streams: WorkflowStreams;
+  readonly #delivery: OutcomeDelivery;
+  #header: Payload | undefined;
+  /** Opens at the first write, so an activity without output does not depend on the cluster. */
+  #writer: Promise<AttemptWriter> | undefined;
+  #hasReturned = false;
+  #stamp: string | undefined;
+
+  constructor(context: Context, streams: WorkflowStreams, delivery: OutcomeDelivery) {
+    this.#context = context;
+    this.#streams = streams;
+    this.#delivery = delivery;
+    outputs.set(context, this);
+  }
+
+  async execute(
+    input: ActivityExecuteInput,
+    next: (input: ActivityExecuteInput) => Promise<unknown>,
+  ): Promise<unknown> {
+    this.#header = input.headers[HEADER_NAME];
+    try {
+      const result = await next(input);
+      this.#hasReturned = true;
+      this.#stamp = await this.#prepareOutput();
+      return result;
+    } catch (error) {
+      this.#hasReturned = true;
+      if (this.#writer === undefined) {
+        throw error;
+      }
+      // The retry or the resolver repeats a lost abort.
+      this.#writer.then((writer) => writer.abort()).catch(() => {});
+      // A close may have raced with a reset of the run.
+      this.#streams.locator.invalidateName(this.#getRun());
+      throw error instanceof CompleteAsyncError
+        ? createUsageFailure("an activity that writes to a stream cannot complete asynchronously")
+        : error;
+    }
+  }
+
+  writeRecord(record: unknown): Promise<void> {
+    const run = this.#getRun();
+    if (this.#hasReturned) {
+      return Promise.reject(
+        new Error(`write after the activity ${this.#context.info.activityType} returned`),
+      );
+    }
+    // The caller may change the record while the attempt opens.
+    const json = serializeRecord(record);
+    this.#writer ??= this.#streams.openAttempt(run, this.#context.info, this.#header);
+    const written = this.#writer.then((writer) => writer.appendJson(json));
+    // `prepare` rejects with the same error.
+    written.catch(() => {});
+    return written;
+  }
+
+  findStamp({ workflowId, activityId }: { workflowId?: string; activityId?: string }): string | undefined {
+    const { info } = this.#context;
+    const isOwnPayload = workflowId === info.workflowExecution?.workflowId && activityId === info.activityId;
+    return isOwnPayload && !info.isLocal ? this.#stamp : undefined;
+  }
+
+  /** Returns the stamp for the completion. */
+  async #prepareOutput(): Promise<string> {
+    if (this.#writer === undefined) {
+      return NO_WRITER;
+    }
+    const writer = await this.#writer;
+    await writer.prepare();
+    this.#delivery.settleAttempt(this.#getRun(), writer.id);
+    return writer.id.writer;
+  }
+
+  #getRun(): Run {
+    const { namespace, workflowExecution, isLocal, activityType } = this.#context.info;
+    if (isLocal) {
+      throw createUsageFailure(
+        `the local activity ${activityType} cannot write; call it with proxyActivities`,
+      );
+    }
+    if (workflowExecution === undefined) {
+      throw createUsageFailure(
+        `the standalone activity ${activityType} has no stream; call it from a workflow`,
+      );
+    }
+    return { namespace, workflowId: workflowExecution.workflowId, runId: workflowExecution.runId };
+  }
+}
+
+function createUsageFailure(message: string): ApplicationFailure {
+  return ApplicationFailure.nonRetryable(message, "EpochStreamUnsupportedWrite");
+}

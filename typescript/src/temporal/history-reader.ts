@@ -1,0 +1,160 @@
+import type { WorkflowService } from "@temporalio/client";
+import type { google, temporal } from "@temporalio/proto";
+import { PromiseCache } from "./promise-cache.js";
+import { formatReference, type Run } from "./reference.js";
+
+export type HistoryEvent = temporal.api.history.v1.IHistoryEvent;
+
+/** The immutable properties of a run. */
+export interface RunInfo {
+  /** Increases from run to run of one workflow id. */
+  runNumber: number;
+  firstRunId: string;
+  isReset: boolean;
+  /** The top-level ancestor of a child workflow. */
+  root: Run | undefined;
+}
+
+export interface RunStatus {
+  runId: string;
+  firstRunId: string;
+  startedAtMs: number;
+  isRunning: boolean;
+  /** Absent for a run that is running or has continued as new. */
+  endReason: string | undefined;
+  pendingActivities: temporal.api.workflow.v1.IPendingActivityInfo[];
+}
+
+/** By the number of the `WorkflowExecutionStatus`. */
+export const END_REASONS: Record<number, string> = {
+  2: "completed",
+  3: "failed",
+  4: "canceled",
+  5: "terminated",
+  7: "timed-out",
+};
+const STATUS_RUNNING = 1;
+const GRPC_NOT_FOUND = 5;
+/** Most reads need only the first page, and events can hold large payloads. */
+export const FIRST_PAGE_SIZE = 4;
+const PAGE_SIZE = 64;
+/** A namespace that is created again gets another id. */
+const NAMESPACE_ID_LIFETIME_MS = 600_000;
+
+/** Reads from Temporal. The SDK's connection retries transient failures. */
+export class HistoryReader {
+  readonly #getService: () => WorkflowService;
+  readonly #runs = new PromiseCache<RunInfo>();
+  readonly #namespaceIds = new PromiseCache<string>();
+
+  constructor(getService: () => WorkflowService) {
+    this.#getService = getService;
+  }
+
+  getRunInfo(run: Run): Promise<RunInfo> {
+    return this.#runs.getOrLoad(run.runId, () => this.#readRunInfo(run));
+  }
+
+  /** Resolves to `undefined` if Temporal no longer retains `run`. */
+  findRunInfo(run: Run): Promise<RunInfo | undefined> {
+    return this.getRunInfo(run).catch(ignoreNotFound);
+  }
+
+  getNamespaceId(namespace: string): Promise<string> {
+    return this.#namespaceIds.getOrLoad(namespace, async () => {
+      const { namespaceInfo } = await this.#getService().describeNamespace({ namespace });
+      setTimeout(() => this.#namespaceIds.delete(namespace), NAMESPACE_ID_LIFETIME_MS).unref();
+      return namespaceInfo?.id ?? "";
+    });
+  }
+
+  async getReference(run: Run): Promise<string> {
+    const [namespaceId, { firstRunId }] = await Promise.all([
+      this.getNamespaceId(run.namespace),
+      this.getRunInfo(run),
+    ]);
+    return formatReference({ run, namespaceId, firstRunId });
+  }
+
+  async describeRun({ namespace, ...execution }: Run): Promise<RunStatus> {
+    const description = await this.#getService().describeWorkflowExecution({ namespace, execution });
+    const info = description.workflowExecutionInfo!;
+    const status = Number(info.status);
+    return {
+      runId: info.execution!.runId!,
+      firstRunId: info.firstRunId!,
+      startedAtMs: toMilliseconds(info.startTime!),
+      isRunning: status === STATUS_RUNNING,
+      endReason: END_REASONS[status],
+      pendingActivities: description.pendingActivities,
+    };
+  }
+
+  /** Returns the id of the newest event that scheduled `activityId`. */
+  async getScheduledEventId(run: Run, activityId: string): Promise<number> {
+    for await (const event of this.readEventsInReverse(run)) {
+      if (event.activityTaskScheduledEventAttributes?.activityId === activityId) {
+        return Number(event.eventId);
+      }
+    }
+    throw new Error(`run ${run.runId} has not scheduled the activity id ${activityId}`);
+  }
+
+  /** Starts at the newest event, so the cost of finding a recent event is independent of the history's length. */
+  readEventsInReverse(run: Run): AsyncGenerator<HistoryEvent, void> {
+    return this.#readEvents(run, "getWorkflowExecutionHistoryReverse");
+  }
+
+  async *#readEvents(
+    { namespace, ...execution }: Run,
+    method: "getWorkflowExecutionHistory" | "getWorkflowExecutionHistoryReverse",
+  ): AsyncGenerator<HistoryEvent, void> {
+    let nextPageToken: Uint8Array | undefined;
+    do {
+      const maximumPageSize = nextPageToken ? PAGE_SIZE : FIRST_PAGE_SIZE;
+      const page = await this.#getService()[method]({ namespace, execution, maximumPageSize, nextPageToken });
+      yield* page.history?.events ?? [];
+      nextPageToken = page.nextPageToken;
+    } while (nextPageToken.length > 0);
+  }
+
+  /**
+   * Temporal has no run ordinal, but the task ids of events increase across runs. A reset run shares
+   * a prefix with its base run, so its first own event is the one that names it.
+   */
+  async #readRunInfo(run: Run): Promise<RunInfo> {
+    const events = this.#readEvents(run, "getWorkflowExecutionHistory");
+    let firstOwnEvent = (await events.next()).value!;
+    const started = firstOwnEvent.workflowExecutionStartedEventAttributes!;
+    const isReset = started.originalExecutionRunId !== run.runId;
+    if (isReset) {
+      for await (const event of events) {
+        if (event.workflowTaskFailedEventAttributes?.newRunId === run.runId) {
+          firstOwnEvent = event;
+          break;
+        }
+      }
+    }
+    const runNumber = Number(firstOwnEvent.taskId);
+    if (!(runNumber > 0)) {
+      throw new Error(`the first event of run ${run.runId} has no task id`);
+    }
+    const root = started.parentWorkflowExecution && started.rootWorkflowExecution;
+    return {
+      runNumber,
+      firstRunId: started.firstExecutionRunId!,
+      isReset,
+      root: root ? { namespace: run.namespace, workflowId: root.workflowId!, runId: root.runId! } : undefined,
+    };
+  }
+}
+
+export function ignoreNotFound(error: unknown): undefined {
+  if ((error as { code?: unknown }).code !== GRPC_NOT_FOUND) {
+    throw error;
+  }
+}
+
+export function toMilliseconds({ seconds, nanos }: google.protobuf.ITimestamp): number {
+  return Number(seconds) * 1000 + Math.floor((nanos ?? 0) / 1e6);
+}

@@ -1,0 +1,2 @@
+export { getWriter, write } from "./activity-output.js";
+export { EpochStreamPlugin, type Execution, type PluginOptions } from "./plugin.js";

@@ -1,0 +1,89 @@
+import { hasCode } from "../error.js";
+import { waitForBackoff } from "../node-pool.js";
+import type { StreamAdmin, WriterId } from "../stream-admin.js";
+import type { HistoryReader } from "./history-reader.js";
+import { getOutcome } from "./outcome-reader.js";
+import type { Run } from "./reference.js";
+import { StampPoller } from "./stamp-poller.js";
+import type { WorkflowStreams } from "./workflow-streams.js";
+
+export type Logger = Record<"warn" | "error", (message: string, attributes: Record<string, unknown>) => void>;
+
+/** How long the poller waits for a stamp before each complete search of the task's history. */
+const STAMP_TIMEOUTS_MS = [1_000, 2_000, 4_000, 8_000, 16_000];
+/** With the client's backoff, these polls take about 20 s. */
+const MAX_RUN_STATUS_POLLS = 18;
+const SHUTDOWN_TIMEOUT_MS = 3_000;
+
+/**
+ * Delivers one worker's outcomes in the background. The SDK sends each completion after the plugin's
+ * hooks have returned, and hides the reply, so only Temporal's state shows whether it was accepted.
+ * The next writer or the resolver repeats whatever fails here.
+ */
+export class OutcomeDelivery {
+  readonly #admin: StreamAdmin;
+  readonly #history: HistoryReader;
+  readonly #streams: WorkflowStreams;
+  readonly #logger: Logger;
+  readonly #shutdown = new AbortController();
+  readonly #poller: StampPoller;
+  readonly #tasks = new Set<Promise<void>>();
+
+  constructor(admin: StreamAdmin, history: HistoryReader, streams: WorkflowStreams, logger: Logger) {
+    this.#admin = admin;
+    this.#history = history;
+    this.#streams = streams;
+    this.#logger = logger;
+    this.#poller = new StampPoller(history, this.#shutdown.signal);
+  }
+
+  /** Commits or aborts a prepared attempt, once the history of `run` decides it. */
+  settleAttempt(run: Run, attempt: WriterId): void {
+    const returnedAtMs = Date.now();
+    this.#startTask(run, async () => {
+      for (const timeoutMs of STAMP_TIMEOUTS_MS) {
+        const isStamped = await this.#poller.waitForStamp(run, attempt.writer, returnedAtMs, timeoutMs);
+        const outcome = isStamped ? "completed" : await getOutcome(this.#history, run, attempt);
+        if (outcome !== "running" || this.#shutdown.signal.aborted) {
+          return this.#admin.deliverOutcome(attempt, outcome);
+        }
+      }
+    });
+  }
+
+  /** Waits until Temporal has accepted the closing command of `run`, then closes its chain's stream. */
+  closeStream(run: Run): void {
+    this.#startTask(run, async () => {
+      for (
+        let pollCount = 0;
+        pollCount < MAX_RUN_STATUS_POLLS && !this.#shutdown.signal.aborted;
+        pollCount++
+      ) {
+        await waitForBackoff(pollCount);
+        if (!(await this.#history.describeRun(run)).isRunning) {
+          return this.#streams.closeIfChainEnded(run);
+        }
+      }
+    });
+  }
+
+  /** Gives the outcomes of the worker's last tasks time to arrive, then stops polling. */
+  async drainTasks(): Promise<void> {
+    await new Promise<void>((resolve) => {
+      const timer = setTimeout(resolve, SHUTDOWN_TIMEOUT_MS);
+      void Promise.all(this.#tasks).then(() => resolve(clearTimeout(timer)));
+    });
+    this.#shutdown.abort();
+  }
+
+  #startTask(run: Run, deliver: () => Promise<void>): void {
+    const task = deliver()
+      .catch((error: unknown) =>
+        hasCode(error, "OUTCOME_CONFLICT")
+          ? this.#logger.error("An outcome in Temporal contradicts epochstream", { ...run, error })
+          : this.#logger.warn("An epochstream outcome is left to the resolver", { ...run, error }),
+      )
+      .finally(() => this.#tasks.delete(task));
+    this.#tasks.add(task);
+  }
+}

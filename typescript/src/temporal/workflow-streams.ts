@@ -1,0 +1,128 @@
+import type { Info } from "@temporalio/activity";
+import type { Payload } from "@temporalio/common";
+import type { AttemptWriter } from "../attempt-writer.js";
+import type { EpochStreamClient } from "../client.js";
+import { hasCode } from "../error.js";
+import { waitForDelay } from "../node-pool.js";
+import { DEFAULT_PRODUCER } from "../stream-admin.js";
+import { decodeHeader } from "./header.js";
+import type { HistoryReader } from "./history-reader.js";
+import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
+import type { Run } from "./reference.js";
+import { StreamLocator } from "./stream-locator.js";
+
+/** All workers of a workflow, its readers and the resolver must use the same values. */
+export interface NamingOptions {
+  /** Precedes the workflow id in each stream name. Set it if several namespaces share a cluster. */
+  streamPrefix?: string;
+  /**
+   * Gives each child workflow its own stream. It is off by default, so that one reader sees all output.
+   * Turn it on to read children separately. See journal/temporal-adapter.md.
+   */
+  separateChildStreams?: boolean;
+}
+
+const MAX_CLAIM_RETRIES = 20;
+const CLAIM_RETRY_INTERVAL_MS = 500;
+
+/** Maps Temporal runs to streams, producers and epochs. */
+export class WorkflowStreams {
+  readonly locator: StreamLocator;
+  readonly #client: EpochStreamClient;
+  readonly #history: HistoryReader;
+  readonly #separateChildStreams: boolean;
+
+  constructor(client: EpochStreamClient, history: HistoryReader, options: NamingOptions) {
+    this.locator = new StreamLocator(client, history, options.streamPrefix ?? "");
+    this.#client = client;
+    this.#history = history;
+    this.#separateChildStreams = options.separateChildStreams ?? false;
+  }
+
+  /**
+   * An activity that was scheduled without the plugin has no `header`. It writes as a producer of its
+   * own, which the other tasks of its run do not fence.
+   */
+  async openAttempt(run: Run, activity: Info, header: Payload | undefined): Promise<AttemptWriter> {
+    const { runNumber, firstRunId } = await this.#history.getRunInfo(run);
+    const owner = await this.#getOwner(run);
+    const { task, concurrentTasks } = header
+      ? decodeHeader(header)
+      : { task: await this.#history.getScheduledEventId(run, activity.activityId), concurrentTasks: [] };
+    const chainProducer = owner === run ? DEFAULT_PRODUCER : `child/${firstRunId}`;
+    // The SDK hides the attempt's start time. An earlier time can only fence more.
+    const startedAtMs = activity.currentAttemptScheduledTimestampMs;
+    // An activity reset restarts the attempt counter, so the counter only breaks ties.
+    const attemptNumber =
+      startedAtMs * ATTEMPTS_PER_MILLISECOND + (activity.attempt % ATTEMPTS_PER_MILLISECOND);
+    return this.#client.openAttempt({
+      stream: await this.locator.locateStream(owner, startedAtMs),
+      producer: header ? chainProducer : `${ACTIVITY_PRODUCER_PREFIX}${run.runId}/${task}`,
+      epoch: [runNumber, task, attemptNumber],
+      concurrentTasks,
+      startedAtMs,
+      timeoutMs: activity.startToCloseTimeoutMs,
+      reference: await this.#history.getReference(run),
+      getOutcome: (attempt) => getListedOutcome(this.#history, attempt),
+    });
+  }
+
+  /** Returns the name of the stream that `execution` writes to, and creates that stream. */
+  async getStreamName(execution: Run): Promise<string> {
+    const latest = await this.#history.describeRun({ ...execution, runId: "" });
+    const run = { ...execution, runId: execution.runId || latest.runId };
+    const owner = await this.#getOwner(run);
+    // A cached name may have been deleted, and claimed by a later execution.
+    this.locator.invalidateName(owner);
+    const isChainRunning =
+      latest.isRunning && latest.firstRunId === (await this.#history.getRunInfo(run)).firstRunId;
+    // An ended run claims with its start time, so that a deleted stream does not return as an empty one.
+    const name = isChainRunning
+      ? await this.#locateRunningStream(owner)
+      : await this.locator.locateStream(owner, (await this.#history.describeRun(owner)).startedAtMs);
+    // The workflow may have ended before its stream existed.
+    await this.closeIfChainEnded(owner);
+    return name;
+  }
+
+  /** Closes the stream that `run` owns, if the latest run of its chain has ended. */
+  async closeIfChainEnded(run: Run): Promise<void> {
+    const stream = await this.locator.findStream(run);
+    if (stream === undefined || stream.closed) {
+      return;
+    }
+    // Temporal starts a retry or a cron run in the transaction that closes its predecessor.
+    const { firstRunId, endReason } = await this.#history.describeRun({ ...run, runId: "" });
+    if (endReason !== undefined && firstRunId === (await this.#history.getRunInfo(run)).firstRunId) {
+      await this.#client.admin.closeStream(stream, endReason);
+    }
+  }
+
+  /** Retries, because a name stays fenced for the clock skew margin after its deletion. */
+  async #locateRunningStream(owner: Run): Promise<string> {
+    for (let retryCount = 0; ; retryCount++) {
+      try {
+        return await this.locator.locateStream(owner, Date.now());
+      } catch (error) {
+        if (!hasCode(error, "FENCED") || retryCount === MAX_CLAIM_RETRIES) {
+          throw error;
+        }
+        await waitForDelay(CLAIM_RETRY_INTERVAL_MS);
+      }
+    }
+  }
+
+  /** Returns the run whose stream `run` writes to. A child that outlives its root owns one. */
+  async #getOwner(run: Run): Promise<Run> {
+    const { root } = await this.#history.getRunInfo(run);
+    if (this.#separateChildStreams || !root || !(await this.#history.findRunInfo(root))) {
+      return run;
+    }
+    const rootStream = await this.locator.findStream(root);
+    if (rootStream?.closed === false) {
+      return root;
+    }
+    const outlivesRoot = rootStream !== undefined && (await this.#history.describeRun(run)).isRunning;
+    return outlivesRoot || (await this.locator.findStream(run)) ? run : root;
+  }
+}

@@ -1,0 +1,127 @@
+import { Context } from "@temporalio/activity";
+import { afterAll, inject } from "vitest";
+import { LAUNCHER, startProcess } from "../../../conformance/local-cluster.js";
+import { EpochStreamPlugin, write } from "../../dist/temporal/index.js";
+import { requireProgram } from "./programs.js";
+import { startTemporalServer, WORKFLOWS_PATH } from "./temporal-server.js";
+import { followStream } from "./transcript.js";
+import { startWorkerProcess } from "./worker-process.js";
+
+export const STREAM_PREFIX = "temporal/";
+export const urls = inject("nodeUrls");
+export const plugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX });
+
+/** By the UUID with which each workflow id of a test starts. */
+const scriptsByTest = new Map();
+const activities = {
+  /** A name without a script writes itself. */
+  runScript(name) {
+    const { attempt, workflowExecution } = Context.current().info;
+    const script = scriptsByTest.get(workflowExecution.workflowId.slice(0, 36))[name];
+    return script ? script(attempt) : write(name);
+  },
+};
+
+const resources = new Map();
+/** Starts a resource once for all tests of the file, and calls its `stop` after them. */
+function getSharedResource(name, startResource) {
+  return resources.get(name) ?? resources.set(name, startResource()).get(name);
+}
+afterAll(async () => {
+  const [server, ...dependents] = resources.values();
+  await Promise.allSettled(dependents.map(async (resource) => (await resource).stop()));
+  await (await server)?.stop();
+});
+
+/** Only the namespace `resolved` has a resolver, so the other tests show what workers do alone. */
+export async function createFixture(context, namespace = "default") {
+  const program = requireProgram(context, "temporal");
+  const server = await getSharedResource("server", () => startTemporalServer(program));
+  const workerOptions = { namespace, activities, plugins: [plugin], maxHeartbeatThrottleInterval: 50 };
+  await getSharedResource(`worker ${namespace}`, async () => ({
+    stop: await server.startWorker({ ...workerOptions, taskQueue: "shared", workflowsPath: WORKFLOWS_PATH }),
+  }));
+  if (namespace === "resolved") {
+    const options = [
+      "--url",
+      urls.join(),
+      "--temporal-address",
+      server.address,
+      "--namespace",
+      namespace,
+      "--stream-prefix",
+      STREAM_PREFIX,
+    ];
+    getSharedResource("resolver", () => startProcess(LAUNCHER, ["resolver", ...options]));
+  }
+  const temporalClient = server.createClient({ namespace });
+  const testId = crypto.randomUUID();
+  const scripts = {};
+  scriptsByTest.set(testId, scripts);
+
+  const followExecution = async (execution) => {
+    const stream = await plugin.getStreamName(temporalClient, execution);
+    return { stream, ...followStream(context, plugin.client, stream) };
+  };
+  return {
+    expect: context.expect,
+    server,
+    temporalClient,
+    /** The default workflow id, and the task queue of the test's own workers. */
+    testId,
+    scripts,
+    followExecution,
+    /** The reader uses the plain name, so the workers have to claim the stream themselves. */
+    async startWorkflow(steps, options) {
+      const handle = await temporalClient.workflow.start("runSteps", {
+        workflowId: testId,
+        taskQueue: "shared",
+        args: [steps],
+        ...options,
+      });
+      return { handle, reader: followStream(context, plugin.client, STREAM_PREFIX + testId) };
+    },
+    async startWorker(options) {
+      const stopWorker = await server.startWorker({ ...workerOptions, taskQueue: testId, ...options });
+      context.onTestFinished(stopWorker);
+      return stopWorker;
+    },
+    startFaultyWorker: (fault) =>
+      startWorkerProcess(context, "temporal-worker.js", {
+        address: server.address,
+        namespace,
+        taskQueue: testId,
+        urls,
+        streamPrefix: STREAM_PREFIX,
+        fault,
+      }),
+    /** Returns a promise that its `release` method or the end of the test resolves. */
+    createLatch() {
+      let release;
+      const latch = new Promise((resolve) => (release = () => resolve()));
+      context.onTestFinished(release);
+      return Object.assign(latch, { release });
+    },
+    async listAttemptStates() {
+      const states = [];
+      for await (const { stream, state, recordCount } of plugin.client.admin.listAttempts()) {
+        if (stream === STREAM_PREFIX + testId && recordCount > 0) {
+          states.push(state);
+        }
+      }
+      return states;
+    },
+  };
+}
+
+/** Resolves to the message of the innermost cause of a workflow's failure. */
+export async function getRootFailure(handle) {
+  let error = await handle.result().then(
+    () => undefined,
+    (failure) => failure,
+  );
+  while (error?.cause) {
+    error = error.cause;
+  }
+  return error?.message;
+}

@@ -1,0 +1,55 @@
+import { join } from "node:path";
+import { Client, Connection } from "@temporalio/client";
+import { bundleWorkflowCode, DefaultLogger, NativeConnection, Runtime, Worker } from "@temporalio/worker";
+import { startProcess } from "../../../conformance/local-cluster.js";
+import { findFreePort } from "./proxy.js";
+
+export const WORKFLOWS_PATH = join(import.meta.dirname, "temporal-workflows.js");
+const logger = new DefaultLogger("ERROR");
+Runtime.install({ logger, shutdownSignals: [], telemetryOptions: { logging: { filter: "error" } } });
+
+/** Runs Temporal's development server on a free port. It has the namespaces `default` and `resolved`. */
+export async function startTemporalServer(program) {
+  const port = await findFreePort();
+  process.env.TEMPORAL_VERSION_CHECK_DISABLED = "1";
+  const options = [
+    "--headless",
+    "--ip=127.0.0.1",
+    `--port=${port}`,
+    "--namespace=resolved",
+    "--log-level=never",
+    "--dynamic-config-value=frontend.enableServerVersionCheck=false",
+  ];
+  const server = startProcess(program, ["server", "start-dev", ...options], ["ignore", "pipe", "inherit"]);
+  await new Promise((resolve, reject) => {
+    server.stdout.on("data", (output) => output.includes("Server:") && resolve());
+    server.on("exit", (code) => reject(new Error(`the Temporal server exited with code ${code}`)));
+  });
+  const address = `127.0.0.1:${port}`;
+  const [connection, workerConnection] = await Promise.all([
+    Connection.connect({ address }),
+    NativeConnection.connect({ address }),
+  ]);
+  return {
+    address,
+    workerConnection,
+    createClient: (options) => new Client({ connection, ...options }),
+    /** Returns a function that stops the worker. */
+    async startWorker(options) {
+      const worker = await Worker.create({ connection: workerConnection, ...options });
+      const stopped = worker.run();
+      return () => {
+        if (worker.getState() === "RUNNING") {
+          worker.shutdown();
+        }
+        return stopped;
+      };
+    },
+    stop: () => Promise.all([connection.close(), workerConnection.close()]).finally(server.stop),
+  };
+}
+
+export function bundleWorkflows(plugins) {
+  const ignoreModules = plugins.length === 0 ? ["epochstream/temporal"] : [];
+  return bundleWorkflowCode({ ignoreModules, workflowsPath: WORKFLOWS_PATH, plugins, logger });
+}

@@ -1,0 +1,292 @@
+import { EventEmitter } from "node:events";
+import { activityInfo, CompleteAsyncError, heartbeat, sleep } from "@temporalio/activity";
+import { test } from "vitest";
+import { getWriter, write } from "../dist/temporal/index.js";
+import { decodeHeader, encodeHeader } from "../src/temporal/header.js";
+import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
+import { bundleWorkflows, WORKFLOWS_PATH } from "./support/temporal-server.js";
+
+const SINGLE_ATTEMPT = { retry: { maximumAttempts: 1 } };
+
+test.concurrent.for([
+  ["a writing", ["attempt 2"]],
+  ["a silent", []],
+])("%s retry withdraws the failed attempt", async ([, retryRecords], context) => {
+  const { expect, scripts, startWorkflow, createLatch } = await createFixture(context);
+  const latch = createLatch();
+  scripts.model = async (attempt) => {
+    if (attempt === 1) {
+      await write("attempt 1");
+      await latch;
+      throw new Error("injected failure");
+    }
+    retryRecords.forEach((record) => write(record));
+  };
+  const { reader } = await startWorkflow(["before", "model", "after"]);
+  await reader.waitForRecord("attempt 1");
+  await reader.waitForCommit("before");
+  latch.release();
+  await reader.expectTranscript("before", ...retryRecords, "after", "end:completed");
+  expect(reader.log.filter((entry) => entry !== "commit" && entry !== "before").slice(0, 3)).toEqual([
+    "attempt 1",
+    "withdraw",
+    retryRecords[0] ?? "after",
+  ]);
+});
+
+test.concurrent("writes that are not awaited keep their order and their values", async (context) => {
+  const { expect, scripts, startWorkflow } = await createFixture(context);
+  let writeRecord;
+  scripts.model = () => {
+    writeRecord = getWriter();
+    expect(() => write(undefined)).toThrow("record must be a JSON value");
+    for (const record = { index: 0 }; record.index < 500; record.index++) {
+      write(record);
+    }
+  };
+  const { reader } = await startWorkflow([["activity", "model", SINGLE_ATTEMPT]]);
+  await reader.expectTranscript(...Array.from({ length: 500 }, (_, index) => ({ index })), "end:completed");
+  await expect(writeRecord("late")).rejects.toThrow("write after the activity runScript returned");
+});
+
+test.concurrent(
+  "parallel activities survive each other although every workflow task replays",
+  async (context) => {
+    const { testId, scripts, startWorkflow, startWorker, createLatch } = await createFixture(context);
+    await startWorker({ workflowBundle: await bundleWorkflows([plugin]), maxCachedWorkflows: 0 });
+    const [lateLatch, slowLatch] = [createLatch(), createLatch()];
+    const model = new EventEmitter();
+    scripts.late = () => lateLatch.then(() => write("late"));
+    scripts.slow = async () => {
+      model.on("token", getWriter());
+      await write("slow 1");
+      await slowLatch;
+    };
+    const { reader } = await startWorkflow([["parallel", ["late"], ["fast", "successor"], ["slow"]]], {
+      taskQueue: testId,
+    });
+    await reader.waitForCommit("successor");
+    await reader.waitForRecord("slow 1");
+    model.emit("token", "slow 2");
+    slowLatch.release();
+    await reader.waitForCommit("slow 2");
+    lateLatch.release();
+    await reader.expectTranscript("fast", "successor", "slow 1", "slow 2", "late", "end:completed");
+  },
+);
+
+test.concurrent("each activity of a wide fan-out commits once, before their successor", async (context) => {
+  const { expect, startWorkflow } = await createFixture(context);
+  const names = Array.from({ length: 100 }, (_, index) => `activity ${index}`);
+  const { reader } = await startWorkflow([["parallel", ...names.map((name) => [name])], "successor"]);
+  const transcript = await reader.transcript;
+  expect(transcript.splice(-2)).toEqual(["successor", "end:completed"]);
+  expect(transcript.sort()).toEqual(names.sort());
+});
+
+test.concurrent(
+  "a completion that Temporal buffers commits only after the workflow task",
+  async (context) => {
+    const { expect, scripts, startWorkflow, createLatch, listAttemptStates } = await createFixture(context);
+    const [localStarted, localLatch] = [createLatch(), createLatch()];
+    scripts.model = () => localStarted.then(() => write("buffered"));
+    scripts.local = () => {
+      localStarted.release();
+      return localLatch;
+    };
+    const steps = [["parallel", ["model"], ["first", ["localActivity", "local"]]], "last"];
+    const { handle, reader } = await startWorkflow(steps, { workflowTaskTimeout: "2m" });
+    await reader.waitForCommit("first");
+    await expect.poll(async () => (await handle.describe()).raw.pendingActivities).toEqual([]);
+    // Longer than the delay before the worker's first complete search of the history.
+    await new Promise((resolve) => setTimeout(resolve, 2_000));
+    expect(await listAttemptStates()).toEqual(["prepared"]);
+    localLatch.release();
+    await reader.expectTranscript("first", "buffered", "last", "end:completed");
+  },
+);
+
+test.concurrent("a canceled activity that returns keeps its partial answer", async (context) => {
+  const { scripts, startWorkflow } = await createFixture(context);
+  scripts.model = async () => {
+    await write("partial");
+    try {
+      for (;;) {
+        heartbeat();
+        await sleep(20);
+      }
+    } catch {
+      await write("stopped");
+    }
+  };
+  const options = { cancellationType: "WAIT_CANCELLATION_COMPLETED" };
+  const { handle, reader } = await startWorkflow([
+    ["cancelOnSignal", [["activity", "model", options]]],
+    "after",
+  ]);
+  await reader.waitForRecord("partial");
+  await handle.signal("resume");
+  await reader.expectTranscript("partial", "stopped", "after", "end:completed");
+});
+
+test.concurrent.for([
+  ["ABANDON", ["canceled"]],
+  ["TRY_CANCEL", []],
+])("after cancellation with %s, an activity commits %j", async ([cancellationType, records], context) => {
+  const { scripts, startWorkflow, createLatch } = await createFixture(context);
+  const [latch, lastLatch] = [createLatch(), createLatch()];
+  scripts.model = () => write("canceled").then(() => latch);
+  scripts.last = () => lastLatch;
+  const { handle, reader } = await startWorkflow([
+    ["cancelOnSignal", [["activity", "model", { cancellationType }]]],
+    "after",
+    "last",
+  ]);
+  await reader.waitForRecord("canceled");
+  await handle.signal("resume");
+  await reader.waitForCommit("after");
+  latch.release();
+  await (records.length > 0 ? reader.waitForCommit("canceled") : reader.waitForRecord("withdraw"));
+  lastLatch.release();
+  await reader.expectTranscript("after", ...records, "end:completed");
+});
+
+test.concurrent.for([
+  [
+    "completes asynchronously",
+    () => Promise.reject(new CompleteAsyncError()),
+    /cannot complete asynchronously/,
+  ],
+  ["exceeds Temporal's result size", () => "x".repeat(3 << 20), /limit/],
+  ["has an unserializable result", () => 1n, /BigInt|convert/i],
+])("an activity that %s is withdrawn", async ([, getResult, message], context) => {
+  const { expect, scripts, startWorkflow } = await createFixture(context);
+  scripts.model = () => write("not completed").then(getResult);
+  const { handle, reader } = await startWorkflow([["activity", "model", SINGLE_ATTEMPT]]);
+  expect(await getRootFailure(handle)).toMatch(message);
+  await reader.expectTranscript("end:failed");
+});
+
+test.concurrent("a refused write fails the activity even if its rejection is ignored", async (context) => {
+  const { expect, testId, scripts, startWorkflow } = await createFixture(context);
+  scripts.model = () => void write("refused");
+  const { handle, reader } = await startWorkflow([
+    "start",
+    ["waitForSignal"],
+    ["activity", "model", SINGLE_ATTEMPT],
+  ]);
+  await reader.waitForCommit("start");
+  const { admin } = plugin.client;
+  await admin.closeStream(await admin.describeStream(STREAM_PREFIX + testId), "closed");
+  await handle.signal("resume");
+  expect(await getRootFailure(handle)).toContain("STREAM_CLOSED");
+});
+
+test.concurrent("a completion by id from outside withdraws the attempt", async (context) => {
+  const { testId, temporalClient, scripts, startWorkflow, createLatch } = await createFixture(context);
+  const latch = createLatch();
+  scripts.model = async () => {
+    await write("overruled");
+    await latch;
+    await temporalClient.activity.complete(
+      { workflowId: testId, activityId: activityInfo().activityId },
+      null,
+    );
+  };
+  const { handle, reader } = await startWorkflow(["first", "model", ["waitForSignal"]]);
+  await reader.waitForRecord("overruled");
+  latch.release();
+  await reader.waitForRecord("withdraw");
+  await handle.signal("resume");
+  await reader.expectTranscript("first", "end:completed");
+});
+
+test.concurrent("the stamp is outside a codec's envelope, and the codec never sees it", async (context) => {
+  const { expect, server, testId, scripts, startWorker, followExecution } = await createFixture(context);
+  const envelopes = [];
+  const codec = {
+    encode: async (payloads) =>
+      payloads.map((payload) => ({ metadata: {}, data: Uint8Array.of(envelopes.push(payload) - 1) })),
+    decode: async (payloads) =>
+      payloads.map(({ metadata, data }) => {
+        expect(Object.keys(metadata)).toEqual([]);
+        return envelopes[data[0]];
+      }),
+  };
+  const dataConverter = { payloadCodecs: [codec] };
+  await startWorker({ workflowsPath: WORKFLOWS_PATH, dataConverter });
+  scripts.model = () => write("record").then(() => "result");
+  const handle = await server
+    .createClient({ dataConverter })
+    .workflow.start("runSteps", { workflowId: testId, taskQueue: testId, args: [["model"]] });
+  expect(await handle.result()).toBe("result");
+  await (await followExecution(handle)).expectTranscript("record", "end:completed");
+});
+
+test.concurrent(
+  "a workflow that started without the plugin replays, and its pending activity writes",
+  async (context) => {
+    const { testId, scripts, startWorkflow, startWorker, createLatch } = await createFixture(context);
+    const stopOldWorker = await startWorker({
+      workflowBundle: await bundleWorkflows([]),
+      plugins: [],
+      maxCachedWorkflows: 0,
+    });
+    const latch = createLatch();
+    scripts.pending = async (attempt) => {
+      await write(`attempt ${attempt}`);
+      await latch;
+      // The first attempt fails after its prepare, so only the history can decide it.
+      return attempt === 1 ? 1n : undefined;
+    };
+    const { reader } = await startWorkflow([["activity", "pending", { taskQueue: "shared" }], "after"], {
+      taskQueue: testId,
+    });
+    await reader.waitForRecord("attempt 1");
+    await stopOldWorker();
+    await startWorker({ workflowsPath: WORKFLOWS_PATH });
+    latch.release();
+    await reader.expectTranscript("attempt 2", "after", "end:completed");
+  },
+);
+
+test.concurrent("a worker that shuts down commits its last activity", async (context) => {
+  const { testId, scripts, startWorkflow, startWorker } = await createFixture(context);
+  const stopWorker = await startWorker({ shutdownGraceTime: "1m" });
+  scripts.last = () => write("last").then(() => void stopWorker());
+  const { reader } = await startWorkflow([["activity", "last", { taskQueue: testId }]]);
+  await reader.expectTranscript("last", "end:completed");
+});
+
+test.concurrent("a write from a local activity is refused", async (context) => {
+  const { expect, startWorkflow } = await createFixture(context);
+  const { handle } = await startWorkflow([["localActivity", "local"]]);
+  expect(await getRootFailure(handle)).toContain("the local activity runScript cannot write");
+});
+
+test.concurrent("a write from workflow code fails the workflow task", async (context) => {
+  const { expect, startWorkflow } = await createFixture(context);
+  const { handle } = await startWorkflow([["write", "record"]]);
+  const listFailures = async () =>
+    (await handle.fetchHistory()).events
+      .map((event) => event.workflowTaskFailedEventAttributes?.failure.message)
+      .join();
+  await expect.poll(listFailures).toContain("call write in an activity");
+  await handle.terminate();
+});
+
+test("unsupported uses are refused with their remedy", ({ expect }) => {
+  expect(() => write("record")).toThrow("must be called in an activity");
+  expect(() => plugin.configureWorker({ codecHeaders: true })).toThrow("codecHeaders hides");
+  expect(() => plugin.configureWorker({ dataConverter: { externalStorage: {} } })).toThrow("payload codec");
+});
+
+test("the header has the specified text, and version 2 is still read", ({ expect }) => {
+  const position = { task: 7 * 2 ** 27, concurrentTasks: [2, 3, 6].map((number) => number * 2 ** 27) };
+  const header = encodeHeader(7, [2, 3, 6]);
+  expect(Buffer.from(header.data).toString()).toBe('"3:7:2-4,6-7"');
+  expect(decodeHeader(header)).toEqual(position);
+  const integers = [position.task, 2, 4, 6, 7].map((value) => value.toString(16).padStart(16, "0"));
+  expect(decodeHeader({ data: Buffer.from(`02${integers.join("")}`, "hex") })).toEqual(position);
+  expect(() => decodeHeader({ data: Buffer.from('"4:1:"') })).toThrow("expected version 2 or 3");
+});

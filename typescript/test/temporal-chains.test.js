@@ -1,0 +1,187 @@
+import { test } from "vitest";
+import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
+import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
+import { WORKFLOWS_PATH } from "./support/temporal-server.js";
+import { followStream } from "./support/transcript.js";
+
+/** Returns the new run's id. */
+async function resetToFirstTask(temporalClient, handle) {
+  const { events } = await handle.fetchHistory();
+  const { runId } = await temporalClient.workflowService.resetWorkflowExecution({
+    namespace: "default",
+    workflowExecution: { workflowId: handle.workflowId },
+    workflowTaskFinishEventId: events.find((event) => event.workflowTaskCompletedEventAttributes).eventId,
+    requestId: crypto.randomUUID(),
+  });
+  return runId;
+}
+
+test.concurrent("continue-as-new keeps the stream and withdraws an orphaned activity", async (context) => {
+  const { expect, scripts, startWorkflow, createLatch } = await createFixture(context);
+  const latch = createLatch();
+  scripts.orphan = () => write("unfinished").then(() => latch);
+  const { handle, reader } = await startWorkflow([
+    "run 1",
+    ["race", ["orphan"], [["waitForSignal"]]],
+    ["continueAsNew", ["run 2", ["waitForSignal"]]],
+  ]);
+  await reader.waitForRecord("unfinished");
+  await handle.signal("resume");
+  await reader.waitForRecord("run 2");
+  expect(reader.log).toContain("withdraw");
+  latch.release();
+  await handle.signal("resume");
+  await reader.expectTranscript("run 1", "run 2", "end:completed");
+});
+
+test.concurrent("a workflow retry appends, and only the last failure closes", async (context) => {
+  const { startWorkflow } = await createFixture(context);
+  const { reader } = await startWorkflow(["run", ["fail"]], {
+    retry: { initialInterval: 10, maximumAttempts: 2 },
+  });
+  await reader.expectTranscript("run", "run", "end:failed");
+});
+
+test.concurrent("a reset run supersedes the later tasks of its base run", async (context) => {
+  const { temporalClient, scripts, startWorkflow, createLatch } = await createFixture(context);
+  const latch = createLatch();
+  let runCount = 0;
+  scripts.first = () => write(`run ${++runCount}`);
+  scripts.second = () => runCount === 1 && write("unfinished").then(() => latch);
+  const { handle, reader } = await startWorkflow(["first", "second"]);
+  await reader.waitForRecord("unfinished");
+  await resetToFirstTask(temporalClient, handle);
+  latch.release();
+  await reader.expectTranscript("run 1", "run 2", "end:completed");
+});
+
+test.concurrent("a reset of an ended workflow continues in another stream", async (context) => {
+  const { expect, testId, temporalClient, scripts, startWorkflow, followExecution } =
+    await createFixture(context);
+  let runCount = 0;
+  scripts.model = () => write(`run ${++runCount}`);
+  const { handle, reader } = await startWorkflow(["model"]);
+  await reader.expectTranscript("run 1", "end:completed");
+  for (const [record, suffix] of [
+    ["run 2", ""],
+    ["run 3", "~2"],
+  ]) {
+    const resetReader = await followExecution({
+      workflowId: testId,
+      runId: await resetToFirstTask(temporalClient, handle),
+    });
+    expect(resetReader.stream).toBe(`${STREAM_PREFIX}${testId}~${handle.firstExecutionRunId}${suffix}`);
+    await resetReader.expectTranscript(record, "end:completed");
+  }
+});
+
+test.concurrent("each execution of a reused workflow id has its own stream", async (context) => {
+  const { startWorkflow, followExecution } = await createFixture(context);
+  const first = await startWorkflow(["first"]);
+  await first.reader.transcript;
+  const second = await startWorkflow(["second"]);
+  await (await followExecution(second.handle)).expectTranscript("second", "end:completed");
+  await (await followExecution(first.handle)).expectTranscript("first", "end:completed");
+});
+
+test.concurrent("a workflow id that is no valid stream name gets a stream", async (context) => {
+  const { testId, startWorkflow, followExecution } = await createFixture(context);
+  const { handle } = await startWorkflow(["record"], { workflowId: `${testId}\t${"語".repeat(320)}` });
+  await (await followExecution(handle)).expectTranscript("record", "end:completed");
+});
+
+test.concurrent.for(["running", "ended"])(
+  "the reader of a workflow without output (%s) gets the end marker",
+  async (state, context) => {
+    const { startWorkflow, followExecution } = await createFixture(context);
+    const { handle } = await startWorkflow([["waitForSignal"]]);
+    const earlyReader = state === "running" ? await followExecution(handle) : undefined;
+    await handle.signal("resume");
+    await handle.result();
+    await (earlyReader ?? (await followExecution(handle))).expectTranscript("end:completed");
+  },
+);
+
+test.concurrent("children write to their root's stream, ahead of its reaction", async (context) => {
+  const { startWorkflow } = await createFixture(context);
+  const { reader } = await startWorkflow([
+    [
+      "child",
+      [
+        ["child", ["grandchild"]],
+        ["continueAsNew", ["child"]],
+      ],
+    ],
+    "root",
+  ]);
+  await reader.expectTranscript("grandchild", "child", "root", "end:completed");
+});
+
+test.concurrent("a child that outlives its root continues in its own stream", async (context) => {
+  const { testId, temporalClient, startWorkflow, followExecution } = await createFixture(context);
+  const { reader } = await startWorkflow(["root", ["abandonedChild", [["waitForSignal"], "child"]]]);
+  await reader.expectTranscript("root", "end:completed");
+  const child = temporalClient.workflow.getHandle(`${testId}#1`);
+  const childReader = await followExecution(child);
+  await child.signal("resume");
+  await childReader.expectTranscript("child", "end:completed");
+});
+
+test.concurrent("separateChildStreams gives a child its own stream", async (context) => {
+  const { testId, startWorkflow, startWorker } = await createFixture(context);
+  const plugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX, separateChildStreams: true });
+  await startWorker({ workflowsPath: WORKFLOWS_PATH, plugins: [plugin] });
+  const { reader } = await startWorkflow([["child", ["child"]], "root"], { taskQueue: testId });
+  await reader.expectTranscript("root", "end:completed");
+  await followStream(context, plugin.client, `${STREAM_PREFIX}${testId}#1`).expectTranscript(
+    "child",
+    "end:completed",
+  );
+});
+
+test.concurrent(
+  "random workflows with failures and replays commit once, in program order",
+  async (context) => {
+    const { expect, testId, scripts, startWorkflow, startWorker, followExecution } =
+      await createFixture(context);
+    await startWorker({ workflowsPath: WORKFLOWS_PATH, maxCachedWorkflows: 0 });
+    const runSeed = async (seed) => {
+      let state = seed * 7919;
+      const nextInteger = (bound) => (state = (state * 48271) % 2147483647) % bound;
+      const expectedRecords = [];
+      const createActivity = (name) => {
+        const fault = nextInteger(5);
+        scripts[name] = async (attempt) => {
+          await write(name);
+          if (attempt === 1 && fault === 0) {
+            throw new Error("injected failure before the prepare");
+          }
+          // An unserializable result fails the attempt after its prepare.
+          return attempt === 1 && fault === 1 ? 1n : undefined;
+        };
+        return name;
+      };
+      const createOrderedActivity = () => {
+        expectedRecords.push(`seed ${seed} step ${expectedRecords.length}`);
+        return createActivity(expectedRecords.at(-1));
+      };
+      const createSteps = (length) =>
+        Array.from({ length }, () =>
+          nextInteger(3) === 0 ? ["child", [createOrderedActivity()]] : createOrderedActivity(),
+        );
+      const parallelRecord = createActivity(`seed ${seed} parallel`);
+      const steps = [
+        ...createSteps(nextInteger(4)),
+        ["parallel", [parallelRecord], createSteps(4)],
+        ["continueAsNew", createSteps(3)],
+      ];
+      const { handle } = await startWorkflow(steps, { workflowId: `${testId}/${seed}`, taskQueue: testId });
+      const transcript = await (await followExecution(handle)).transcript;
+      expect(transcript.toSpliced(transcript.indexOf(parallelRecord), 1)).toEqual([
+        ...expectedRecords,
+        "end:completed",
+      ]);
+    };
+    await Promise.all([1, 2, 3, 4, 5, 6].map(runSeed));
+  },
+);

@@ -1,0 +1,207 @@
+// Kills and pauses real worker processes. The namespace `resolved` also has a real `epochstream resolver`.
+import { test } from "vitest";
+import { write } from "../dist/temporal/index.js";
+import { HistoryReader } from "../src/temporal/history-reader.js";
+import { getListedOutcome } from "../src/temporal/outcome-reader.js";
+import { stageRecords } from "./support/streams.js";
+import { createFixture, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
+
+/** Long enough for a loaded worker to reach its fault, since the retry waits for this timeout. */
+const FAULTY_ACTIVITY_TIMEOUT = "8s";
+
+async function startOnFaultyWorker(fixture, fault, laterSteps) {
+  const worker = fixture.startFaultyWorker(fault);
+  const startToCloseTimeout = fault === "kill after completion" ? "1m" : FAULTY_ACTIVITY_TIMEOUT;
+  const activity = ["activity", "healthy", { taskQueue: fixture.testId, startToCloseTimeout }];
+  const workflow = await fixture.startWorkflow([activity, ...laterSteps]);
+  if (fault.startsWith("kill")) {
+    fixture.expect(await worker.exited).toBe("SIGKILL");
+  } else {
+    await worker.waitForMessage("prepared");
+  }
+  return { worker, ...workflow };
+}
+
+test.concurrent.for([
+  ["a writing", ["healthy"]],
+  ["a silent", []],
+])("%s retry replaces a worker that is killed before completion", async ([, records], context) => {
+  const fixture = await createFixture(context);
+  fixture.scripts.healthy = () => records.forEach((record) => write(record));
+  const { reader } = await startOnFaultyWorker(fixture, "kill before completion", ["successor"]);
+  fixture.expect(await fixture.listAttemptStates()).toEqual(["prepared"]);
+  await fixture.startWorker();
+  await reader.expectTranscript(...records, "successor", "end:completed");
+});
+
+test.concurrent(
+  "the successor commits an activity whose worker is killed after completion",
+  async (context) => {
+    const fixture = await createFixture(context);
+    const { handle, reader } = await startOnFaultyWorker(fixture, "kill after completion", [
+      ["waitForSignal"],
+      ["continueAsNew", ["successor"]],
+    ]);
+    fixture.expect(await fixture.listAttemptStates()).toEqual(["prepared"]);
+    await handle.signal("resume");
+    await reader.expectTranscript("faulty", "successor", "end:completed");
+  },
+);
+
+test.concurrent("a paused worker adds nothing when it resumes", async (context) => {
+  const fixture = await createFixture(context);
+  const { worker, handle, reader } = await startOnFaultyWorker(fixture, "pause before completion", [
+    ["waitForSignal"],
+  ]);
+  await fixture.startWorker();
+  await reader.waitForCommit("healthy");
+  worker.kill("SIGCONT");
+  await worker.waitForMessage("failed");
+  await handle.cancel();
+  await reader.expectTranscript("healthy", "end:canceled");
+});
+
+test.concurrent("a zombie that writes beside its retry in one process is fenced", async (context) => {
+  const { expect, scripts, startWorkflow, createLatch } = await createFixture(context);
+  const [retryStarted, zombieRefused] = [createLatch(), createLatch()];
+  let refusal;
+  scripts.model = async (attempt) => {
+    await write(attempt === 1 ? "zombie" : "retry");
+    if (attempt > 1) {
+      retryStarted.release();
+      return zombieRefused;
+    }
+    await retryStarted;
+    while (refusal === undefined) {
+      await write("late").catch((error) => (refusal = error));
+      await new Promise((resolve) => setTimeout(resolve, 10));
+    }
+    zombieRefused.release();
+  };
+  const { reader } = await startWorkflow([
+    ["activity", "model", { startToCloseTimeout: FAULTY_ACTIVITY_TIMEOUT }],
+  ]);
+  await reader.expectTranscript("retry", "end:completed");
+  expect(refusal.code).toBe("FENCED");
+  expect(reader.log).not.toContain("late");
+});
+
+test.concurrent(
+  "the resolver commits an activity whose worker is killed after completion",
+  async (context) => {
+    const fixture = await createFixture(context, "resolved");
+    const { reader } = await startOnFaultyWorker(fixture, "kill after completion", []);
+    await reader.expectTranscript("faulty", "end:completed");
+  },
+);
+
+test.concurrent("the resolver withdraws a killed worker's attempt after a silent retry", async (context) => {
+  const fixture = await createFixture(context, "resolved");
+  fixture.scripts.healthy = () => {};
+  const { reader } = await startOnFaultyWorker(fixture, "kill before completion", []);
+  await fixture.startWorker();
+  await reader.expectTranscript("end:completed");
+});
+
+test.concurrent("termination withdraws the running activity and closes the stream", async (context) => {
+  const { scripts, startWorkflow, createLatch } = await createFixture(context, "resolved");
+  const latch = createLatch();
+  scripts.model = () => write("unfinished").then(() => latch);
+  const { handle, reader } = await startWorkflow(["start", "model"]);
+  await reader.waitForRecord("unfinished");
+  await handle.terminate();
+  await reader.expectTranscript("start", "end:terminated");
+});
+
+test.concurrent("an execution timeout closes an idle stream", async (context) => {
+  const { startWorkflow } = await createFixture(context, "resolved");
+  const { reader } = await startWorkflow(["start", ["waitForSignal"]], { workflowExecutionTimeout: "12s" });
+  await reader.expectTranscript("start", "end:timed-out");
+});
+
+/**
+ * Sends the requests of a Java worker of release 0.1.0 that dies before its commit: the header of version 2,
+ * a `temporal1` reference, and a completion whose identity is the result of `getIdentity(writer)`.
+ */
+async function completeWithoutCommit({ temporalClient, testId, startWorkflow }, getIdentity) {
+  const service = temporalClient.workflowService;
+  const { namespace } = temporalClient.options;
+  const pollTask = (method) =>
+    temporalClient.withDeadline(Date.now() + 60_000, () =>
+      service[method]({ namespace, taskQueue: { name: testId } }),
+    );
+  const scheduleActivity = async (number, name) => {
+    const { taskToken } = await pollTask("pollWorkflowTaskQueue");
+    const data = Buffer.from(`02${(number * 2 ** 27).toString(16).padStart(16, "0")}`, "hex");
+    const scheduleActivityTaskCommandAttributes = {
+      activityId: String(number),
+      activityType: { name: "runScript" },
+      input: {
+        payloads: [temporalClient.options.loadedDataConverter.payloadConverter.toPayload("successor")],
+      },
+      taskQueue: { name },
+      header: { fields: { epochstream: { metadata: { encoding: Buffer.from("binary/plain") }, data } } },
+      startToCloseTimeout: { seconds: 120 },
+    };
+    await service.respondWorkflowTaskCompleted({
+      namespace,
+      taskToken,
+      commands: [{ commandType: 1, scheduleActivityTaskCommandAttributes }],
+    });
+  };
+
+  const { handle, reader } = await startWorkflow([], { taskQueue: testId, workflowTaskTimeout: "2m" });
+  await scheduleActivity(1, testId);
+  const { taskToken } = await pollTask("pollActivityTaskQueue");
+  const epoch = [Number((await handle.fetchHistory()).events[0].taskId), 2 ** 27, Date.now() * 1000 + 1];
+  const reference = `temporal1/${namespace}/${handle.firstExecutionRunId}/${testId}`;
+  const writer = await stageRecords(plugin.client, STREAM_PREFIX + testId, epoch, ["released"], {
+    reference,
+  });
+  await writer.prepare();
+  await service.respondActivityTaskCompleted({
+    namespace,
+    taskToken,
+    identity: getIdentity(writer.id.writer),
+  });
+  return { handle, reader, attempt: { ...writer.id, reference }, scheduleActivity };
+}
+
+test.concurrent.for(["default", "resolved"])(
+  "an attempt in the formats of release 0.1.0 commits (namespace %s)",
+  async (namespace, context) => {
+    const fixture = await createFixture(context, namespace);
+    const { reader, scheduleActivity } = await completeWithoutCommit(
+      fixture,
+      (writer) => `1@host epochstream1:${writer}`,
+    );
+    if (namespace === "resolved") {
+      await reader.waitForCommit("released");
+    }
+    await scheduleActivity(2, "shared");
+    await fixture.expect.poll(() => reader.state.committed).toEqual(["released", "successor"]);
+  },
+);
+
+test.concurrent("neither language decides a completion whose result has lost its stamp", async (context) => {
+  const fixture = await createFixture(context, "resolved");
+  const { handle, reader, attempt } = await completeWithoutCommit(
+    fixture,
+    () => "1@host epochstream1:result",
+  );
+  await handle.terminate();
+  const history = new HistoryReader(() => fixture.temporalClient.workflowService);
+  fixture.expect(await getListedOutcome(history, attempt)).toBe("unknown");
+
+  // The resolver has asked about this attempt by the time it has committed two later ones in turn.
+  for (let index = 0; index < 2; index++) {
+    const later = await completeWithoutCommit(
+      await createFixture(context, "resolved"),
+      (writer) => ` epochstream1:${writer}`,
+    );
+    await later.reader.waitForCommit("released");
+  }
+  fixture.expect(await fixture.listAttemptStates()).toEqual(["prepared"]);
+  await plugin.client.admin.deliverOutcome(attempt, "completed");
+  await reader.expectTranscript("released", "end:terminated");
+});

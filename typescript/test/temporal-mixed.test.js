@@ -1,0 +1,80 @@
+// Workflows that mix Java and TypeScript. No resolver runs, so each language decides the other's attempts.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { test } from "vitest";
+import { write } from "../dist/temporal/index.js";
+import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
+
+const CLASS_PATH = join(import.meta.dirname, "../../resolver/target/lib/*");
+const HALT_EXIT_CODE = 3;
+
+function startJavaWorker(context, { server, testId }, haltingResponse = "none") {
+  const taskQueue = `${testId} java`;
+  const java = process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin/java") : "java";
+  const jvmOptions = ["-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", CLASS_PATH];
+  const source = join(import.meta.dirname, "support/JavaWorker.java");
+  const child = spawn(
+    java,
+    [...jvmOptions, source, urls.join(), server.address, taskQueue, STREAM_PREFIX, haltingResponse],
+    { stdio: ["ignore", "ignore", "inherit"] },
+  );
+  const exitCode = once(child, "exit").then(([code]) => code);
+  context.onTestFinished(() => child.kill("SIGKILL"));
+  return { taskQueue, exitCode };
+}
+
+test.concurrent("a Java workflow commits a TypeScript activity whose worker is killed", async (context) => {
+  const fixture = await createFixture(context);
+  const { taskQueue } = startJavaWorker(context, fixture);
+  const worker = fixture.startFaultyWorker("kill after completion");
+  const latch = fixture.createLatch();
+  fixture.scripts.late = () => latch.then(() => write("late")).then(() => "result");
+  const { handle, reader } = await fixture.startWorkflow(fixture.testId, { taskQueue });
+  fixture.expect(await worker.exited).toBe("SIGKILL");
+  await reader.waitForCommit("java after");
+  latch.release();
+  await reader.expectTranscript("java before", "faulty", "java after", "late", "end:completed");
+  fixture.expect(await handle.result()).toBe("result");
+});
+
+test.concurrent("a TypeScript activity commits a Java activity whose worker is killed", async (context) => {
+  const fixture = await createFixture(context);
+  const { taskQueue, exitCode } = startJavaWorker(context, fixture, "RespondActivityTaskCompletedResponse");
+  const latch = fixture.createLatch();
+  fixture.scripts.late = () => latch.then(() => write("late"));
+  const { reader } = await fixture.startWorkflow([
+    ["parallel", ["late"], [["activity", "java", { taskQueue }], "successor"]],
+  ]);
+  fixture.expect(await exitCode).toBe(HALT_EXIT_CODE);
+  await reader.waitForCommit("successor");
+  latch.release();
+  await reader.expectTranscript("java", "successor", "late", "end:completed");
+});
+
+test.concurrent(
+  "a TypeScript activity commits a Java workflow task whose worker is killed",
+  async (context) => {
+    const fixture = await createFixture(context);
+    const { taskQueue, exitCode } = startJavaWorker(context, fixture, "RespondWorkflowTaskCompletedResponse");
+    fixture.scripts.late = () => {};
+    const { reader } = await fixture.startWorkflow("shared", { taskQueue });
+    fixture.expect(await exitCode).toBe(HALT_EXIT_CODE);
+    await fixture.expect.poll(() => reader.state.committed).toEqual(["java before", "first"]);
+  },
+);
+
+test.concurrent(
+  "a Java child finds the stream of a TypeScript root with a reused workflow id",
+  async (context) => {
+    const fixture = await createFixture(context);
+    const { taskQueue } = startJavaWorker(context, fixture);
+    fixture.scripts.late = () => {};
+    await (
+      await fixture.startWorkflow(["earlier execution"])
+    ).reader.transcript;
+    const { handle } = await fixture.startWorkflow([["javaChild", taskQueue], "root"]);
+    const reader = await fixture.followExecution(handle);
+    await reader.expectTranscript("java before", "first", "java after", "root", "end:completed");
+  },
+);
