@@ -22,11 +22,17 @@ function showSelectedStreams() {
   subscription = new Subscription(views);
 }
 
+function describeNode({ health, diskState, state }) {
+  const condition = health === "UP" ? state : health;
+  return (diskState === "OK" ? condition : `${condition}, disk ${diskState}`).toLowerCase();
+}
+
 function describeHealth(cluster) {
   if (cluster.unavailableShardCount > 0) {
     return ["error", `unavailable shards: ${cluster.unavailableShardCount}`];
   }
-  if (!cluster.controller) {
+  if (cluster.storageFullShardCount > 0) { return ["error", `shards out of disk space: ${cluster.storageFullShardCount}`]; }
+if (!cluster.controller) {
     return ["error", "the controller has no reachable leader"];
   }
   if (cluster.underReplicatedShardCount > 0) {
@@ -75,7 +81,7 @@ async function refreshCluster() {
       node.id,
       node.address,
       node.replicaCount,
-      node.down ? "down" : node.state.toLowerCase(),
+      describeNode(node),
     ]),
   );
 }

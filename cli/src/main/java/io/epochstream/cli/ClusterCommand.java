@@ -3,12 +3,15 @@ package io.epochstream.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochstream.controller.ClusterHealth.NodeHealth;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.ClusterStatus.NodeStatus;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.placement.DiskState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -57,11 +60,13 @@ final class ClusterCommand {
                 ? "; repair is suspended because too many machines are down"
                 : ""));
     lines.add(
-        "Shards: %d changing, %d under-replicated, %d unavailable"
+        "Shards: %d changing, %d under-replicated, %d unavailable, %d out of disk space, %d unknown"
             .formatted(
                 status.pendingShardCount(),
                 status.underReplicatedShardCount(),
-                status.unavailableShardCount()));
+                status.unavailableShardCount(),
+                status.storageFullShardCount(),
+                status.unknownShardCount()));
     lines.add(
         formatRow(
             "NODE",
@@ -90,10 +95,12 @@ final class ClusterCommand {
   }
 
   private static String describeHealth(NodeStatus node) {
-    if (node.down()) {
-      return "down";
-    }
-    return node.recovering() ? "recovering" : "up";
+    String health =
+        node.diskState() == DiskState.FULL
+                || (node.diskState() == DiskState.LOW && node.health() == NodeHealth.UP)
+            ? "disk-" + node.diskState()
+            : node.health().name();
+    return health.toLowerCase(Locale.ROOT);
   }
 
   private static String formatRow(Object... cells) {

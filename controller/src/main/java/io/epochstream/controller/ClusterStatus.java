@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.epochstream.controller.ClusterHealth.GroupHealth;
+import io.epochstream.controller.ClusterHealth.NodeHealth;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.network.ControllerStatistics;
+import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.MassOutage;
 import java.util.Comparator;
 import java.util.List;
@@ -18,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * One node's view of the cluster, for operators.
  *
  * @param controller null if the controller has no reachable leader
- * @param settled whether every change planned so far is complete, and no group is under-replicated.
- *     The planner may add more changes
+ * @param settled whether every change planned so far is complete, and every group is available and
+ *     fully replicated. The planner may add more changes
  * @param repairSuspended whether the {@link MassOutage} is engaged
  * @param pendingShardCount groups whose range, voters or preferred leader differ from their plan
- * @param underReplicatedShardCount groups with a voter on a node that is down or recovering
- * @param unavailableShardCount groups without a majority of voters on other nodes. Both counts are
- *     upper bounds, because some replicas of a recovering node may have finished
+ * @param underReplicatedShardCount groups with a voter on a node that is not up, or whose disk is
+ *     full
+ * @param unavailableShardCount groups with that {@link GroupHealth}, as are the next two counts
  */
 public record ClusterStatus(
     String clusterId,
@@ -35,11 +38,14 @@ public record ClusterStatus(
     int pendingShardCount,
     int underReplicatedShardCount,
     int unavailableShardCount,
+    int storageFullShardCount,
+    int unknownShardCount,
     List<NodeStatus> nodes,
     List<ShardStatus> shards) {
   /**
    * A member. The replica counts include the controller's group, and {@code leaderCount} counts
-   * preferred leaders of shards.
+   * preferred leaders of shards. {@code down} and {@code recovering} are the controller's last
+   * record.
    */
   public record NodeStatus(
       int id,
@@ -47,6 +53,8 @@ public record ClusterStatus(
       String machine,
       String zone,
       NodeRecord.State state,
+      NodeHealth health,
+      DiskState diskState,
       boolean down,
       boolean recovering,
       int replicaCount,
@@ -58,41 +66,32 @@ public record ClusterStatus(
       int id,
       long startHash,
       long endHash,
+      GroupHealth health,
       List<Integer> voters,
       List<Integer> learners,
       List<Integer> plannedVoters) {}
 
-  public static ClusterStatus fromMap(
-      String clusterId,
-      ClusterMap map,
-      int shardsPerNode,
-      @Nullable ControllerStatistics controller) {
-    int underReplicatedCount = 0;
-    int unavailableCount = 0;
-    for (ShardDescriptor shard : map.getShards()) {
-      List<Integer> voters = shard.membership().voters();
-      long missingCount =
-          voters.stream()
-              .map(map::findNode)
-              .filter(node -> node != null && (node.down() || node.recovering()))
-              .count();
-      underReplicatedCount += missingCount > 0 ? 1 : 0;
-      unavailableCount += 2 * missingCount >= voters.size() ? 1 : 0;
-    }
+  public static ClusterStatus fromHealth(
+      String clusterId, ClusterHealth health, int shardsPerNode) {
+    ClusterMap map = health.map();
+    int underReplicatedCount =
+        (int) map.getShards().stream().filter(health::isUnderReplicated).count();
     int pendingCount =
         (int)
             map.getPlans().stream()
                 .filter(plan -> !plan.isFulfilledBy(map.findShard(plan.id())))
                 .count();
-    List<NodeStatus> nodes = listNodes(map);
-    List<ShardStatus> shards = listShards(map);
+    List<NodeStatus> nodes = listNodes(health);
+    List<ShardStatus> shards = listShards(health);
     List<NodeStatus> activeNodes =
         nodes.stream()
             .filter(node -> node.state() == NodeRecord.State.ACTIVE && !node.down())
+            .filter(node -> node.diskState() == DiskState.OK)
             .toList();
     boolean settled =
         pendingCount == 0
             && underReplicatedCount == 0
+            && health.countGroups(GroupHealth.AVAILABLE) == map.getShards().size()
             && shards.size() >= shardsPerNode * activeNodes.size()
             && (shardsPerNode == 0
                 || activeNodes.stream().allMatch(node -> node.replicaCount() > 0))
@@ -104,18 +103,21 @@ public record ClusterStatus(
                                 && node.replicaCount() == 0));
     return new ClusterStatus(
         clusterId,
-        controller,
+        health.controller() == null ? null : health.controller().counters(),
         requireNonNull(map.findShard(ClusterMap.CONTROLLER_GROUP_ID)).membership().voters(),
         settled,
         MassOutage.isInProgress(map),
         pendingCount,
         underReplicatedCount,
-        unavailableCount,
+        health.countGroups(GroupHealth.UNAVAILABLE),
+        health.countGroups(GroupHealth.STORAGE_FULL),
+        health.countGroups(GroupHealth.UNKNOWN),
         nodes,
         shards);
   }
 
-  private static List<NodeStatus> listNodes(ClusterMap map) {
+  private static List<NodeStatus> listNodes(ClusterHealth health) {
+    ClusterMap map = health.map();
     Multiset<Integer> replicas = HashMultiset.create();
     Multiset<Integer> plannedReplicas = HashMultiset.create();
     Multiset<Integer> leaders = HashMultiset.create();
@@ -135,6 +137,8 @@ public record ClusterStatus(
                     node.info().machine(),
                     node.info().zone(),
                     node.state(),
+                    health.getNodeHealth(node.id()),
+                    health.getDiskState(node.id()),
                     node.down(),
                     node.recovering(),
                     replicas.count(node.id()),
@@ -143,7 +147,8 @@ public record ClusterStatus(
         .toList();
   }
 
-  private static List<ShardStatus> listShards(ClusterMap map) {
+  private static List<ShardStatus> listShards(ClusterHealth health) {
+    ClusterMap map = health.map();
     return map.getShards().stream()
         .filter(shard -> shard.id() != ClusterMap.CONTROLLER_GROUP_ID)
         .sorted(Comparator.comparingLong(ShardDescriptor::startHash))
@@ -154,6 +159,7 @@ public record ClusterStatus(
                   shard.id(),
                   shard.startHash(),
                   shard.endHash(),
+                  health.getGroupHealth(shard),
                   shard.membership().voters(),
                   shard.membership().learners(),
                   plan == null ? shard.membership().voters() : plan.voters());

@@ -19,6 +19,7 @@ import io.epochstream.controller.network.ControlMessage.RequestSplit;
 import io.epochstream.controller.network.ControlMessage.SetNodeState;
 import io.epochstream.controller.network.ControlMessage.Statistics;
 import io.epochstream.controller.network.ControllerStatistics;
+import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.PlacementLoader;
 import io.epochstream.controller.placement.Planner;
 import io.epochstream.replication.ReplicaGroup;
@@ -26,7 +27,9 @@ import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class ControllerLeader {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
   private static final long TICK_NANOS = 100_000_000;
+  private static final int REPORT_INTERVALS_PER_DISK_CHECK = 3;
 
   // Planning shares the shard loop, so it runs in short tasks with pauses between them.
   private static final int STEPS_PER_TASK = 64;
@@ -53,6 +57,9 @@ final class ControllerLeader {
   private final Cancellable mapSubscription;
   private final Set<Integer> pingedNodeIds = new HashSet<>();
 
+  /** The nodes that lack space. They are pinged until they have it again. */
+  private final Map<Integer, DiskState> diskStates = new TreeMap<>();
+
   /** Replies that wait for the next log entry, and for the one in flight. */
   private final List<Runnable> unproposedReplies = new ArrayList<>();
 
@@ -63,6 +70,7 @@ final class ControllerLeader {
 
   private Cancellable timer;
   private boolean proposing;
+  private long lastDiskCheckNanos;
   private long requestCount;
   private long logEntryCount;
   private long recordCount;
@@ -71,6 +79,7 @@ final class ControllerLeader {
     this.context = context;
     this.group = group;
     this.term = term;
+    lastDiskCheckNanos = context.loop().nanoTime();
     loader = new PlacementLoader(context.map());
     mapSubscription =
         context
@@ -104,7 +113,8 @@ final class ControllerLeader {
                   requestCount,
                   planner.getStepCount(),
                   logEntryCount,
-                  recordCount)));
+                  recordCount),
+              new TreeMap<>(diskStates)));
       return;
     }
     requestCount++;
@@ -149,7 +159,23 @@ final class ControllerLeader {
                 pingedNodeIds.remove(nodeId);
                 requireNonNull(planner).setNodeDown(nodeId, !(reply instanceof Pong));
                 planner.setNodeRecovering(nodeId, reply instanceof Pong pong && pong.recovering());
+                recordDiskState(
+                    nodeId, reply instanceof Pong pong ? pong.diskState() : DiskState.OK);
               });
+    }
+  }
+
+  private void recordDiskState(int nodeId, DiskState state) {
+    diskStates.compute(nodeId, (id, previous) -> state == DiskState.OK ? null : state);
+    requireNonNull(planner).setDiskState(nodeId, state);
+  }
+
+  private void checkDisks() {
+    long nowNanos = context.loop().nanoTime();
+    if (nowNanos - lastDiskCheckNanos
+        >= REPORT_INTERVALS_PER_DISK_CHECK * context.settings().reportInterval().toNanos()) {
+      lastDiskCheckNanos = nowNanos;
+      diskStates.keySet().forEach(this::pingNode);
     }
   }
 
@@ -176,6 +202,7 @@ final class ControllerLeader {
   }
 
   private void runPlanner() {
+    checkDisks();
     timer =
         context
             .loop()

@@ -69,7 +69,7 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
   }
 
   /** Returns whether a majority of the voters meets {@code condition}. */
-  boolean hasQuorum(IntPredicate condition) {
+  public boolean hasQuorum(IntPredicate condition) {
     int count = 0;
     for (int voterId : voters) {
       count += condition.test(voterId) ? 1 : 0;

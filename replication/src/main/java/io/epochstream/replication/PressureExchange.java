@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import io.epochstream.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells the peers of this node's {@link Pressure}, and derives from theirs how much a leader may
@@ -23,12 +24,15 @@ final class PressureExchange {
   /** The sender has reported {@code pressure} from {@code startNanos} to {@code lastNanos}. */
   private record Report(Pressure pressure, long startNanos, long lastNanos) {}
 
+  private final int nodeId;
   private final EventLoop loop;
   private final PeerTransport transport;
   private final Map<Integer, Report> reportsByPeer = new HashMap<>();
   private Pressure localPressure = Pressure.NONE;
+  private BooleanSupplier exhaustionCheck = () -> false;
 
-  PressureExchange(EventLoop loop, PeerTransport transport) {
+  PressureExchange(int nodeId, EventLoop loop, PeerTransport transport) {
+    this.nodeId = nodeId;
     this.loop = loop;
     this.transport = transport;
   }
@@ -48,34 +52,64 @@ final class PressureExchange {
     return localPressure == Pressure.DISK_FULL;
   }
 
+  void setExhaustionCheck(BooleanSupplier check) {
+    exhaustionCheck = check;
+  }
+
+  /**
+   * Returns whether the local replica must store nothing more. That holds only while the others can
+   * commit without it; otherwise they admit no records, and need it for deletes.
+   */
+  boolean isStoringPaused(Membership membership) {
+    return isLocalDiskFull() && exhaustionCheck.getAsBoolean() && hasQuorumWithSpace(membership);
+  }
+
   void recordReport(int peerId, Pressure pressure) {
     Report previous = reportsByPeer.remove(peerId);
     if (pressure != Pressure.NONE) {
       long nowNanos = loop.nanoTime();
       reportsByPeer.put(
           peerId,
-          new Report(pressure, previous == null ? nowNanos : previous.startNanos(), nowNanos));
+          new Report(
+              pressure,
+              previous == null || previous.pressure() != pressure
+                  ? nowNanos
+                  : previous.startNanos(),
+              nowNanos));
     }
   }
 
   /**
-   * Returns the pressure of the other voters. A single full disk counts, because that replica must
-   * store every entry.
+   * Returns the pressure of the other voters. A full disk, also this node's, counts if the
+   * reachable voters are no majority without it.
    */
   Pressure computeFollowerPressure(Membership membership) {
-    if (reportsByPeer.isEmpty()) {
+    if (reportsByPeer.isEmpty() && !isLocalDiskFull()) {
       return Pressure.NONE;
+    }
+    if (membership.voters().stream().anyMatch(this::isDiskFull)
+        && !hasQuorumWithSpace(membership)) {
+      return Pressure.DISK_FULL;
     }
     boolean busy = !membership.hasQuorum(voterId -> !reportsByPeer.containsKey(voterId));
     for (int voterId : membership.voters()) {
       Report report = reportsByPeer.get(voterId);
-      if (report != null) {
-        if (report.pressure() == Pressure.DISK_FULL) {
-          return Pressure.DISK_FULL;
-        }
+      if (report != null && report.pressure() == Pressure.BUSY) {
         busy |= report.lastNanos() - report.startNanos() > BUSY_MINORITY_DELAY_NANOS;
       }
     }
     return busy ? Pressure.BUSY : Pressure.NONE;
+  }
+
+  private boolean hasQuorumWithSpace(Membership membership) {
+    return membership.hasQuorum(
+        voterId -> !isDiskFull(voterId) && (voterId == nodeId || transport.isAlive(voterId)));
+  }
+
+  private boolean isDiskFull(int voterId) {
+    Report report = reportsByPeer.get(voterId);
+    return voterId == nodeId
+        ? isLocalDiskFull()
+        : report != null && report.pressure() == Pressure.DISK_FULL;
   }
 }

@@ -108,7 +108,7 @@ final class RaftConsensus implements Leadership.Listener {
     reads.runTick();
     reportReachability();
     if (leadership != null) {
-      leadership.runTick(isEligible());
+      leadership.runTick(isSuitableLeader());
     } else if (leaderId != 0) {
       leaderSilenceNanos += FailureDetector.TICK_NANOS;
       if (leaderSilenceNanos > LEADER_TIMEOUT_NANOS || !node.transport().isAlive(leaderId)) {
@@ -256,6 +256,10 @@ final class RaftConsensus implements Leadership.Listener {
     }
     leaderSilenceNanos = 0;
     hasCommittedEntries = false;
+    if (node.pressure().isStoringPaused(log.getMembership())) {
+      listener.onStateChange();
+      return; // A rejection would make the leader resend, or demand a state transfer.
+    }
     if (!log.contains(append.previous())) {
       rejectAppend(append);
       return;
@@ -266,7 +270,7 @@ final class RaftConsensus implements Leadership.Listener {
     }
     long matchIndex = append.previous().index() + append.entries().size();
     hasCommittedEntries = matchIndex >= append.commitIndex();
-    boolean eligible = isEligible() && driver.isKeepingUp();
+    boolean eligible = isSuitableLeader() && driver.isKeepingUp();
     AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible);
     if (matchIndex <= durableMatchIndex) {
       send(peerId, reply);
@@ -364,6 +368,11 @@ final class RaftConsensus implements Leadership.Listener {
 
   private boolean isVoter() {
     return log.getMembership().voters().contains(node.nodeId());
+  }
+
+  /** A node with a full disk still campaigns, because all disks may be full. */
+  private boolean isSuitableLeader() {
+    return isEligible() && !node.pressure().isLocalDiskFull();
   }
 
   private boolean isEligible() {

@@ -189,7 +189,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
             .send(peerId, log.getGroupId(), new PeerMessage.Unavailable(request.nonce()));
       }
     } else if (message instanceof TransferReply reply) {
-      if (recovery != null) {
+      if (recovery != null && !node.pressure().isStoringPaused(log.getMembership())) {
         recovery.handleReply(peerId, reply);
       }
     } else if (consensus != null && message instanceof RaftMessage raftMessage) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -84,7 +85,7 @@ public final class ReplicationService {
             wal,
             transport,
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
-            new PressureExchange(loop, transport),
+            new PressureExchange(localNodeId, loop, transport),
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
@@ -105,6 +106,11 @@ public final class ReplicationService {
   /** Sets the source of the disk space that a longer log could use. The default is unlimited. */
   public void setSpareDiskSource(LongSupplier spareBytes) {
     checkpointer.setSpareDiskSource(spareBytes);
+  }
+
+  /** Sets the check for a disk that is so full that replicas should stop following. */
+  public void setDiskExhaustionCheck(BooleanSupplier check) {
+    node.pressure().setExhaustionCheck(check);
   }
 
   /** Sets the source of the pressure that this node reports to its leaders. */

@@ -8,8 +8,20 @@ class PressureTest {
   private final TestCluster cluster = new TestCluster(1, 3, 1).start();
 
   @Test
-  void oneFullDiskCountsUntilItsNodeFails() {
-    assertThat(reportPressure(3, Pressure.DISK_FULL)).isEqualTo(Pressure.DISK_FULL);
+  void fullDiskCountsOnlyWithoutAMajorityThatHasSpace() {
+    assertThat(reportPressure(3, Pressure.DISK_FULL)).isEqualTo(Pressure.NONE);
+    assertThat(getPressureAfter(31_000)).isEqualTo(Pressure.NONE);
+    assertThat(reportPressure(2, Pressure.DISK_FULL)).isEqualTo(Pressure.DISK_FULL);
+    assertThat(reportPressure(2, Pressure.NONE)).isEqualTo(Pressure.NONE);
+
+    cluster.isolateNode(2);
+    assertThat(getPressureAfter(1500)).isEqualTo(Pressure.DISK_FULL);
+  }
+
+  @Test
+  void reportOfAFullDiskExpiresWhenItsNodeFails() {
+    reportPressure(2, Pressure.BUSY);
+    assertThat(reportPressure(3, Pressure.DISK_FULL)).isEqualTo(Pressure.BUSY);
     cluster.isolateNode(3);
     assertThat(getPressureAfter(1500)).isEqualTo(Pressure.NONE);
   }

@@ -123,11 +123,10 @@ public final class Admission {
       return checkLimit(
           (long) requestCount * REQUEST_OVERHEAD_BYTES, LEADER_BUDGET_BYTES, OTHER_LIMIT_PERCENT);
     }
-    if (context.isDiskFull() || group.getFollowerPressure() == Pressure.DISK_FULL) {
+    if (context.isDiskExhausted() || group.getFollowerPressure() == Pressure.DISK_FULL) {
       return new Response.Refused(
           ErrorCode.STORAGE_FULL,
-          "the disk of %s is nearly full"
-              .formatted(context.isDiskFull() ? "the shard's leader" : "a follower of the shard"));
+          "too few replicas of the shard have free disk space; 'epochstream cluster status' names the full nodes");
     }
     int percent = startsWork ? OPEN_LIMIT_PERCENT : RECORD_LIMIT_PERCENT;
     Response.Refused refusal = checkLimit(leaderBytes, leaderBudgetBytes, percent);

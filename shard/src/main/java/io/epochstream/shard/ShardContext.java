@@ -93,13 +93,22 @@ public final class ShardContext {
     return pendingMemory.getBytes();
   }
 
-  /** Closes all attached replicas. */
+  /** Closes all attached replicas, and stops the timer. */
   public void close() {
     List.copyOf(replicas).forEach(ShardReplica::close);
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
   }
 
   void addReplica(ShardReplica replica) {
     replicas.add(replica);
+    startTimer();
+  }
+
+  /** Starts the timer unless it runs. A node without replicas still reclaims and polls its disk. */
+  public void startTimer() {
     if (timer == null) {
       runTick();
     }
@@ -107,10 +116,6 @@ public final class ShardContext {
 
   void removeReplica(ShardReplica replica) {
     replicas.remove(replica);
-    if (replicas.isEmpty() && timer != null) {
-      timer.cancel();
-      timer = null;
-    }
   }
 
   /** Returns the monotonic time of the latest tick, which is cheaper than reading the clock. */
@@ -122,7 +127,12 @@ public final class ShardContext {
     return spareDiskBytes < 0;
   }
 
-  /** Returns the free space above the limit at which records are refused, as of the latest poll. */
+  /** Returns whether less than half of the minimum free space remains. */
+  public boolean isDiskExhausted() {
+    return spareDiskBytes < -settings.minFreeDiskBytes() / 2;
+  }
+
+  /** Returns the free space above {@code minFreeDiskBytes}, as of the latest poll. */
   public long getSpareDiskBytes() {
     return spareDiskBytes;
   }

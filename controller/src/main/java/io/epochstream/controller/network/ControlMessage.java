@@ -9,6 +9,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.Connection;
@@ -16,6 +17,7 @@ import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One frame of {@link Service#CONTROL}. A connection carries either one request and its reply, or a
@@ -119,7 +121,8 @@ public sealed interface ControlMessage {
   record Accepted() implements ControlMessage {}
 
   /** The answer to {@link Ping}, with {@code recovering} as in the node's record. */
-  record Pong(boolean recovering) implements ControlMessage {}
+  record Pong(boolean recovering, DiskState diskState, List<Integer> ledGroupIds)
+      implements ControlMessage {}
 
   /** The request may succeed later or on another node. Also stands for a missing reply. */
   record Unavailable(String reason) implements ControlMessage {}
@@ -136,8 +139,9 @@ public sealed interface ControlMessage {
   /** The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}. */
   record Joined(String clusterId, NodeInfo node, byte[] encodedRecords) implements ControlMessage {}
 
-  /** The answer to {@link GetStatistics}. */
-  record Statistics(ControllerStatistics counters) implements ControlMessage {}
+  /** The answer to {@link GetStatistics}. {@code diskStates} omits the nodes that are OK. */
+  record Statistics(ControllerStatistics counters, Map<Integer, DiskState> diskStates)
+      implements ControlMessage {}
 
   /** A message with the id of the sender's cluster, which is empty until the sender has joined. */
   record Envelope(String clusterId, ControlMessage message) {

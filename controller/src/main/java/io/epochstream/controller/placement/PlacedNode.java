@@ -15,6 +15,7 @@ final class PlacedNode {
   NodeRecord.State state;
   boolean down;
   boolean recovering;
+  DiskState diskState = DiskState.OK;
 
   /** Whether the node has been down for longer than the repair delay. */
   boolean expired;
@@ -44,8 +45,12 @@ final class PlacedNode {
     return state == NodeRecord.State.ACTIVE && !expired;
   }
 
+  boolean isHealthy() {
+    return state == NodeRecord.State.ACTIVE && !down && diskState != DiskState.FULL;
+  }
+
   boolean acceptsReplicas() {
-    return state == NodeRecord.State.ACTIVE && !down;
+    return isHealthy() && diskState == DiskState.OK;
   }
 
   NodeRecord toRecord() {

@@ -32,7 +32,7 @@ final class PlacedShard {
 
   /** Optional moves wait until all voters are healthy, because they would compete with a repair. */
   boolean isMovable() {
-    return voters.stream().allMatch(PlacedNode::acceptsReplicas);
+    return voters.stream().allMatch(PlacedNode::isHealthy);
   }
 
   ShardPlan toPlan(Version version) {

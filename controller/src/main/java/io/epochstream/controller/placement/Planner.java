@@ -158,6 +158,20 @@ public final class Planner {
     }
   }
 
+  /** Each repeated call with {@link DiskState#FULL} may move one more replica off the node. */
+  public void setDiskState(int nodeId, DiskState diskState) {
+    PlacedNode node = placement.nodes.get(nodeId);
+    if (node == null) {
+      return;
+    }
+    if (node.diskState != diskState) {
+      node.diskState = diskState;
+      replanNode(node);
+    } else if (diskState == DiskState.FULL && !massOutage) {
+      repairer.moveOneReplica(node);
+    }
+  }
+
   public void requestSplit(int shardId, long endHash, SplitCause cause) {
     if (!massOutage) {
       splitter.requestSplit(shardId, endHash, cause);

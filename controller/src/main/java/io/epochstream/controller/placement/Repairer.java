@@ -3,6 +3,7 @@ package io.epochstream.controller.placement;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +36,27 @@ final class Repairer {
     blockedShards.clear();
   }
 
+  /**
+   * Moves the heaviest replica that another node can take, unless one is already leaving {@code
+   * node}.
+   */
+  void moveOneReplica(PlacedNode node) {
+    for (ShardDescriptor actual : map.getShards()) {
+      if (actual.membership().contains(node.getId())
+          && !node.shards.contains(placement.shards.get(actual.id()))) {
+        return;
+      }
+    }
+    for (PlacedShard shard :
+        node.shards.stream().sorted(Comparator.comparingLong(shard -> -shard.weight)).toList()) {
+      replaceVoter(shard, node);
+      if (!shard.voters.contains(node)) {
+        shard.voters.forEach(loadListener);
+        return;
+      }
+    }
+  }
+
   /** Examines one queued shard, and returns false if there was none. */
   boolean runStep() {
     if (queue.isEmpty()) {
@@ -57,12 +79,15 @@ final class Repairer {
   }
 
   /**
-   * A move to a node that is down is redirected at once, because that node has no data to wait for.
+   * A move to a node that is down or lacks space is redirected at once, because that node has no
+   * data to wait for.
    */
   private boolean mustLeave(PlacedShard shard, PlacedNode voter) {
     ShardDescriptor actual = map.findShard(shard.id);
     return !voter.keepsReplicas()
-        || (voter.down && actual != null && !actual.membership().voters().contains(voter.getId()));
+        || (!voter.acceptsReplicas()
+            && actual != null
+            && !actual.membership().voters().contains(voter.getId()));
   }
 
   private void replaceVoter(PlacedShard shard, PlacedNode voter) {

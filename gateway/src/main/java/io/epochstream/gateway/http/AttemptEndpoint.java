@@ -59,6 +59,7 @@ final class AttemptEndpoint {
               ObjectNode reply = JsonReplies.createObject();
               ArrayNode array = reply.putArray("results");
               for (Response result : results) {
+                exchange.recordResponse(result);
                 ObjectNode node = JsonReplies.createAttemptReply(result);
                 array.add(result instanceof Response.Refused ? node : node.put("status", 200));
               }

@@ -131,6 +131,7 @@ final class EventsResponse {
       }
       startBody(List.of());
     }
+    exchange.recordResponse(refusal);
     ObjectNode problem =
         JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal).put("stream", stream);
     writer.writeText("event: failure\ndata: ");

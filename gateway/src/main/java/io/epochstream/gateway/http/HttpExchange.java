@@ -101,7 +101,13 @@ public final class HttpExchange {
     sendRefusal(refusal.code().getHttpStatus(), refusal);
   }
 
+  /** Adds {@code response} to the node's metrics if it is a refusal. */
+  void recordResponse(Response response) {
+    gateway.getRefusalCounts().recordResponse(response);
+  }
+
   void sendRefusal(int status, Response.Refused refusal) {
+    recordResponse(refusal);
     if (status == 401) {
       responseHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }

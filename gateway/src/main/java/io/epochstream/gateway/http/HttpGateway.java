@@ -41,6 +41,7 @@ public final class HttpGateway {
   private Access.Policy accessPolicy = (exchange, access) -> null;
   private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
   private LongPredicate pauseCheck = receivedNanos -> false;
+  private RefusalCounts refusalCounts = new RefusalCounts();
   private boolean closed;
 
   public HttpGateway(
@@ -118,6 +119,11 @@ public final class HttpGateway {
     pauseCheck = check;
   }
 
+  /** Counts refusals in {@code counts}, which several gateways may share. */
+  public void setRefusalCounts(RefusalCounts counts) {
+    refusalCounts = counts;
+  }
+
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
     HttpConnection connection = new HttpConnection(this);
@@ -181,6 +187,10 @@ public final class HttpGateway {
 
   boolean mayPredatePause(IncomingRequest request) {
     return pauseCheck.test(request.getReceivedNanos());
+  }
+
+  RefusalCounts getRefusalCounts() {
+    return refusalCounts;
   }
 
   ReceiveBudget getReceiveBudget() {

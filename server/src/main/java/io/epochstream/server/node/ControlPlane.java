@@ -2,10 +2,13 @@ package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.controller.ClusterHealth;
+import io.epochstream.controller.ClusterHealth.GroupHealth;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.ControllerReplica;
 import io.epochstream.controller.FailureReporter;
+import io.epochstream.controller.HealthProbe;
 import io.epochstream.controller.RejoinRequester;
 import io.epochstream.controller.ZoneRequester;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -18,13 +21,18 @@ import io.epochstream.controller.network.ControlMessage.Refused;
 import io.epochstream.controller.network.ControlMessage.Unavailable;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.MetadataRelay;
+import io.epochstream.controller.placement.DiskState;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.Membership;
+import io.epochstream.replication.Pressure;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.shard.ShardContext;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +50,8 @@ public final class ControlPlane {
   private final ReplicaReconciler reconciler;
   private final FailureReporter failureReporter;
   private final LoadMonitor loadMonitor;
+  private final DiskSpaceMonitor diskMonitor;
+  private final HealthProbe healthProbe;
   private final RejoinRequester rejoinRequester;
   private final ZoneRequester zoneRequester;
   private @Nullable QuarantineMonitor quarantineMonitor;
@@ -50,7 +60,8 @@ public final class ControlPlane {
       ControlContext context,
       NodeEnvironment environment,
       NodeIdentity identity,
-      LocalReplicas replicas) {
+      LocalReplicas replicas,
+      ShardContext shardContext) {
     this.context = context;
     this.replicas = replicas;
     clusterId = identity.clusterId();
@@ -73,6 +84,8 @@ public final class ControlPlane {
     reconciler = new ReplicaReconciler(context, replicas, mapFile);
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
+    diskMonitor = new DiskSpaceMonitor(context, replicas, shardContext);
+    healthProbe = new HealthProbe(context);
     rejoinRequester = new RejoinRequester(context, identity.node(), identity.removalVersion());
     zoneRequester = new ZoneRequester(context, identity.node().zone());
   }
@@ -96,12 +109,44 @@ public final class ControlPlane {
    * thread.
    */
   public void fetchStatus(Consumer<Supplier<ClusterStatus>> callback) {
+    var pings = healthProbe.pingMembers();
     context.sendToController(
         new ControlMessage.GetStatistics(),
-        reply -> {
-          List<MetadataRecord> records = context.map().listRecords();
-          callback.accept(() -> createStatus(records, reply));
+        controllerReply -> {
+          var unused =
+              pings.thenAccept(
+                  replies -> {
+                    List<MetadataRecord> records = context.map().listRecords();
+                    callback.accept(() -> createStatus(records, replies, controllerReply));
+                  });
         });
+  }
+
+  /**
+   * Counts the groups without a reachable leader, among those that this node has reason to check.
+   */
+  CompletableFuture<Integer> countUnavailableGroups() {
+    return healthProbe
+        .pingSuspects()
+        .thenApply(
+            replies ->
+                replies.isEmpty()
+                    ? 0
+                    : new ClusterHealth(context.map(), replies, /* controller= */ null)
+                        .countGroups(GroupHealth.UNAVAILABLE));
+  }
+
+  /** Counts the shards that this node leads and that refuse records for lack of disk space. */
+  long countStorageFullShards() {
+    return listLedGroupIds().stream()
+        .filter(groupId -> groupId != ClusterMap.CONTROLLER_GROUP_ID)
+        .map(replicas::findGroup)
+        .filter(group -> group != null && group.getFollowerPressure() == Pressure.DISK_FULL)
+        .count();
+  }
+
+  DiskState getDiskState() {
+    return diskMonitor.getState();
   }
 
   /** Passes {@link Accepted} to {@code callback} once the controller has committed the state. */
@@ -130,6 +175,7 @@ public final class ControlPlane {
     reconciler.close();
     failureReporter.close();
     loadMonitor.close();
+    diskMonitor.close();
     rejoinRequester.close();
     zoneRequester.close();
   }
@@ -139,16 +185,26 @@ public final class ControlPlane {
     mapFile.saveChanges(callback);
   }
 
-  private ClusterStatus createStatus(List<MetadataRecord> records, ControlMessage controllerReply) {
+  private List<Integer> listLedGroupIds() {
+    return context.replication().getGroupStatuses().stream()
+        .filter(status -> status.leaderId() == context.nodeId())
+        .map(GroupStatus::shardId)
+        .toList();
+  }
+
+  private ClusterStatus createStatus(
+      List<MetadataRecord> records,
+      Map<Integer, ControlMessage> replies,
+      ControlMessage controllerReply) {
     ClusterMap map = new ClusterMap();
     records.forEach(map::mergeRecord);
-    return ClusterStatus.fromMap(
+    return ClusterStatus.fromHealth(
         clusterId,
-        map,
-        context.settings().planner().shardsPerNode(),
-        controllerReply instanceof ControlMessage.Statistics statistics
-            ? statistics.counters()
-            : null);
+        new ClusterHealth(
+            map,
+            replies,
+            controllerReply instanceof ControlMessage.Statistics statistics ? statistics : null),
+        context.settings().planner().shardsPerNode());
   }
 
   private void handleRequest(ControlMessage request, Consumer<ControlMessage> callback) {
@@ -156,7 +212,8 @@ public final class ControlPlane {
     if (request instanceof ControlMessage.Join join) {
       callback.accept(answerJoin(join.node()));
     } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
-      callback.accept(new ControlMessage.Pong(context.hasRecoveringVoter()));
+      callback.accept(
+          new ControlMessage.Pong(context.hasRecoveringVoter(), getDiskState(), listLedGroupIds()));
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
     } else if (request instanceof ControlMessage.ConfirmIntact && quarantineMonitor != null) {

@@ -88,6 +88,7 @@ final class IoWorker implements AutoCloseable {
             HttpSettings.withLimits(limits).withMaxOutputBytes(maxOutputBytes));
     gateway.setReceiveBudget(security.getLimits().getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
+    gateway.setRefusalCounts(node.getHttpRefusalCounts());
     gateway.setPauseCheck(pauseDetector::mayPredatePause);
     gateway.setAccessPolicy(security.createHttpPolicy());
     gateway.addRoute(

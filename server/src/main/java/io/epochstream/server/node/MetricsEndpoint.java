@@ -2,8 +2,10 @@ package io.epochstream.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochstream.controller.placement.DiskState;
 import io.epochstream.gateway.http.HttpExchange;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
@@ -52,6 +54,7 @@ final class MetricsEndpoint {
   private void finishResponse(HttpExchange exchange, StringBuilder text) {
     appendShardMetrics(text);
     appendReplicationMetrics(text);
+    appendOutageMetrics(text);
     RoutingTable table = node.getDirectory().getRoutingTable();
     CompletableFuture<Long> maxIdleMs = CompletableFuture.completedFuture(0L);
     for (ShardRoute shard : table == null ? List.<ShardRoute>of() : table.listRoutes()) {
@@ -64,8 +67,10 @@ final class MetricsEndpoint {
           shardIdleMs::complete);
       maxIdleMs = maxIdleMs.thenCombine(shardIdleMs, Math::max);
     }
-    maxIdleMs.thenAcceptAsync(
-        idleMs -> {
+    maxIdleMs.thenAcceptBothAsync(
+        node.getControlPlane().countUnavailableGroups(),
+        (idleMs, unavailableCount) -> {
+          appendGauge(text, "unavailable_shards", unavailableCount);
           appendGauge(text, "oldest_undecided_attempt_idle_seconds", idleMs / 1e3);
           exchange.sendBytes(
               200, "text/plain; version=0.0.4; charset=utf-8", text.toString().getBytes(UTF_8));
@@ -147,6 +152,18 @@ final class MetricsEndpoint {
         "replica_lag_entries",
         groups,
         group -> group.followerLag().values().stream().reduce(0L, Math::max));
+  }
+
+  private void appendOutageMetrics(StringBuilder text) {
+    ControlPlane control = node.getControlPlane();
+    appendGauge(text, "disk_full", control.getDiskState() == DiskState.FULL ? 1 : 0);
+    appendGauge(text, "storage_full_shards", control.countStorageFullShards());
+    text.append("# TYPE epochstream_http_refusals_total counter\n");
+    for (ErrorCode code : ErrorCode.values()) {
+      text.append(
+          "epochstream_http_refusals_total{code=\"%s\"} %s\n"
+              .formatted(code, node.getHttpRefusalCounts().getCount(code)));
+    }
   }
 
   private static void appendShardGauge(

@@ -4,6 +4,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
+import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
@@ -30,6 +31,7 @@ public final class Node {
   private final ReplicationService replication;
   private final LocalShardDirectory directory;
   private final ControlPlane controlPlane;
+  private final RefusalCounts httpRefusalCounts = new RefusalCounts();
   private final ClockMonitor clockMonitor;
 
   public Node(NodeEnvironment environment, NodeSettings settings, NodeIdentity identity) {
@@ -60,6 +62,7 @@ public final class Node {
             directory::setLeader);
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
+    replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
     ControlContext context =
         new ControlContext(
             identity.nodeId(),
@@ -70,7 +73,8 @@ public final class Node {
             settings.controller());
     LocalReplicas replicas = new LocalReplicas(context, environment, log, shardContext, directory);
     replicas.startStoredReplicas(identity.createsShards());
-    controlPlane = new ControlPlane(context, environment, identity, replicas);
+    shardContext.startTimer();
+    controlPlane = new ControlPlane(context, environment, identity, replicas, shardContext);
     clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
       NodeIdentity initialized =
@@ -125,6 +129,10 @@ public final class Node {
 
   public ControlPlane getControlPlane() {
     return controlPlane;
+  }
+
+  RefusalCounts getHttpRefusalCounts() {
+    return httpRefusalCounts;
   }
 
   public ShardContext getShardContext() {

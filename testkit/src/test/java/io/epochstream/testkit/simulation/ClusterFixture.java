@@ -1,5 +1,9 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.controller.ControllerSettings;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 
 /** Starts the simulated clusters of scripted tests, and partitions them. The caller closes them. */
@@ -14,6 +18,22 @@ final class ClusterFixture {
 
   static SimulatedCluster startCluster(long seed, SimulationSettings settings) {
     return startCluster(new Scheduler(seed), settings);
+  }
+
+  /** Starts nodes with the default settings and two shards each, and waits until they are ready. */
+  static SimulatedCluster startDefaultCluster(int nodeCount) {
+    NodeSettings node =
+        new NodeSettings(
+            ReplicaSettings.DEFAULT,
+            ReplicationSettings.DEFAULTS,
+            ControllerSettings.DEFAULTS,
+            64 << 10);
+    SimulatedCluster cluster =
+        startCluster(
+            1, new SimulationSettings(nodeCount, 1, 3, 2 * nodeCount, 250_000, 2_000_000, node));
+    cluster.pollCondition(
+        "the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+    return cluster;
   }
 
   private static SimulatedCluster startCluster(Scheduler scheduler, SimulationSettings settings) {

@@ -3,8 +3,10 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.controller.ClusterHealth;
+import io.epochstream.controller.ClusterHealth.GroupHealth;
+import io.epochstream.controller.ClusterHealth.NodeHealth;
 import io.epochstream.controller.ClusterStatus;
-import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardPlan;
@@ -13,11 +15,8 @@ import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.node.NodeIdentity;
-import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
@@ -215,6 +214,30 @@ final class ControlPlaneTest {
   }
 
   @Test
+  void statusShowsAnOutageThatIncludesTheController() {
+    SimulatedCluster cluster = startCluster(3);
+    cluster.getNode(2).cutPower();
+    cluster.getNode(3).kill();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    ClusterStatus status = cluster.fetchStatus();
+
+    assertThat(status.settled()).isFalse();
+    assertThat(status.unavailableShardCount()).isEqualTo(7);
+    assertThat(status.nodes())
+        .map(ClusterStatus.NodeStatus::health)
+        .containsExactly(NodeHealth.UP, NodeHealth.UNKNOWN, NodeHealth.UNKNOWN);
+  }
+
+  @Test
+  void groupThatWasNotProbedIsUnknownWithoutTheController() {
+    ClusterHealth health =
+        new ClusterHealth(startCluster(3).placement.map, Map.of(), /* controller= */ null);
+
+    assertThat(health.countGroups(GroupHealth.UNKNOWN)).isEqualTo(7);
+  }
+
+  @Test
   void statusCountsNoVoterOfARecoveringNode() {
     SimulatedCluster cluster = startCluster(3);
     cluster.runFor(Duration.ofSeconds(3));
@@ -257,18 +280,8 @@ final class ControlPlaneTest {
   }
 
   private SimulatedCluster startCluster(int nodeCount) {
-    NodeSettings node =
-        new NodeSettings(
-            ReplicaSettings.DEFAULT,
-            ReplicationSettings.DEFAULTS,
-            ControllerSettings.DEFAULTS,
-            64 << 10);
-    SimulatedCluster cluster =
-        ClusterFixture.startCluster(
-            1, new SimulationSettings(nodeCount, 1, 3, 2 * nodeCount, 250_000, 2_000_000, node));
+    SimulatedCluster cluster = ClusterFixture.startDefaultCluster(nodeCount);
     clusters.add(cluster);
-    cluster.pollCondition(
-        "the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     return cluster;
   }
 }
