@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
@@ -176,6 +178,10 @@ class LeaderTest {
 
     assertThat(shard.getErrorCode(first.append(1, "b"))).isEqualTo(ErrorCode.STORAGE_FULL);
     assertThat(shard.getErrorCode(retry.open())).isEqualTo(ErrorCode.STORAGE_FULL);
+    Command createLease =
+        new Command.Create(
+            ReservedNames.PREFIX + "lease", "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false);
+    assertThat(shard.call(createLease)).isInstanceOf(Response.Written.class);
     shard.execute(first.prepare(1), first.commit(), new Command.Delete("chat", 0));
 
     shard.getLeader().freeDiskBytes = Long.MAX_VALUE;

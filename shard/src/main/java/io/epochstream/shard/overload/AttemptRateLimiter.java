@@ -3,6 +3,7 @@ package io.epochstream.shard.overload;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 
 /**
@@ -60,11 +61,15 @@ public final class AttemptRateLimiter {
     lastCallNanos = nowNanos;
   }
 
-  /** Returns whether {@code request} is subject to the limit. */
+  /**
+   * Returns whether {@code request} is subject to the limit. A resolver's lease is not, because its
+   * holder finishes work.
+   */
   public static boolean startsWork(Request request) {
     return request instanceof Command.Open
         || (request instanceof Command.Create create
-            && create.incarnation() != Command.IncarnationCommand.UNKNOWN);
+            && create.incarnation() != Command.IncarnationCommand.UNKNOWN
+            && !create.stream().startsWith(ReservedNames.PREFIX));
   }
 
   /** Counts one new attempt and returns true, unless it exceeds the limit. */
