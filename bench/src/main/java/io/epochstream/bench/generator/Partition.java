@@ -57,6 +57,9 @@ final class Partition implements EngineListener {
   /** A group needs some of its rate to poll its engine, however small its load is. */
   private static final int MAX_RESOLVER_RATE_DIVISOR = 12;
 
+  /** Allows ten requests for a lost outcome or a termination in an attempt of 30 appends. */
+  private static final double RESOLVER_REQUESTS_PER_FAULTY_APPEND = 10.0 / 30;
+
   private final Workload workload;
   private final int partitionCount;
   private final Target target;
@@ -101,8 +104,7 @@ final class Partition implements EngineListener {
             history,
             this);
     if (target.getFeatures().contains(Feature.LOST_OUTCOMES)) {
-      engine.startWorkerResolvers(
-          plan.streamPrefix() + index, createResolverOptions(partitionCount));
+      engine.startWorkerResolvers(plan.streamPrefix() + index, createResolverOptions());
     }
     producers = new Producers(workload, id, plan.streamPrefix(), engine, recorder, random.split());
     ReaderContext context =
@@ -120,12 +122,16 @@ final class Partition implements EngineListener {
 
   /**
    * Each partition is an engine with its own group of resolvers, so they divide the default rates.
+   * A workload with more faults than those rates suit raises the bound, as an operator would.
    */
-  private static ResolverOptions createResolverOptions(int partitionCount) {
+  private ResolverOptions createResolverOptions() {
     ResolverOptions total = ResolverOptions.DEFAULT;
+    double faultRate = workload.engine().lostOutcomeRate() + workload.engine().terminateRate();
+    int requiredRate =
+        (int) (workload.getAppendsPerSecond() * faultRate * RESOLVER_REQUESTS_PER_FAULTY_APPEND);
     int divisor = Math.min(partitionCount, MAX_RESOLVER_RATE_DIVISOR);
     return total
-        .withMaxRequestsPerSecond(total.maxRequestsPerSecond() / divisor)
+        .withMaxRequestsPerSecond(Math.max(total.maxRequestsPerSecond(), requiredRate) / divisor)
         .withSweep(total.sweepIdleThreshold(), total.sweepStreamsPerSecond() / divisor);
   }
 
