@@ -16,6 +16,7 @@ import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.CommitNotice;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
+import io.epochstream.replication.PeerMessage.FollowerReport;
 import io.epochstream.replication.PeerMessage.LeadershipOffer;
 import io.epochstream.replication.PeerMessage.LeadershipRequest;
 import io.epochstream.replication.PeerMessage.LogBatch;
@@ -68,6 +69,7 @@ final class MessageCodec {
   private static final int READ_INDEX_REQUEST = 25;
   private static final int READ_INDEX_REPLY = 26;
   private static final int REACHABILITY_REPORT = 19;
+  private static final int FOLLOWER_REPORT = 27;
   private static final int PRESSURE_REPORT = 30;
   private static final int LEADERSHIP_OFFER = 31;
   private static final int LEADERSHIP_REQUEST = 32;
@@ -161,6 +163,7 @@ final class MessageCodec {
       case READ_INDEX_REQUEST -> new ReadIndexRequest(readVarLong(input), readVarLong(input));
       case READ_INDEX_REPLY ->
           new ReadIndexReply(readVarLong(input), readVarLong(input), readVarLong(input));
+      case FOLLOWER_REPORT -> new FollowerReport(readVarLong(input), readBytes(input));
       case STALE_TERM -> new StaleTerm(readVarLong(input));
       case VOTE_REQUEST ->
           new VoteRequest(readVarLong(input), readBoolean(input), readPosition(input));
@@ -252,6 +255,9 @@ final class MessageCodec {
       writeNumbers(output, READ_INDEX_REQUEST, term, request.nonce());
     } else if (message instanceof ReadIndexReply reply) {
       writeNumbers(output, READ_INDEX_REPLY, term, reply.nonce(), reply.commitIndex());
+    } else if (message instanceof FollowerReport report) {
+      writeNumbers(output, FOLLOWER_REPORT, term);
+      writeBytes(output, report.content());
     } else if (message instanceof StaleTerm) {
       writeNumbers(output, STALE_TERM, term);
     } else if (message instanceof TransferRequired) {

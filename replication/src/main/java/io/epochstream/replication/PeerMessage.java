@@ -33,6 +33,9 @@ sealed interface PeerMessage {
    */
   record ReadIndexReply(long term, long nonce, long commitIndex) implements RaftMessage {}
 
+  /** A message from a follower's state machine to the leader's. It may be lost. */
+  record FollowerReport(long term, byte[] content) implements RaftMessage {}
+
   /** Answers an append of an earlier term. */
   record StaleTerm(long term) implements RaftMessage {}
 

@@ -177,6 +177,17 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
+  @Override
+  public void sendReportToLeader(byte[] report) {
+    if (consensus != null && consensus.isFollowingLeader()) {
+      node.transport()
+          .send(
+              consensus.getLeaderId(),
+              log.getGroupId(),
+              new PeerMessage.FollowerReport(log.getCurrentTerm(), report));
+    }
+  }
+
   void handleMessage(int peerId, PeerMessage message) {
     if (message instanceof TransferRequest request) {
       if (recovery != null || consensus != null) {
@@ -188,6 +199,8 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         node.transport()
             .send(peerId, log.getGroupId(), new PeerMessage.Unavailable(request.nonce()));
       }
+    } else if (message instanceof PeerMessage.FollowerReport report) {
+      stateMachine.onFollowerReport(peerId, report.content());
     } else if (message instanceof TransferReply reply) {
       if (recovery != null && !node.pressure().isStoringPaused(log.getMembership())) {
         recovery.handleReply(peerId, reply);

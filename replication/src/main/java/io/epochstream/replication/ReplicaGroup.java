@@ -50,5 +50,11 @@ public interface ReplicaGroup {
    */
   void awaitReadIndex(Runnable callback);
 
+  /**
+   * Passes {@code report} to {@link ReplicatedStateMachine#onFollowerReport} of the leader, or
+   * loses it.
+   */
+  default void sendReportToLeader(byte[] report) {}
+
   int MAX_UNAPPLIED_PROPOSALS = 64;
 }

@@ -46,6 +46,11 @@ public interface ReplicatedStateMachine {
   void onLeadershipLost();
 
   /**
+   * Receives what the replica on {@code nodeId} passed to {@link ReplicaGroup#sendReportToLeader}.
+   */
+  default void onFollowerReport(int nodeId, byte[] report) {}
+
+  /**
    * Writes all applied state to the key-value store, then passes the applied index that it wrote to
    * {@code callback}. After a following flush of the store, the log is no longer needed through
    * that index.

@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.shard.store.ShardRow;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +16,7 @@ final class AppliedState {
   final ShardClock clock;
   final ShardState shard;
   final Subscriptions subscriptions;
+  final TailReports tailReports = new TailReports();
   final StreamCache cache;
   final StoreWriter writer;
   final Applier applier;
@@ -42,6 +44,15 @@ final class AppliedState {
   /** Runs {@code callback} once all entries added so far are applied and in the store. */
   void whenWritten(Runnable callback) {
     applier.whenApplied(() -> writer.writeAppliedState(callback));
+  }
+
+  /**
+   * Returns the streams with a subscriber here or on a follower. A stream may occur more than once.
+   */
+  List<TailedStream> listTailedStreams() {
+    List<TailedStream> streams = subscriptions.listStreams();
+    tailReports.collectStreams(streams, context.getTickTimeMs());
+    return streams;
   }
 
   boolean isClosed() {

@@ -26,6 +26,7 @@ final class Applier {
   private final ShardClock clock;
   private final StreamCache cache;
   private final StoreWriter writer;
+  private final Subscriptions subscriptions;
   private final ChangeRecorder recorder;
 
   private final ArrayDeque<QueuedEntry> undecodedEntries = new ArrayDeque<>();
@@ -68,6 +69,7 @@ final class Applier {
     this.clock = clock;
     this.cache = cache;
     this.writer = writer;
+    this.subscriptions = subscriptions;
     this.recorder = new ChangeRecorder(shard, cache, writer, subscriptions, context.counters);
   }
 
@@ -168,7 +170,8 @@ final class Applier {
 
   private void prefetchOperations(List<Operation> operations) {
     int endIndex = Math.min(operations.size(), operationIndex + CachePrefetcher.BATCH_SIZE);
-    context.prefetcher.loadOperationState(cache, operations.subList(operationIndex, endIndex));
+    context.prefetcher.loadOperationState(
+        cache, operations.subList(operationIndex, endIndex), !subscriptions.isEmpty());
   }
 
   /** Starts to load the cold rows of all decoded operations that are not applied yet. */

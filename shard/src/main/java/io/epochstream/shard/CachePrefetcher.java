@@ -78,7 +78,7 @@ public final class CachePrefetcher {
   }
 
   /** Loads the applied state that {@code operations} will change. */
-  void loadOperationState(StreamCache cache, List<Operation> operations) {
+  void loadOperationState(StreamCache cache, List<Operation> operations, boolean hasSubscribers) {
     int attemptCount = 0;
     for (Operation operation : operations) {
       if (operation instanceof AttemptOperation numbered) {
@@ -100,7 +100,7 @@ public final class CachePrefetcher {
           attempts[commitCount++] = active;
         } else if (active != null && numbered.isAppend() && active.isAttached()) {
           states.addAppend(active.streamState, active.getAttempt());
-          pinnedStreams.addStream(operation.pinnedStream);
+          pinnedStreams.addStream(hasSubscribers ? active.stream : operation.pinnedStream);
         } else if (active != null) {
           changingStreams.addStream(active.stream);
         }
@@ -168,7 +168,7 @@ public final class CachePrefetcher {
       long sum = 0;
       for (int i = 0; i < count; i++) {
         CachedStream stream = streams[i];
-        sum += stream.key + readReference(stream.name) + readReference(stream.subscriptions);
+        sum += stream.key + readReference(stream.name) + readReference(stream.firstSubscription);
       }
       return sum;
     }

@@ -49,8 +49,10 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   /** The leader's requests that wait for a row, or behind one that does; otherwise null. */
   @Nullable ArrayDeque<Leader.BlockedRequest> blockedRequests;
 
-  /** The cached result of {@link Subscriptions#getSubscriptions}, or null if it is unknown. */
-  @Nullable List<Subscriptions.Subscription> subscriptions;
+  /** The cached result of {@link Subscriptions#findFirst}, if {@link #firstSubscriptionKnown}. */
+  Subscriptions.@Nullable Subscription firstSubscription;
+
+  boolean firstSubscriptionKnown;
 
   long lastUseMs;
   long accountedBytes;

@@ -14,12 +14,12 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
-import io.epochstream.shard.Subscriptions.Subscription;
 import io.epochstream.shard.store.CommitRow;
 import io.epochstream.shard.store.Garbage;
 import io.epochstream.shard.store.PackedRecords;
 import io.epochstream.shard.store.StreamId;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs committed operations, and turns their effects into unwritten changes and notifications. */
@@ -91,7 +91,6 @@ final class ChangeRecorder implements StreamEffects {
           active.stream,
           new StreamChange.Staged(
               attempt.getProducer(), attempt.getEpoch(), append.sequence, append.records.unpack()));
-      subscriptions.deliverChanges();
     }
   }
 
@@ -121,15 +120,12 @@ final class ChangeRecorder implements StreamEffects {
         "stream %s differs from the leader's: a logged operation changed nothing",
         stream.name);
     writer.markChanged(stream);
-    subscriptions.deliverChanges();
   }
 
   @Override
   public void onCreated(StreamState state) {
-    for (Subscription subscription : getSubscriptions()) {
-      subscription.queueChange(
-          new StreamChange.Snapshot(state.getInfo(shard.getTimeMs()), List.of()));
-    }
+    subscriptions.markCreated(getStream());
+    notifySubscribers(() -> new StreamChange.Snapshot(state.getInfo(shard.getTimeMs()), List.of()));
   }
 
   @Override
@@ -196,9 +192,7 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onEnded(StreamState state, long offset, String reason) {
     discardProducers(getStream().getId(), Garbage.Type.PRODUCERS);
-    for (Subscription subscription : getSubscriptions()) {
-      subscription.queueChange(new StreamChange.Ended(offset, reason));
-    }
+    notifySubscribers(() -> new StreamChange.Ended(offset, reason));
   }
 
   @Override
@@ -206,9 +200,7 @@ final class ChangeRecorder implements StreamEffects {
     CachedStream stream = getStream();
     discardProducers(new StreamId(stream.getHash(), incarnation), Garbage.Type.INCARNATION);
     stream.listUnwrittenChanges().forEach(StreamChanges::discardRecords);
-    for (Subscription subscription : getSubscriptions()) {
-      subscription.queueChange(new StreamChange.Snapshot(null, List.of()));
-    }
+    notifySubscribers(() -> new StreamChange.Snapshot(null, List.of()));
   }
 
   /** Active producer rows are deleted at once, because the attempt listing reads them. */
@@ -237,12 +229,14 @@ final class ChangeRecorder implements StreamEffects {
 
   private void notifyCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
     RecordBatch records = row.recordCount() == 0 ? RecordBatch.EMPTY : null;
-    for (Subscription subscription : getSubscriptions()) {
-      boolean needsRecords = !(stagedVisibly && subscription.isProvisional());
+    for (var subscription = subscriptions.findFirst(getStream());
+        subscription != null;
+        subscription = subscription.next) {
+      boolean needsRecords = !(stagedVisibly && subscription.provisional);
       if (needsRecords && records == null && buffer.fitsNotification()) {
         records = buffer.gatherRecords();
       }
-      subscription.queueChange(
+      subscription.subscriber.onChange(
           new StreamChange.Committed(
               row.producer(),
               row.epoch(),
@@ -253,15 +247,21 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   private void notifyProvisional(CachedStream stream, StreamChange change) {
-    for (Subscription subscription : subscriptions.getSubscriptions(stream)) {
-      if (subscription.isProvisional()) {
-        subscription.queueChange(change);
+    for (var subscription = subscriptions.findFirst(stream);
+        subscription != null;
+        subscription = subscription.next) {
+      if (subscription.provisional) {
+        subscription.subscriber.onChange(change);
       }
     }
   }
 
-  private List<Subscription> getSubscriptions() {
-    return subscriptions.getSubscriptions(getStream());
+  private void notifySubscribers(Supplier<StreamChange> change) {
+    for (var subscription = subscriptions.findFirst(getStream());
+        subscription != null;
+        subscription = subscription.next) {
+      subscription.subscriber.onChange(change.get());
+    }
   }
 
   private CachedStream getStream() {

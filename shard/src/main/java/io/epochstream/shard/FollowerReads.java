@@ -146,6 +146,12 @@ final class FollowerReads {
         && tickCount - waitingReads.iterator().next().startTick > REQUEST_TIMEOUT_TICKS) {
       waitingReads.iterator().next().refuse();
     }
+    if (tickCount % TailReports.REPORT_INTERVAL_TICKS == 0 && !state.subscriptions.isEmpty()) {
+      state.context.backgroundTasks.execute(
+          () ->
+              group.sendReportToLeader(
+                  TailReports.encodeReport(state.subscriptions.listStreams())));
+    }
     staleTickCount = group.isCurrentFollower() ? 0 : staleTickCount + 1;
     if (staleTickCount >= MAX_STALE_TICKS) {
       state.subscriptions.endAllWithNotLeader();

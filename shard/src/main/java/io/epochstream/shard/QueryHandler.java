@@ -9,6 +9,7 @@ import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.BufferedRecords;
@@ -16,10 +17,11 @@ import io.epochstream.shard.store.ListingScan;
 import io.epochstream.shard.store.Listings;
 import io.epochstream.shard.store.RecordReader;
 import io.epochstream.storage.KeyValueStore;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -146,9 +148,12 @@ final class QueryHandler {
   }
 
   private Response retainTailedAttempts(Response.AttemptPage page) {
-    Set<String> tailed = state.subscriptions.getStreamNames();
+    LongSet tailedHashes = new LongOpenHashSet();
+    state.listTailedStreams().forEach(stream -> tailedHashes.add(stream.hash()));
     return new Response.AttemptPage(
-        page.attempts().stream().filter(attempt -> tailed.contains(attempt.id().stream())).toList(),
+        page.attempts().stream()
+            .filter(attempt -> tailedHashes.contains(StreamHash.hashName(attempt.id().stream())))
+            .toList(),
         page.next());
   }
 

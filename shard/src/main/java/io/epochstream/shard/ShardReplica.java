@@ -266,6 +266,11 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   @Override
+  public void onFollowerReport(int nodeId, byte[] report) {
+    state.tailReports.addReport(nodeId, report, context.getTickTimeMs());
+  }
+
+  @Override
   public void onProposalsDiscarded(int count) {
     if (leader != null) {
       leader.discardProposals(count);

@@ -51,7 +51,10 @@ public interface ShardService {
   /** Follows {@code stream} on the leader, or on a follower that is in contact with it. */
   Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
 
-  /** Receives the changes of one stream. */
+  /**
+   * Receives the changes of one stream while a command is being applied, and must not call the
+   * shard.
+   */
   interface Subscriber {
     void onChange(StreamChange change);
 

@@ -1,42 +1,42 @@
 package io.epochstream.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers of a replica's streams, which stay through changes of leader. They are kept apart
- * from the stream cache, so a subscribed stream can be cold. Changes are queued while a command
- * runs and delivered afterwards, so that a subscriber may call back into the shard.
+ * from the stream cache, so a subscribed stream can be cold.
+ *
+ * <p>A stream's subscriptions form a linked list whose head the cached stream remembers, so that an
+ * append reaches its usual single subscriber with one cache miss.
  */
 final class Subscriptions {
   /** The largest attempt whose records accompany its commit notification. */
   static final int MAX_NOTIFICATION_BYTES = 256 << 10;
 
-  private final Map<String, List<Subscription>> subscriptionsByStream = new LinkedHashMap<>();
-  private final ArrayDeque<Notification> notifications = new ArrayDeque<>();
-
+  private final Map<String, Subscription> firstSubscriptionByStream = new LinkedHashMap<>();
   private final StreamCache cache;
-
-  /** For each subscribed stream that a subscriber found absent, the shard time of that snapshot. */
-  private final Map<String, Long> absentSinceMs = new LinkedHashMap<>();
-
-  /** Has the class of the other lists, so that the compiler inlines their iteration. */
-  private final List<Subscription> noSubscriptions = new ArrayList<>(0);
-
-  private record Notification(Subscription subscription, StreamChange change) {}
 
   /** One subscriber, which gets no change before {@link #start}. */
   final class Subscription implements Cancellable {
     private final String streamName;
-    private final boolean provisional;
-    private final ShardService.Subscriber subscriber;
+    final boolean provisional;
+    final ShardService.Subscriber subscriber;
+    @Nullable Subscription next;
+    private @Nullable Subscription previous;
+
+    /** Null until the start. */
+    private @Nullable TailedStream tailedStream;
+
     private boolean cancelled;
 
     Subscription(String streamName, boolean provisional, ShardService.Subscriber subscriber) {
@@ -46,15 +46,27 @@ final class Subscriptions {
     }
 
     void start(StreamState stream, long nowMs) {
-      if (!cancelled) {
-        subscriptionsByStream.computeIfAbsent(streamName, name -> new ArrayList<>(1)).add(this);
-        invalidateCachedList(streamName);
-        if (!stream.exists()) {
-          absentSinceMs.putIfAbsent(streamName, nowMs);
-        }
-        queueSnapshot(stream, nowMs);
-        deliverChanges();
+      if (cancelled) {
+        return;
       }
+      tailedStream =
+          new TailedStream(
+              streamName,
+              StreamHash.hashName(streamName),
+              stream.exists() ? TailedStream.EXISTS : nowMs);
+      next = firstSubscriptionByStream.put(streamName, this);
+      if (next != null) {
+        next.previous = this;
+        if (!stream.exists() && requireNonNull(next.tailedStream).isAbsent()) {
+          tailedStream = next.tailedStream;
+        }
+      }
+      invalidateCachedHead(streamName);
+      subscriber.onChange(
+          stream.exists()
+              ? new StreamChange.Snapshot(
+                  stream.getInfo(nowMs), provisional ? stream.listVisibleAttempts() : List.of())
+              : new StreamChange.Snapshot(null, List.of()));
     }
 
     void endWithNotLeader() {
@@ -66,28 +78,24 @@ final class Subscriptions {
 
     @Override
     public void cancel() {
-      cancelled = true;
-      List<Subscription> siblings = subscriptionsByStream.get(streamName);
-      if (siblings != null && siblings.remove(this) && siblings.isEmpty()) {
-        subscriptionsByStream.remove(streamName);
-        absentSinceMs.remove(streamName);
+      if (tailedStream != null && !cancelled) {
+        unlink();
       }
+      cancelled = true;
     }
 
-    boolean isProvisional() {
-      return provisional;
-    }
-
-    void queueChange(StreamChange change) {
-      notifications.add(new Notification(this, change));
-    }
-
-    private void queueSnapshot(StreamState stream, long nowMs) {
-      queueChange(
-          stream.exists()
-              ? new StreamChange.Snapshot(
-                  stream.getInfo(nowMs), provisional ? stream.listVisibleAttempts() : List.of())
-              : new StreamChange.Snapshot(null, List.of()));
+    private void unlink() {
+      if (next != null) {
+        next.previous = previous;
+      }
+      if (previous != null) {
+        previous.next = next;
+      } else {
+        firstSubscriptionByStream.compute(streamName, (name, first) -> next);
+        invalidateCachedHead(streamName);
+      }
+      next = null;
+      previous = null;
     }
   }
 
@@ -95,62 +103,69 @@ final class Subscriptions {
     this.cache = cache;
   }
 
-  List<Subscription> getSubscriptions(CachedStream stream) {
-    // A follower has no subscriber, and need not touch the stream to find that out.
-    if (subscriptionsByStream.isEmpty()) {
-      return noSubscriptions;
+  /** Returns the head of the stream's list of subscriptions, or null if it has none. */
+  @Nullable Subscription findFirst(CachedStream stream) {
+    // A replica without subscribers need not touch the stream.
+    if (firstSubscriptionByStream.isEmpty()) {
+      return null;
     }
-    if (stream.subscriptions == null) {
-      stream.subscriptions = subscriptionsByStream.getOrDefault(stream.name, noSubscriptions);
+    if (!stream.firstSubscriptionKnown) {
+      stream.firstSubscriptionKnown = true;
+      stream.firstSubscription = firstSubscriptionByStream.get(stream.name);
     }
-    return stream.subscriptions;
+    return stream.firstSubscription;
   }
 
-  /** Only a new list needs this, because a list is empty when it leaves the map. */
-  private void invalidateCachedList(String streamName) {
+  void markCreated(CachedStream stream) {
+    for (var subscription = findFirst(stream);
+        subscription != null;
+        subscription = subscription.next) {
+      subscription.tailedStream =
+          new TailedStream(stream.name, stream.getHash(), TailedStream.EXISTS);
+    }
+  }
+
+  /** Returns a new, mutable list. */
+  List<TailedStream> listStreams() {
+    List<TailedStream> streams = new ArrayList<>(firstSubscriptionByStream.size());
+    firstSubscriptionByStream
+        .values()
+        .forEach(first -> streams.add(requireNonNull(first.tailedStream)));
+    return streams;
+  }
+
+  boolean isEmpty() {
+    return firstSubscriptionByStream.isEmpty();
+  }
+
+  private void invalidateCachedHead(String streamName) {
     CachedStream stream = cache.findStream(streamName);
     if (stream != null) {
-      stream.subscriptions = null;
+      stream.firstSubscriptionKnown = false;
+      stream.firstSubscription = null;
     }
   }
 
   boolean hasSubscriber(CachedStream stream, boolean provisional) {
-    List<Subscription> subscriptions = getSubscriptions(stream);
-    // Each append asks, and the compiler does not remove an iterator here.
-    for (int i = 0; i < subscriptions.size(); i++) {
-      if (subscriptions.get(i).provisional == provisional) {
+    for (var subscription = findFirst(stream);
+        subscription != null;
+        subscription = subscription.next) {
+      if (subscription.provisional == provisional) {
         return true;
       }
     }
     return false;
   }
 
-  /** Returns a view of the names that have a subscriber. */
-  Set<String> getStreamNames() {
-    return subscriptionsByStream.keySet();
-  }
-
-  /** The caller removes the streams that have been created since. */
-  Map<String, Long> getAbsentSinceMs() {
-    return absentSinceMs;
-  }
-
-  void deliverChanges() {
-    for (Notification next = notifications.poll(); next != null; next = notifications.poll()) {
-      if (!next.subscription().cancelled) {
-        next.subscription().subscriber.onChange(next.change());
-      }
-    }
-  }
-
   void endAllWithNotLeader() {
     List<Subscription> ended = new ArrayList<>();
-    for (List<Subscription> siblings : subscriptionsByStream.values()) {
-      ended.addAll(siblings);
-      siblings.clear();
+    for (Subscription first : firstSubscriptionByStream.values()) {
+      for (Subscription subscription = first;
+          subscription != null;
+          subscription = subscription.next) {
+        ended.add(subscription);
+      }
     }
-    subscriptionsByStream.clear();
-    absentSinceMs.clear();
     ended.forEach(Subscription::endWithNotLeader);
   }
 }

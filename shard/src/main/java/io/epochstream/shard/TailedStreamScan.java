@@ -1,5 +1,7 @@
 package io.epochstream.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
@@ -10,10 +12,9 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.shard.store.StoredStream;
 import io.epochstream.storage.KeyValueReader;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * One page of the streams that have a subscriber. Its cost follows the number of subscriptions, and
@@ -25,18 +26,21 @@ final class TailedStreamScan {
   private final AppliedState state;
   private final Query.ListTailed query;
   private final boolean listsAbsentStreams;
-  private final List<String> candidates;
+  private final List<TailedStream> candidates;
+
+  /** The candidates of this page, by name. */
+  private final Map<String, TailedStream> selectedStreams = new LinkedHashMap<>();
+
   private long endHash;
 
   TailedStreamScan(AppliedState state, Query.ListTailed query) {
     this.state = state;
     this.query = query;
     listsAbsentStreams = query.kind() == Query.ListTailed.Kind.ABSENT_STREAMS;
-    candidates =
-        List.copyOf(
-            listsAbsentStreams
-                ? state.subscriptions.getAbsentSinceMs().keySet()
-                : state.subscriptions.getStreamNames());
+    candidates = state.listTailedStreams();
+    if (listsAbsentStreams) {
+      candidates.removeIf(stream -> !stream.isAbsent());
+    }
     endHash = state.route.endHash();
   }
 
@@ -46,19 +50,24 @@ final class TailedStreamScan {
 
   /** Selects the streams of this page and returns their stored states. Blocks. */
   List<StreamState> readRows(KeyValueReader reader) {
-    long[] hashes = candidates.stream().mapToLong(StreamHash::hashName).toArray();
+
     // The page ends after a hash, so that the cursor needs no name.
     endHash =
-        LongStream.of(hashes)
+        candidates.stream()
+            .mapToLong(TailedStream::hash)
             .filter(this::coversHash)
             .sorted()
             .skip(Math.min(query.limit(), MAX_PAGE_STREAMS) - 1L)
             .map(hash -> hash + 1)
             .findFirst()
             .orElse(endHash);
-    return IntStream.range(0, hashes.length)
-        .filter(i -> coversHash(hashes[i]))
-        .mapToObj(i -> StoredStream.read(reader, candidates.get(i), hashes[i], null).state())
+    for (TailedStream stream : candidates) {
+      if (coversHash(stream.hash())) {
+        selectedStreams.putIfAbsent(stream.name(), stream);
+      }
+    }
+    return selectedStreams.values().stream()
+        .map(stream -> StoredStream.read(reader, stream.name(), stream.hash(), null).state())
         .toList();
   }
 
@@ -68,19 +77,20 @@ final class TailedStreamScan {
 
   Response createPage(List<StreamState> rows) {
     long nowMs = state.clock.getTimeMs();
-    Map<String, Long> absentSinceMs = state.subscriptions.getAbsentSinceMs();
+
     List<StreamInfo> streams = new ArrayList<>();
     for (StreamState row : rows) {
       String name = row.getName();
       CachedStream cached = state.cache.findStream(name);
       StreamState stream = cached != null && cached.state != null ? cached.getState() : row;
       if (stream.exists()) {
-        absentSinceMs.remove(name);
+
         if (!listsAbsentStreams) {
           streams.add(stream.getInfo(nowMs));
         }
       } else if (listsAbsentStreams) {
-        long idleMs = Math.max(0, nowMs - absentSinceMs.getOrDefault(name, nowMs));
+        long idleMs =
+            Math.max(0, nowMs - requireNonNull(selectedStreams.get(name)).absentSinceMs());
         streams.add(new StreamInfo(name, 0, "", 0, 0, false, null, Expiry.NEVER, "", 0, idleMs));
       }
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,6 +105,29 @@ class FollowerReadsTest {
     shard.runFor(1000);
 
     assertThat(subscriber.ended).isTrue();
+  }
+
+  @Test
+  void leaderListsTheStreamsThatAreTailedOnAFollower() {
+    new RecordingSubscriber(follower, STREAM, false);
+    new RecordingSubscriber(follower, "absent", false);
+    answerReadIndexRequests();
+    shard.runFor(2000);
+    shard.getLeader().replica.onFollowerReport(2, follower.reports.remove());
+
+    assertThat(listTailedStreams(Query.ListTailed.Kind.OPEN_STREAMS)).containsExactly(STREAM);
+    assertThat(listTailedStreams(Query.ListTailed.Kind.ABSENT_STREAMS)).containsExactly("absent");
+
+    shard.runFor(7000);
+    assertThat(listTailedStreams(Query.ListTailed.Kind.OPEN_STREAMS))
+        .as("without a new report")
+        .isEmpty();
+  }
+
+  private List<String> listTailedStreams(Query.ListTailed.Kind kind) {
+    var page =
+        (Response.StreamPage) shard.call(new Query.ListTailed(new ScanCursor(0, ""), kind, 0, 10));
+    return page.streams().stream().map(StreamInfo::name).toList();
   }
 
   private void commitRecord(long task) {

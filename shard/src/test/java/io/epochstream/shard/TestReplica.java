@@ -20,6 +20,7 @@ final class TestReplica implements ReplicaGroup {
   final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   final ArrayDeque<Runnable> readIndexRequests = new ArrayDeque<>();
+  final ArrayDeque<byte[]> reports = new ArrayDeque<>();
   boolean currentFollower;
   long freeDiskBytes = Long.MAX_VALUE;
 
@@ -60,6 +61,11 @@ final class TestReplica implements ReplicaGroup {
   @Override
   public void awaitReadIndex(Runnable callback) {
     readIndexRequests.add(callback);
+  }
+
+  @Override
+  public void sendReportToLeader(byte[] report) {
+    reports.add(report);
   }
 
   @Override

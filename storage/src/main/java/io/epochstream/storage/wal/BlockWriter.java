@@ -11,11 +11,13 @@ final class BlockWriter {
 
   private final Disk disk;
   private final ByteBuffer buffer;
+  private final byte[] zeros;
   private long fileOffset;
   private @Nullable Segment lastSegment;
 
   BlockWriter(Disk disk, long segmentBytes) {
     this.disk = disk;
+    zeros = new byte[disk.getBlockBytes()];
     buffer =
         disk.allocateWriteBuffer(
             (int) Disk.alignUp(Math.min(segmentBytes, MAX_BUFFER_BYTES), disk.getBlockBytes()));
@@ -38,7 +40,7 @@ final class BlockWriter {
       writeBytes(file, record.encodeHeader(segment.salt));
       writeBytes(file, record.payload());
     }
-    writeBytes(file, new byte[paddingBytes]);
+    writeBytes(file, zeros, paddingBytes);
     flushBuffer(file);
     file.sync();
     if (block.isFirstInSegment()) {
@@ -52,12 +54,16 @@ final class BlockWriter {
   }
 
   private void writeBytes(DiskFile file, byte[] bytes) {
+    writeBytes(file, bytes, bytes.length);
+  }
+
+  private void writeBytes(DiskFile file, byte[] bytes, int byteCount) {
     int offset = 0;
-    while (offset < bytes.length) {
+    while (offset < byteCount) {
       if (!buffer.hasRemaining()) {
         flushBuffer(file);
       }
-      int length = Math.min(buffer.remaining(), bytes.length - offset);
+      int length = Math.min(buffer.remaining(), byteCount - offset);
       buffer.put(bytes, offset, length);
       offset += length;
     }

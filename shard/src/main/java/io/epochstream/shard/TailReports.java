@@ -1,0 +1,59 @@
+package io.epochstream.shard;
+
+import com.google.common.base.Suppliers;
+import io.epochstream.protocol.Fields;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * The streams that followers have told the leader they serve readers of. Resolvers list tailed
+ * streams at the leader, so that readers learn first of an ended workflow. Each report replaces the
+ * previous one.
+ */
+final class TailReports {
+  static final int REPORT_INTERVAL_TICKS = 20;
+  private static final long REPORT_LIFETIME_MS = 3 * REPORT_INTERVAL_TICKS * ShardContext.TICK_MS;
+  private static final int MAX_REPORT_BYTES = 4 << 20;
+
+  private record Report(long receivedMs, Supplier<List<TailedStream>> streams) {}
+
+  private final Map<Integer, Report> reportsByNodeId = new TreeMap<>();
+
+  /** Encodes as many of {@code streams} as fit in one report. */
+  static byte[] encodeReport(List<TailedStream> streams) {
+    ByteBuf output = Unpooled.buffer();
+    for (int i = 0; i < streams.size() && output.writerIndex() < MAX_REPORT_BYTES; i++) {
+      TailedStream stream = streams.get(i);
+      Fields.writeString(output, stream.name());
+      Fields.writeVarLong(output, stream.hash());
+      Fields.writeVarLong(output, stream.absentSinceMs() + 1);
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  void addReport(int nodeId, byte[] encoded, long nowMs) {
+    reportsByNodeId.put(nodeId, new Report(nowMs, Suppliers.memoize(() -> decodeReport(encoded))));
+  }
+
+  /** Appends the streams of all recent reports to {@code streams}. */
+  void collectStreams(List<TailedStream> streams, long nowMs) {
+    reportsByNodeId.values().removeIf(report -> nowMs - report.receivedMs() > REPORT_LIFETIME_MS);
+    reportsByNodeId.values().forEach(report -> streams.addAll(report.streams().get()));
+  }
+
+  private static List<TailedStream> decodeReport(byte[] encoded) {
+    List<TailedStream> streams = new ArrayList<>();
+    for (ByteBuf input = Unpooled.wrappedBuffer(encoded); input.isReadable(); ) {
+      streams.add(
+          new TailedStream(
+              Fields.readString(input), Fields.readVarLong(input), Fields.readVarLong(input) - 1));
+    }
+    return streams;
+  }
+}
