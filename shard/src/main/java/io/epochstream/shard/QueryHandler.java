@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ErrorCode;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -163,6 +165,8 @@ final class QueryHandler {
       List<T> candidates,
       Function<T, @Nullable CachedStream> streamFinder,
       Consumer<Response> callback) {
+    // Each attempt of a stream is a candidate, but one replaceStream call lists them all.
+    Set<CachedStream> listed = Sets.newIdentityHashSet();
     scans.acquireSlot();
     slices.forEachSlice(
         candidates,
@@ -170,7 +174,7 @@ final class QueryHandler {
           List<CachedStream> covered = new ArrayList<>();
           for (T candidate : slice) {
             CachedStream stream = streamFinder.apply(candidate);
-            if (stream != null && scan.coversHash(stream.getHash())) {
+            if (stream != null && scan.coversHash(stream.getHash()) && listed.add(stream)) {
               covered.add(stream);
             }
           }
