@@ -238,6 +238,10 @@ class AttemptFaultsTest {
               return !node.isAlive();
             });
     cluster.startDeadNodes();
+    await()
+        .atMost(HttpApi.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(node.getDataDirectory().resolve("quarantine")).isEmptyDirectory());
     assertThat(cluster.searchDisks(Pattern.compile("original-text"))).hasSize(3);
     assertThat(cluster.searchDisks(Pattern.compile("modified-text"))).isEmpty();
   }
