@@ -47,15 +47,20 @@ final class AuditCluster implements AutoCloseable {
   private final FaultInjector injector;
 
   AuditCluster(Path directory, int nodeCount, String... serverOptions) throws IOException {
+    this(
+        LocalClusterSettings.of(directory).withTopology(nodeCount, nodeCount, nodeCount),
+        serverOptions);
+  }
+
+  AuditCluster(LocalClusterSettings settings, String... serverOptions) throws IOException {
     List<String> options = new ArrayList<>(List.of(serverOptions));
     if (!options.contains(COMPRESSION_OPTION)) {
       options.add("--compression=" + Boolean.getBoolean("audit.compression"));
     }
     cluster =
         LocalCluster.start(
-            LocalClusterSettings.of(directory)
+            settings
                 .withLauncher(FaultInjectingNode.class.getName(), machineIndex -> List.of())
-                .withTopology(nodeCount, nodeCount, nodeCount)
                 .withOptions(List.of("-Xmx384m", "-XX:TieredStopAtLevel=1"), options));
     injector = new FaultInjector(cluster);
     api = new HttpApi(Lists.transform(cluster.getNodes(), NodeProcess::getUrl));

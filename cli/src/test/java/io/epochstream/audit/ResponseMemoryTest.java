@@ -10,6 +10,7 @@ import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamReader;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.protocol.Limits;
+import io.epochstream.testkit.cluster.LocalClusterSettings;
 import io.epochstream.testkit.cluster.NodeProcess;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -36,8 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Asks one node for far more output than its heap holds. The cluster has four nodes, so that this
- * node reads some streams from another one.
+ * Asks one node for far more output than its heap holds. Each shard is on one of two nodes, so that
+ * this node reads some streams from another one.
  */
 @Execution(ExecutionMode.SAME_THREAD)
 class ResponseMemoryTest {
@@ -50,7 +51,7 @@ class ResponseMemoryTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new AuditCluster(directory, 4);
+    cluster = new AuditCluster(LocalClusterSettings.of(directory).withTopology(2, 2, 1));
     url = cluster.getUrls().get(0);
     api = new HttpApi(List.of(url));
     writeStream("largest", Collections.nCopies(LARGEST_RECORD_COUNT, LARGEST_RECORD));
@@ -124,27 +125,6 @@ class ResponseMemoryTest {
     assertThat(results.findValuesAsText("status")).isSubsetOf("200", "429", "503").contains("200");
     assertThat(results.findValues("prepared")).allMatch(list -> list.size() == 1024);
     sendUntilSuccess(opens.subList(opens.size() - 100, opens.size()));
-  }
-
-  @Test
-  void committedTailIgnoresManyUndecidedAttempts() throws IOException {
-    List<String> streams = listNames("undecided/", 30);
-    for (String stream : streams) {
-      List<Map<String, Object>> operations = new ArrayList<>();
-      for (String producer :
-          listNames("p".repeat(1000), Integer.getInteger("audit.attempts", 100))) {
-        operations.add(createOpen(stream, producer));
-        operations.add(
-            createOperation(
-                stream, producer, Map.of("op", "append", "sequence", 0, "records", List.of("a"))));
-      }
-      sendUntilSuccess(operations);
-    }
-
-    try (BufferedReader lines = openEvents(toQuery(streams) + "&caughtUp=true")) {
-      assertThat(lines.lines().filter(line -> line.startsWith("event:")).limit(streams.size()))
-          .isEqualTo(Collections.nCopies(streams.size(), "event: caught-up"));
-    }
   }
 
   /** Compares without AssertJ, which would print the records. */

@@ -45,6 +45,7 @@ final class Leader {
   private final ScopedExecutor bulkReadExecutor;
   private final QueryHandler queryHandler;
   private final DeadlineScanner deadlineScanner;
+  private final LeaderDelayMonitor delayMonitor;
 
   /** Requests that arrived while {@link #machine} was null. */
   private final List<Runnable> earlyRequests = new ArrayList<>();
@@ -74,6 +75,7 @@ final class Leader {
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
     queryHandler = new QueryHandler(state, bulkReadExecutor);
     deadlineScanner = new DeadlineScanner(state, readExecutor, this::maintainStream);
+    delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
   }
 
   /** Starts to serve, once all committed entries are applied. */
@@ -107,6 +109,7 @@ final class Leader {
   }
 
   void runTick() {
+    delayMonitor.runTick(context.loop.nanoTime(), /* serving= */ machine != null);
     if (machine != null) {
       requireNonNull(wallClockRecorder).recordIfDue();
       deadlineScanner.runTick();

@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import java.util.LinkedHashSet;
@@ -32,6 +33,20 @@ final class PendingRequests {
       this.callback = callback;
     }
 
+    Request getRequest() {
+      return request;
+    }
+
+    /** Explains, for a log line, what the request waits for. */
+    String describeWait() {
+      if (stream != null && stream.blockedRequests != null) {
+        return "the stream's rows to be loaded from the store";
+      }
+      return request instanceof Command || request instanceof Query.Describe
+          ? "a majority to confirm the leadership"
+          : "a read of the store, or a majority to confirm the leadership";
+    }
+
     void send(Response response) {
       untrack().accept(response);
     }
@@ -54,6 +69,10 @@ final class PendingRequests {
 
   int getRequestCount() {
     return requestCount;
+  }
+
+  @Nullable Reply findOldestReply() {
+    return replies.isEmpty() ? null : replies.iterator().next();
   }
 
   Reply trackRequest(Request request, @Nullable CachedStream stream, Consumer<Response> callback) {

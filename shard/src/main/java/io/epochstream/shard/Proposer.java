@@ -142,6 +142,30 @@ final class Proposer {
         });
   }
 
+  long getOpenedCount() {
+    return openedCount;
+  }
+
+  boolean hasApplied(long entryCount) {
+    return appliedCount >= entryCount;
+  }
+
+  /** Explains, for a log line, what the oldest unapplied entry waits for. */
+  String describeWait() {
+    String cause = "the node's next batch";
+    if (!unappliedEntries.isEmpty()) {
+      cause = "the applier";
+    } else if (!uncommittedProposals.isEmpty()) {
+      cause = "an fsync on a majority";
+    }
+    return "%s; %d entries are unproposed, %d uncommitted and %d unapplied"
+        .formatted(
+            cause,
+            openedCount - proposedCount,
+            uncommittedProposals.size(),
+            unappliedEntries.size());
+  }
+
   /** Passes the next proposed entry, which has committed at {@code index}, to the applier. */
   void commitEntry(long index, byte[] encoded) {
     Proposal proposal = uncommittedProposals.poll();

@@ -35,6 +35,15 @@ public interface ClusterChannel {
   /** Follows {@code stream}, which need not exist, and resubscribes after each failover. */
   Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
 
+  /**
+   * Like {@link #subscribe}, for a subscriber that has been without changes for {@code waitNanos}.
+   * That time counts towards the subscription timeout.
+   */
+  default Cancellable resubscribe(
+      String stream, boolean provisional, Subscriber subscriber, long waitNanos) {
+    return subscribe(stream, provisional, subscriber);
+  }
+
   /** Closes all connections, and refuses pending requests with {@code UNAVAILABLE}. */
   void close();
 

@@ -2,10 +2,13 @@ package io.epochstream.client.cluster;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A node's address, with its current connection or the backoff before the next one. */
 final class Endpoint {
+  private static final long MIN_REPORTED_SILENCE_MS = 500;
+
   private final HostAndPort address;
   private @Nullable NodeConnection connection;
   private int failureCount;
@@ -49,6 +52,16 @@ final class Endpoint {
 
   @Override
   public String toString() {
-    return failureCount > 0 ? address + " (" + lastFailure + ")" : address.toString();
+    if (failureCount > 0) {
+      return address + " (" + lastFailure + ")";
+    }
+    if (connection != null && !connection.isReady()) {
+      return address + " (connecting)";
+    }
+    long silenceMs =
+        connection == null ? 0 : TimeUnit.NANOSECONDS.toMillis(connection.getSilenceNanos());
+    return silenceMs < MIN_REPORTED_SILENCE_MS
+        ? address.toString()
+        : address + " (silent for " + silenceMs + " ms)";
   }
 }

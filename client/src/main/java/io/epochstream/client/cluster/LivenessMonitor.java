@@ -22,6 +22,7 @@ final class LivenessMonitor {
   /** Counts ticks and not time, so that a pause of this process is not blamed on the node. */
   private int silentTicks;
 
+  private boolean silenceProbed;
   private int unusedTicks;
 
   /** The requests and pings that were sent and have no reply yet, including abandoned ones. */
@@ -59,6 +60,7 @@ final class LivenessMonitor {
 
   void onFrameReceived() {
     silentTicks = 0;
+    silenceProbed = false;
     unansweredCountBeforeFrame = unansweredCount;
     if (unansweredCount == 0) {
       markVerified();
@@ -72,13 +74,15 @@ final class LivenessMonitor {
     }
   }
 
-  void runTick(boolean inUse, boolean awaitsFrames, int largestInFlightBytes) {
+  /** {@code maxPingDelayNanos} shortens the silence after which a ping is sent. */
+  void runTick(
+      boolean inUse, boolean awaitsFrames, int largestInFlightBytes, long maxPingDelayNanos) {
     if (!inUse && ++unusedTicks > CLOSE_UNUSED_AFTER_TICKS) {
       connection.closeWithoutBackoff("unused");
     } else if (replacementTicks > 0 && --replacementTicks == 0) {
       connection.closeWithoutBackoff("silent although its node leads");
     } else if (awaitsFrames) {
-      countSilentTick(largestInFlightBytes);
+      countSilentTick(largestInFlightBytes, maxPingDelayNanos);
     }
   }
 
@@ -96,8 +100,11 @@ final class LivenessMonitor {
     }
   }
 
-  private void countSilentTick(int largestInFlightBytes) {
-    if (++silentTicks == PING_AFTER_TICKS) {
+  private void countSilentTick(int largestInFlightBytes, long maxPingDelayNanos) {
+    silentTicks++;
+    if (!silenceProbed
+        && (silentTicks >= PING_AFTER_TICKS || getSilenceNanos() >= maxPingDelayNanos)) {
+      silenceProbed = true;
       connection.sendPing();
     } else if (silentTicks > CLOSE_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK) {
       connection.close("silent for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos()) + " ms");

@@ -19,6 +19,7 @@ import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,16 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return liveness.getSilenceNanos();
   }
 
+  /** Explains, for a log line, what {@code request} waits for on this connection. */
+  String describeWait(PendingRequest request) {
+    return "%s %s, which has %d unanswered requests of %d bytes"
+        .formatted(
+            request.sent ? "a response from" : "the send window of",
+            endpoint.getAddress(),
+            inFlightCount,
+            inFlightBytes);
+  }
+
   /** Holds or enqueues an append that was just issued. */
   void addAppend(PendingRequest append) {
     if (!append.isSmallAppend()
@@ -154,6 +165,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return id;
   }
 
+  Collection<Subscription> getSubscriptions() {
+    return subscriptions.values();
+  }
+
   void removeSubscription(long id) {
     if (subscriptions.remove(id) != null && isReady()) {
       encoder.writeUnsubscribe(id);
@@ -207,11 +222,12 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
    *
    * @param awaitsPushes whether silence matters even if no request is in flight
    */
-  void checkLiveness(boolean awaitsPushes) {
+  void checkLiveness(boolean awaitsPushes, long subscriptionTimeoutNanos) {
     liveness.runTick(
         !requests.isEmpty() || !subscriptions.isEmpty(),
         awaitsPushes || inFlightCount > 0,
-        largestInFlightBytes);
+        largestInFlightBytes,
+        subscriptions.isEmpty() ? Long.MAX_VALUE : subscriptionTimeoutNanos / 4);
   }
 
   void requestRoutes(int region) {

@@ -8,6 +8,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.LogLabels;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayList;
@@ -115,6 +116,10 @@ final class PendingRequest {
       mergedBatches = null;
     }
     return request;
+  }
+
+  String describeRequest() {
+    return LogLabels.describeRequest(request);
   }
 
   boolean isOpen() {

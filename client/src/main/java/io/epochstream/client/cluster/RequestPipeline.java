@@ -325,6 +325,11 @@ final class RequestPipeline {
       return false;
     }
     long waitNanos = nowNanos - requests.element().startNanos;
+    tracker.delayLog.reportWait(
+        nowNanos,
+        waitNanos,
+        () -> requests.element().describeRequest(),
+        () -> describeWait() + "; " + tracker.topology.describeRoute(hash));
     if (waitNanos < RoutingChannel.TICK_NANOS
         || (resendScheduler.isAwaitingWindow()
             && nowNanos - requests.element().deadlineNanos < 0)) {
@@ -344,6 +349,22 @@ final class RequestPipeline {
     removeFinishedRequests();
     updateRoute();
     return true;
+  }
+
+  private String describeWait() {
+    PendingRequest oldest = requests.element();
+    if (oldest.connection != null) {
+      return oldest.connection.describeWait(oldest);
+    } else if (resendScheduler.isAwaitingWindow()) {
+      return "earlier opens, because the leader refuses new attempts";
+    } else if (target == null) {
+      return "a connection to the leader";
+    } else if (attachedCount > 0) {
+      return "the responses to " + attachedCount + " later requests, before a resend";
+    }
+    return oldest.lastOverload == null
+        ? "a resend, because the leader did not serve it"
+        : "a resend after OVERLOADED: " + oldest.lastOverload.detail();
   }
 
   void failRequests(Response.Refused refusal) {

@@ -7,6 +7,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.DelayLog;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -33,6 +34,7 @@ final class RequestTracker {
   final ChannelOptions options;
   final RelaySelector relays;
   final IncarnationBinder binder = new IncarnationBinder();
+  final DelayLog delayLog = new DelayLog();
 
   /** The non-empty pipelines, by stream name for commands and by a unique key for queries. */
   private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();

@@ -69,7 +69,14 @@ public final class RoutingChannel implements ClusterChannel {
 
   @Override
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
-    Cancellable subscription = subscriptions.addSubscription(stream, provisional, subscriber);
+    return resubscribe(stream, provisional, subscriber, /* waitNanos= */ 0);
+  }
+
+  @Override
+  public Cancellable resubscribe(
+      String stream, boolean provisional, Subscriber subscriber, long waitNanos) {
+    Cancellable subscription =
+        subscriptions.addSubscription(stream, provisional, subscriber, waitNanos);
     scheduleTick();
     return subscription;
   }

@@ -6,6 +6,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.wire.LogLabels;
 import io.epochstream.runtime.Cancellable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,18 +25,23 @@ final class Subscription implements Cancellable {
   private boolean established;
   private long waitingSinceNanos;
 
+  /** The part of the current wait that preceded this subscription, and is not logged. */
+  private long creditedWaitNanos;
+
   Subscription(
       SubscriptionTracker tracker,
       String stream,
       boolean provisional,
-      ClusterChannel.Subscriber subscriber) {
+      ClusterChannel.Subscriber subscriber,
+      long waitNanos) {
     this.tracker = tracker;
     this.stream = stream;
     this.hash = StreamHash.hashName(stream);
     this.provisional = provisional;
     this.subscriber = subscriber;
     this.changeCallback = subscriber::onChange;
-    this.waitingSinceNanos = tracker.loop.nanoTime();
+    this.waitingSinceNanos = tracker.loop.nanoTime() - waitNanos;
+    this.creditedWaitNanos = waitNanos;
   }
 
   /** Subscribes at the current leader, unless already subscribed there. Runs no callback. */
@@ -69,6 +75,7 @@ final class Subscription implements Cancellable {
   void onChange(StreamChange change) {
     if (!established) {
       established = true;
+      creditedWaitNanos = 0;
       tracker.setWaiting(this, false);
     }
     RoutingChannel.invokeCallback(tracker.loop, changeCallback, change);
@@ -86,20 +93,49 @@ final class Subscription implements Cancellable {
     leaveConnection();
   }
 
+  /** Applies the timeouts to a subscription that awaits its snapshot. */
   void checkProgress(long nowNanos) {
     long waitNanos = nowNanos - waitingSinceNanos;
-    if (waitNanos >= tracker.timeoutNanos) {
-      fail(
-          new Response.Refused(
-              ErrorCode.UNAVAILABLE,
-              "no subscription after "
-                  + TimeUnit.NANOSECONDS.toMillis(waitNanos)
-                  + " ms; "
-                  + tracker.topology.describeRoute(hash)));
+    reportWait(nowNanos, waitNanos - creditedWaitNanos);
+    if (waitNanos >= tracker.snapshotTimeoutNanos
+        || (waitNanos >= tracker.timeoutNanos
+            && !tracker.topology.hasResponsiveLeader(hash, tracker.timeoutNanos / 2))) {
+      failAfterWait(waitNanos);
     } else {
-      tracker.topology.searchLeader(hash, waitNanos);
+      tracker.topology.searchLeader(hash, waitNanos - creditedWaitNanos);
       updateRoute();
     }
+  }
+
+  /** Applies the timeout to a subscription that has its snapshot. */
+  void checkSilence(long nowNanos) {
+    if (established) {
+      long silenceNanos = requireNonNull(connection).getSilenceNanos();
+      reportWait(nowNanos, silenceNanos);
+      if (silenceNanos >= tracker.timeoutNanos) {
+        failAfterWait(silenceNanos);
+      }
+    }
+  }
+
+  private void reportWait(long nowNanos, long waitNanos) {
+    tracker.delayLog.reportWait(
+        nowNanos,
+        waitNanos,
+        () -> LogLabels.describeOperation("A tail", stream),
+        () ->
+            (established ? "a frame from its leader; " : "a subscription; ")
+                + tracker.topology.describeRoute(hash));
+  }
+
+  private void failAfterWait(long waitNanos) {
+    fail(
+        new Response.Refused(
+            ErrorCode.UNAVAILABLE,
+            "no subscription after "
+                + TimeUnit.NANOSECONDS.toMillis(waitNanos)
+                + " ms; "
+                + tracker.topology.describeRoute(hash)));
   }
 
   void fail(Response.Refused refusal) {

@@ -2,16 +2,31 @@ package io.epochstream.client.cluster;
 
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.DelayLog;
 import io.epochstream.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
-/** The subscriptions of one channel. A tick visits only those that await a snapshot. */
+/**
+ * The subscriptions of one channel. A tick visits only those that await a snapshot, or whose
+ * connection is silent.
+ */
 final class SubscriptionTracker {
+  /** Exceeds the ping interval, so that an idle connection is not reported. */
+  private static final long LOGGED_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private static final long MIN_SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   final EventLoop loop;
   final Topology topology;
+  final DelayLog delayLog = new DelayLog();
   final long timeoutNanos;
+
+  /** The timeout while the leader responds, but has not sent the snapshot. */
+  final long snapshotTimeoutNanos;
+
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
   private final Set<Subscription> waitingSubscriptions = new LinkedHashSet<>();
 
@@ -19,6 +34,7 @@ final class SubscriptionTracker {
     this.loop = loop;
     this.topology = topology;
     this.timeoutNanos = options.subscriptionTimeout().toNanos();
+    this.snapshotTimeoutNanos = Math.max(timeoutNanos, MIN_SNAPSHOT_TIMEOUT_NANOS);
   }
 
   boolean isEmpty() {
@@ -26,8 +42,8 @@ final class SubscriptionTracker {
   }
 
   Cancellable addSubscription(
-      String stream, boolean provisional, ClusterChannel.Subscriber subscriber) {
-    Subscription subscription = new Subscription(this, stream, provisional, subscriber);
+      String stream, boolean provisional, ClusterChannel.Subscriber subscriber, long waitNanos) {
+    Subscription subscription = new Subscription(this, stream, provisional, subscriber, waitNanos);
     subscriptions.add(subscription);
     waitingSubscriptions.add(subscription);
     if (topology.isClosed()) {
@@ -57,6 +73,10 @@ final class SubscriptionTracker {
   }
 
   void checkProgress(long nowNanos) {
+    for (Subscription subscription :
+        topology.listSilentSubscriptions(Math.min(timeoutNanos, LOGGED_SILENCE_NANOS))) {
+      subscription.checkSilence(nowNanos);
+    }
     for (Subscription subscription : List.copyOf(waitingSubscriptions)) {
       // An earlier subscriber's failure callback may have cancelled this one.
       if (waitingSubscriptions.contains(subscription)) {

@@ -171,7 +171,9 @@ final class Topology {
       subscribedShards.forEach(shard -> shard.replicas.forEach(this::openConnection));
     }
     for (NodeConnection connection : connections) {
-      connection.checkLiveness(probesAll || awaitedEndpoints.contains(connection.getEndpoint()));
+      connection.checkLiveness(
+          probesAll || awaitedEndpoints.contains(connection.getEndpoint()),
+          options.subscriptionTimeout().toNanos());
     }
     awaitedEndpoints.clear();
     if (tickCount % LivenessMonitor.CLOSE_UNUSED_AFTER_TICKS == 0) {
@@ -179,6 +181,24 @@ final class Topology {
       subscribedShards.clear();
       listener.onRoutesChanged();
     }
+  }
+
+  /** Returns whether the leader for {@code hash} is connected and has recently sent a frame. */
+  boolean hasResponsiveLeader(long hash, long maxSilenceNanos) {
+    CachedShard shard = routes.findShardByHash(hash);
+    NodeConnection leader =
+        shard == null || shard.leaderRefused ? null : findLeaderConnection(hash);
+    return leader != null && leader.getSilenceNanos() < maxSilenceNanos;
+  }
+
+  List<Subscription> listSilentSubscriptions(long minSilenceNanos) {
+    List<Subscription> subscriptions = new ArrayList<>();
+    for (NodeConnection connection : connections) {
+      if (connection.getSilenceNanos() >= minSilenceNanos) {
+        subscriptions.addAll(connection.getSubscriptions());
+      }
+    }
+    return subscriptions;
   }
 
   /** Explains, for an error message, where requests for {@code hash} go. */

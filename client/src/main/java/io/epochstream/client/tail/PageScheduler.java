@@ -1,10 +1,11 @@
 package io.epochstream.client.tail;
 
 import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.client.cluster.DelayLog;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.LogLabels;
 import io.epochstream.protocol.wire.ResponseSize;
+import io.epochstream.runtime.DelayLog;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -142,7 +143,7 @@ public final class PageScheduler {
       delayLog.reportWait(
           nowNanos,
           nowNanos - read.startNanos,
-          () -> DelayLog.describeRequest(read.query),
+          () -> LogLabels.describeRequest(read.query),
           () -> "a replica's response, among " + runningReads.size() + " unanswered reads");
     }
     mediumReads.checkProgress(nowNanos);
@@ -201,7 +202,7 @@ public final class PageScheduler {
       delayLog.reportWait(
           nowNanos,
           nowNanos - oldest.startNanos(),
-          () -> DelayLog.describeRequest(oldest.query()),
+          () -> LogLabels.describeRequest(oldest.query()),
           () ->
               "response memory: unsent output has %d and running reads %d of %d bytes, and %d reads are queued"
                   .formatted(memory.getUsedBytes(), runningBytes, limitBytes, reads.size()));

@@ -208,7 +208,7 @@ final class EventsResponse {
 
     @Override
     public void onFailure(Response.Refused refusal) {
-      sendFailure(streams.get(streamIndex), refusal);
+      exchange.failTail(refusal, () -> sendFailure(streams.get(streamIndex), refusal));
     }
   }
 }

@@ -241,6 +241,11 @@ public final class HttpExchange {
     gateway.getIsolationGuard().admitTail(this);
   }
 
+  /** See {@link IsolationGuard#failTail}. */
+  void failTail(Response.Refused refusal, Runnable failure) {
+    gateway.getIsolationGuard().failTail(this, refusal, failure);
+  }
+
   /** Checks access, and passes the cluster's response or refusal to {@code callback}. */
   void forwardRequest(Request clusterRequest, Consumer<Response> callback) {
     checkAccess(Access.of(clusterRequest));

@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
+import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.gateway.flush.FlushScheduler;
@@ -14,6 +15,7 @@ import io.epochstream.shard.overload.SaturationMonitor;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +33,19 @@ import java.util.function.LongPredicate;
  * loop.
  */
 public final class HttpGateway {
+  /**
+   * An HTTP caller does its own batching and backoff, and a reader whose node cannot reach the
+   * leader must move soon.
+   */
+  public static final ChannelOptions CHANNEL_OPTIONS =
+      ChannelOptions.DEFAULT
+          .withLinger(Duration.ZERO)
+          // A gateway is already its clients' relay.
+          .withSoftConnectionLimit(Integer.MAX_VALUE)
+          .withRequestTimeout(Duration.ofSeconds(5))
+          .withOverloadTimeout(Duration.ofMillis(200))
+          .withSubscriptionTimeout(Duration.ofSeconds(2));
+
   private final EventLoop loop;
   private final ClusterChannel channel;
   private final HttpSettings settings;

@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,10 @@ final class IsolationGuard {
 
   private final EventLoop loop;
   private final Map<HttpExchange, Long> startNanosByTail = new LinkedHashMap<>();
+
+  /** The failures of tails that wait for their turn in the gradual end. */
+  private final List<Runnable> deferredFailures = new ArrayList<>();
+
   private BooleanSupplier isolationCheck = () -> false;
   private boolean pollScheduled;
   private int isolatedPollCount;
@@ -64,6 +69,18 @@ final class IsolationGuard {
     startNanosByTail.put(tail, loop.nanoTime());
     tail.cancelOnFinish(() -> startNanosByTail.remove(tail));
     schedulePoll();
+  }
+
+  /**
+   * Runs {@code failure}, which ends {@code tail} with {@code refusal}. The subscriptions of an
+   * isolated node time out together, so their tails are left to the gradual end.
+   */
+  void failTail(HttpExchange tail, Response.Refused refusal, Runnable failure) {
+    if (isolatedPollCount > 0 && refusal.code() == ErrorCode.UNAVAILABLE) {
+      deferredFailures.add(() -> tail.runHandler(failure));
+    } else {
+      failure.run();
+    }
   }
 
   /** Ends all tails within 8 s, then runs {@code callback}. */
@@ -101,9 +118,14 @@ final class IsolationGuard {
     pollScheduled = false;
     if (startNanosByTail.isEmpty()) {
       isolatedPollCount = 0;
+      deferredFailures.clear();
       return;
     }
     isolatedPollCount = isolationCheck.getAsBoolean() ? isolatedPollCount + 1 : 0;
+    if (isolatedPollCount == 0) {
+      deferredFailures.forEach(Runnable::run);
+      deferredFailures.clear();
+    }
     selectTailsToEnd().forEach(tail -> tail.runHandler(() -> tail.abort(ISOLATED)));
     schedulePoll();
   }

@@ -64,6 +64,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
 
   // These concern only a response with a backlog.
   private boolean holdsBudget;
+  private boolean writeFailed;
   private long accountedBytes;
   private int blockedWriteBytes;
   private long blockedSinceNanos;
@@ -199,8 +200,8 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
               writeInProgress = false;
               requestFlush(FlushPriority.BULK);
             } else {
+              writeFailed = true;
               context.close();
-              output.clear();
               updateBudget();
             }
           });
@@ -223,7 +224,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
 
   private void updateBudget() {
     OutputBudget budget = shared.outputBudget;
-    if (!getChannel().isOpen()) {
+    if (writeFailed) {
       output.clear();
     }
     long previousBytes = accountedBytes;

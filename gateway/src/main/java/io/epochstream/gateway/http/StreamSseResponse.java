@@ -99,7 +99,7 @@ final class StreamSseResponse implements TailListener {
 
   @Override
   public void onFailure(Response.Refused refusal) {
-    exchange.abort(refusal);
+    exchange.failTail(refusal, () -> exchange.abort(refusal));
   }
 
   private void writeData(RecordBatch records) {

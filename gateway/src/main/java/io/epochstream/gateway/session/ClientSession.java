@@ -234,6 +234,12 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (closed) {
       return;
     }
+    if (change instanceof StreamChange.Snapshot snapshot
+        && !output.hasRoomFor(ResponseSize.estimateBytes(snapshot))) {
+      onUnsubscribe(subscriptionId);
+      endSubscription(subscriptionId, ResponseSize.BUFFERS_FULL);
+      return;
+    }
     // Provisional records wait for a part of the linger, whatever the client's own requests accept.
     ServerMessageEncoder encoder =
         change instanceof StreamChange.Staged

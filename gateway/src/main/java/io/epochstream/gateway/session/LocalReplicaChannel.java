@@ -7,6 +7,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.ShardService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
  * by a change of leader. Whatever no local replica serves goes to the leader.
  */
 final class LocalReplicaChannel implements ClusterChannel {
+  /** A follower that has lost its leader keeps its subscriptions for about this long. */
+  private static final long STALE_REPLICA_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final SessionGroup group;
   private final ClusterChannel leaderChannel;
 
@@ -71,7 +75,9 @@ final class LocalReplicaChannel implements ClusterChannel {
 
           @Override
           void onReplicaLost() {
-            leaderSubscription = leaderChannel.subscribe(stream, provisional, subscriber);
+            leaderSubscription =
+                leaderChannel.resubscribe(
+                    stream, provisional, subscriber, hasFoundReplica() ? STALE_REPLICA_NANOS : 0);
           }
 
           @Override

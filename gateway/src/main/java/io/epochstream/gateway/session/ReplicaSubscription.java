@@ -17,6 +17,9 @@ abstract class ReplicaSubscription implements Cancellable {
   /** Owned by the shard loop. */
   private @Nullable Cancellable registration;
 
+  /** Written on the shard loop before any callback is handed off. */
+  private boolean replicaFound;
+
   ReplicaSubscription(SessionGroup group) {
     this.group = group;
   }
@@ -26,6 +29,11 @@ abstract class ReplicaSubscription implements Cancellable {
 
   /** Called on the I/O loop, once no local replica serves the stream. No change follows. */
   abstract void onReplicaLost();
+
+  /** Returns, in {@link #onReplicaLost}, whether the node had a replica of the stream. */
+  final boolean hasFoundReplica() {
+    return replicaFound;
+  }
 
   /** Must be called on the I/O loop. */
   final void start(String stream, boolean provisional) {
@@ -37,6 +45,7 @@ abstract class ReplicaSubscription implements Cancellable {
           if (replica == null) {
             subscriber.onNotLeader();
           } else {
+            replicaFound = true;
             registration = replica.subscribe(stream, provisional, subscriber);
           }
         });

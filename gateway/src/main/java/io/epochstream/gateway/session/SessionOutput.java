@@ -43,12 +43,14 @@ final class SessionOutput extends FlushTarget {
 
   /** Returns {@code response}, or a retryable refusal if the connection has no room for it. */
   Response admitResponse(Response response) {
-    if (ResponseSize.estimateBytes(response) <= ResponseSize.MAX_SMALL_BYTES) {
-      return response;
-    }
-    return group.responseBudget.acceptsLargeResponse(connection)
+    return hasRoomFor(ResponseSize.estimateBytes(response))
         ? response
         : ResponseSize.getReplacement(response);
+  }
+
+  boolean hasRoomFor(long messageBytes) {
+    return messageBytes <= ResponseSize.MAX_SMALL_BYTES
+        || group.responseBudget.acceptsLargeResponse(connection);
   }
 
   /** Returns the encoder, for a message that is sent after the loop's current tasks. */

@@ -263,6 +263,22 @@ class HttpConnectionTest {
     assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void subscriptionTimeoutOnAnIsolatedNodeAwaitsTheGradualEnd(boolean staysIsolated) {
+    ClusterChannel.Subscriber subscriber = openTail();
+    advancePolls(20);
+    gateway.setIsolationCheck(() -> true);
+    advancePolls(39);
+
+    subscriber.onFailure(NO_LEADER);
+    assertThat(readText()).isEmpty();
+    gateway.setIsolationCheck(() -> staysIsolated);
+    advancePolls(2);
+
+    assertThat(readText()).containsOnlyOnce("event: failure").endsWith("0\r\n\r\n");
+  }
+
   private void advancePolls(int count) {
     for (int i = 0; i < count; i++) {
       cluster.advanceTime(Duration.ofMillis(50));

@@ -5,6 +5,7 @@ import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
 
@@ -37,6 +38,12 @@ public final class ResponseSize {
   public static long estimateBytes(Response response) {
     // Keeps this method small enough to be inlined on the path of an append.
     return response instanceof Response.Appended ? 0 : estimateContentBytes(response);
+  }
+
+  public static long estimateBytes(StreamChange.Snapshot snapshot) {
+    return snapshot.attempts().stream()
+        .mapToLong(attempt -> ITEM_OVERHEAD_BYTES + attempt.producer().length())
+        .sum();
   }
 
   private static long estimateContentBytes(Response response) {

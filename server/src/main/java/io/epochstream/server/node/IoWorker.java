@@ -1,7 +1,6 @@
 package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
-import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.Access;
@@ -21,7 +20,6 @@ import io.epochstream.runtime.netty.UnavailableResponder;
 import io.epochstream.server.security.AcceptedClaims;
 import io.epochstream.server.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpMethod;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -29,18 +27,6 @@ import java.util.concurrent.TimeUnit;
 
 /** One I/O loop, with the client sessions and the HTTP gateway that it serves. */
 final class IoWorker implements AutoCloseable {
-  /**
-   * An HTTP caller does its own batching and backoff, and a reader of an isolated node must move
-   * soon.
-   */
-  private static final ChannelOptions GATEWAY_OPTIONS =
-      ChannelOptions.DEFAULT
-          .withLinger(Duration.ZERO)
-          // A gateway is already its clients' relay.
-          .withSoftConnectionLimit(Integer.MAX_VALUE)
-          .withRequestTimeout(Duration.ofSeconds(5))
-          .withOverloadTimeout(Duration.ofMillis(200))
-          .withSubscriptionTimeout(Duration.ofSeconds(5));
 
   /** The memory for a node's unsent HTTP output. Its binary connections get as much again. */
   private static final long NODE_OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -77,7 +63,7 @@ final class IoWorker implements AutoCloseable {
     HostAndPort ownAddress = options.getAdvertisedAddress();
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);
-    channel = new RoutingChannel(loop, network, List.of(ownAddress), GATEWAY_OPTIONS);
+    channel = new RoutingChannel(loop, network, List.of(ownAddress), HttpGateway.CHANNEL_OPTIONS);
     gateway =
         new HttpGateway(
             loop,

@@ -1,9 +1,9 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.JoinClient;
+import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
@@ -230,7 +230,7 @@ final class SimulatedNode {
           sessions.enableRelay(ioNetwork, info.address());
           var leaderChannel =
               new RoutingChannel(
-                  ioLoop, ioNetwork, List.of(info.address()), ChannelOptions.DEFAULT);
+                  ioLoop, ioNetwork, List.of(info.address()), HttpGateway.CHANNEL_OPTIONS);
           gateway =
               new GatewayChannel.Gateway(
                   process, ioLoop, sessions.createTailChannel(leaderChannel));

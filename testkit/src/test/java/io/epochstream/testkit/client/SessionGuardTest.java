@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
@@ -19,6 +21,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SessionGuardTest implements Connection {
   private static final String HELLO = "01010000";
   private static final String PING = "07";
+  private static final String SUBSCRIBE = "0500017301";
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
@@ -66,6 +70,27 @@ class SessionGuardTest implements Connection {
     receiveFrame(PING);
     assertThat(closed).isTrue();
     assertThat(sentFrames).isEmpty();
+  }
+
+  @Test
+  void largeSnapshotOnABackloggedConnectionEndsOnlyItsSubscription() {
+    receiveFrame(HELLO + SUBSCRIBE);
+    var attempt = new StreamChange.StagedAttempt("p".repeat(1000), new Epoch(0, 1, 1), 1);
+    sentFrames.clear();
+    pendingBytes = 8 << 20;
+
+    node.subscribers
+        .get(0)
+        .onChange(new StreamChange.Snapshot(null, Collections.nCopies(3000, attempt)));
+    cluster.runForMillis(10);
+
+    assertThat(sentFrames)
+        .singleElement()
+        .asString()
+        .hasSizeLessThan(200)
+        .contains("response buffers are full");
+    assertThat(node.subscribers).isEmpty();
+    assertThat(closed).isFalse();
   }
 
   @Test

@@ -1,9 +1,5 @@
-package io.epochstream.client.cluster;
+package io.epochstream.runtime;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import io.epochstream.protocol.Command;
-import io.epochstream.protocol.Query;
-import io.epochstream.protocol.Request;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -33,21 +29,5 @@ public final class DelayLog {
           TimeUnit.NANOSECONDS.toMillis(waitNanos),
           cause.get());
     }
-  }
-
-  /** Returns the type and the stream of {@code request}, without its records. */
-  public static String describeRequest(Request request) {
-    String type = request.getClass().getSimpleName();
-    if (request instanceof Command command) {
-      return describeOperation(type, command.stream());
-    }
-    return request instanceof Query.StreamQuery query
-        ? describeOperation(type, query.stream())
-        : type;
-  }
-
-  static String describeOperation(String type, String stream) {
-    return "%s on stream \"%s\""
-        .formatted(type, new String(JsonStringEncoder.getInstance().quoteAsString(stream)));
   }
 }
