@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.WireProtocol;
@@ -23,6 +24,10 @@ final class RequestTracker {
 
   private static final long MAX_PENDING_BYTES = 512L << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 192;
+
+  static final Response.Refused MALFORMED_NAME =
+      new Response.Refused(
+          ErrorCode.INVALID_REQUEST, "the stream name contains an unpaired surrogate");
 
   // Many late pipelines are checked over several ticks, so that the checks do not add much to an
   // overload.
@@ -95,16 +100,23 @@ final class RequestTracker {
           ErrorCode.OVERLOADED,
           "the client already holds " + pendingBytes + " bytes of unanswered requests");
     }
-    // Encoding replaces an unpaired surrogate with '?', which would name another stream.
-    if (request instanceof Command.Open open && !isWellFormed(open.stream())) {
-      return new Response.Refused(
-          ErrorCode.INVALID_REQUEST, "the stream name contains an unpaired surrogate");
+    if (!hasWellFormedName(request)) {
+      return MALFORMED_NAME;
     }
     // The first transmission may use a cached incarnation.
     return IncarnationBinder.needsBinding(request) ? guard.findRefusal() : null;
   }
 
-  private static boolean isWellFormed(String text) {
+  /** An append is not checked, because it has no effect unless its open was accepted. */
+  private static boolean hasWellFormedName(Request request) {
+    if (request instanceof Command command) {
+      return command instanceof Command.Append || isWellFormed(command.stream());
+    }
+    return !(request instanceof Query.StreamQuery query) || isWellFormed(query.stream());
+  }
+
+  /** Encoding replaces an unpaired surrogate with '?', which would name another stream. */
+  static boolean isWellFormed(String text) {
     return new String(text.getBytes(UTF_8), UTF_8).equals(text);
   }
 

@@ -48,6 +48,8 @@ final class SubscriptionTracker {
     waitingSubscriptions.add(subscription);
     if (topology.isClosed()) {
       loop.execute(() -> subscription.fail(RoutingChannel.CLOSED));
+    } else if (!RequestTracker.isWellFormed(stream)) {
+      loop.execute(() -> subscription.fail(RequestTracker.MALFORMED_NAME));
     } else {
       subscription.updateRoute();
     }

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.epochstream.client.RecordPage;
 import io.epochstream.client.cluster.PageRead;
@@ -108,10 +109,18 @@ final class StreamReadEndpoint {
         .start(start);
   }
 
-  private static String getEntityTag(RecordPage page) {
+  /**
+   * Includes a checksum, because a recreated or restored cluster reuses incarnations and offsets.
+   */
+  private static String getEntityTag(RecordPage page, byte[] body) {
     String suffix = page.isLast() ? ":end" : page.isUpToDate() ? ":tail" : "";
-    return "\"%s:%s:%s%s\""
-        .formatted(page.stream().incarnation(), page.offset(), page.getNextOffset(), suffix);
+    return "\"%s:%s:%s:%s%s\""
+        .formatted(
+            page.stream().incarnation(),
+            page.offset(),
+            page.getNextOffset(),
+            Hashing.crc32c().hashBytes(body),
+            suffix);
   }
 
   private static void sendLongPollPage(HttpExchange exchange, RecordPage page) {
@@ -133,8 +142,13 @@ final class StreamReadEndpoint {
     // A text/html stream must not run scripts in this origin when a browser opens it.
     HttpHeaders headers =
         exchange.getResponseHeaders().set("Content-Security-Policy", "sandbox; default-src 'none'");
+    String contentType = page.stream().contentType();
+    byte[] body =
+        ContentKind.of(contentType) == ContentKind.JSON
+            ? RecordFormats.joinAsJsonArray(page.records())
+            : RecordFormats.concatenate(page.records());
     if (cacheable) {
-      String entityTag = getEntityTag(page);
+      String entityTag = getEntityTag(page, body);
       headers.set("ETag", entityTag).set("Cache-Control", "private, no-cache");
       String knownTags = exchange.getRequest().getHeader("If-None-Match");
       if (knownTags != null && knownTags.contains(entityTag)) {
@@ -142,13 +156,7 @@ final class StreamReadEndpoint {
         return;
       }
     }
-    String contentType = page.stream().contentType();
-    exchange.sendBytes(
-        200,
-        contentType,
-        ContentKind.of(contentType) == ContentKind.JSON
-            ? RecordFormats.joinAsJsonArray(page.records())
-            : RecordFormats.concatenate(page.records()));
+    exchange.sendBytes(200, contentType, body);
   }
 
   private static void setPosition(HttpExchange exchange, RecordPage page) {

@@ -166,6 +166,11 @@ final class StreamWriteEndpoint {
 
   /** Accepts leading zeros, so that the first part of an offset token is a valid value. */
   private static long parseIncarnation(IncomingRequest request) {
+    if (request.getHeader("If-Match") != null || request.getParameter("incarnation") != null) {
+      throw RefusalException.invalidRequest(
+          "If-Match and the parameter incarnation are not supported; send the precondition in the header %s",
+          StreamHeaders.INCARNATION);
+    }
     String text = request.getHeader(StreamHeaders.INCARNATION);
     return text == null
         ? Command.IncarnationCommand.ANY

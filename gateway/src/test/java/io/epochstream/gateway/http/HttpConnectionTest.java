@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -114,6 +115,36 @@ class HttpConnectionTest {
         .startsWith("HTTP/1.1 400")
         .contains("Stream-Incarnation");
     assertThat(cluster.callbacks).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?incarnation=1 HTTP/1.1", " HTTP/1.1\r\nIf-Match: \"1:0:1\""})
+  void unsupportedPreconditionIsRefusedInsteadOfIgnored(String remainder) {
+    assertThat(sendText("DELETE /v1/stream/s" + remainder + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains("Stream-Incarnation");
+    assertThat(cluster.callbacks).isEmpty();
+  }
+
+  /**
+   * A cluster that was recreated or restored at the same address reuses incarnations and offsets.
+   */
+  @Test
+  void entityTagMatchesOnlyTheSameRecords() {
+    String entityTag = readRecord("1", "").replaceFirst("(?s).*ETag: (\\S+).*", "$1");
+
+    assertThat(readRecord("1", entityTag)).startsWith("HTTP/1.1 304");
+    assertThat(readRecord("2", entityTag)).startsWith("HTTP/1.1 200").endsWith("[2]");
+  }
+
+  private String readRecord(String storedRecord, String knownTag) {
+    sendText("GET /v1/stream/s HTTP/1.1\r\nIf-None-Match: " + knownTag + "\r\n\r\n");
+    cluster.sendResponse(
+        new Response.Records(
+            new StreamInfo("s", 1, "application/json", 0, 1, false, null, Expiry.NEVER, "", 0, 0),
+            List.of(
+                new CommittedRecords(0, "workflow", EPOCH, RecordBatch.ofStrings(storedRecord)))));
+    return readText();
   }
 
   @Test

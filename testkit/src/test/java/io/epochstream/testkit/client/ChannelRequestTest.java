@@ -20,6 +20,19 @@ import org.junit.jupiter.api.Test;
 
 class ChannelRequestTest extends ChannelFixture {
   @Test
+  void nameWithAnUnpairedSurrogateReachesNoStream() {
+    String name = "chat\ud83d";
+
+    sendRequests(new Command.Delete(name, 0), new Query.Describe(name));
+    subscribeToStream(name);
+    cluster.runForMillis(1000);
+
+    assertThat(cluster.requests).isEmpty();
+    assertThat(changes).isEmpty();
+    assertThat(getRefusalCodes()).hasSize(3).containsOnly(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
   void idleClientHasNoTimersAndConnectsLazily() {
     cluster.runForMillis(1000);
     assertThat(cluster.connectCount).isZero();
