@@ -44,6 +44,7 @@ final class FollowerProgress {
   private boolean probing;
   private boolean reading;
   private boolean eligible;
+  private boolean optional;
   private long lastSendNanos;
   private long sinceReplyNanos;
   private long caughtUpNanos;
@@ -138,6 +139,15 @@ final class FollowerProgress {
     }
   }
 
+  /** Sets whether the follower may ignore appends, and tells it at once when it is needed again. */
+  void setOptional(boolean value) {
+    boolean becomesRequired = optional && !value;
+    optional = value;
+    if (becomesRequired) {
+      sendKeepalive();
+    }
+  }
+
   void sendKeepalive() {
     sendAppend(List.of());
   }
@@ -221,7 +231,12 @@ final class FollowerProgress {
             peerId,
             log.getGroupId(),
             new Append(
-                term, sentSequence, log.getPosition(nextIndex - 1), log.getCommitIndex(), entries));
+                term,
+                sentSequence,
+                log.getPosition(nextIndex - 1),
+                log.getCommitIndex(),
+                entries,
+                optional));
     nextIndex += entries.size();
     sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
     if (!entries.isEmpty()) {

@@ -193,6 +193,9 @@ final class Leadership {
 
   /** Runs the timers. A leader that is not {@code eligible} hands over as soon as it can. */
   void runTick(boolean eligible) {
+    followers.forEach(
+        (peerId, follower) ->
+            follower.setOptional(node.pressure().isDiskFull(peerId) && hasQuorumWithSpace()));
     followers.values().forEach(FollowerProgress::runTick);
     dropRemovedFollowers();
     updateSuspensions();
@@ -335,6 +338,12 @@ final class Leadership {
 
   private FollowerProgress getFollower(int peerId) {
     return requireNonNull(followers.get(peerId));
+  }
+
+  /** Returns whether entries can commit without the voters whose disks are full. */
+  boolean hasQuorumWithSpace() {
+    return log.getQuorum()
+        .isMetBy(nodeId -> isResponsive(nodeId) && !node.pressure().isDiskFull(nodeId));
   }
 
   private boolean isResponsive(int nodeId) {

@@ -153,7 +153,8 @@ final class MessageCodec {
               readVarLong(input),
               readPosition(input),
               readVarLong(input),
-              readEntries(input));
+              readEntries(input),
+              readBoolean(input));
       case APPEND_REPLY ->
           new AppendReply(
               readVarLong(input), readVarLong(input), readVarLong(input), readBoolean(input));
@@ -228,6 +229,7 @@ final class MessageCodec {
           append.previous().index(),
           append.commitIndex());
       writeEntries(output, append.entries());
+      output.writeBoolean(append.optional());
     } else if (message instanceof AppendReply reply) {
       writeNumbers(output, APPEND_REPLY, term, reply.sequence(), reply.durableIndex());
       output.writeBoolean(reply.eligible());

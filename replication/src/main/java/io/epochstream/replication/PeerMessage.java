@@ -10,9 +10,17 @@ sealed interface PeerMessage {
     long term();
   }
 
-  /** Entries that follow {@code previous}. {@code sequence} rises with each append of a term. */
+  /**
+   * Entries that follow {@code previous}. {@code sequence} rises with each append of a term. A
+   * follower without disk space may ignore an {@code optional} append.
+   */
   record Append(
-      long term, long sequence, LogPosition previous, long commitIndex, List<LogEntry> entries)
+      long term,
+      long sequence,
+      LogPosition previous,
+      long commitIndex,
+      List<LogEntry> entries,
+      boolean optional)
       implements RaftMessage {}
 
   /** The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead. */

@@ -56,12 +56,8 @@ final class PressureExchange {
     exhaustionCheck = check;
   }
 
-  /**
-   * Returns whether the local replica must store nothing more. That holds only while the others can
-   * commit without it; otherwise they admit no records, and need it for deletes.
-   */
-  boolean isStoringPaused(Membership membership) {
-    return isLocalDiskFull() && exhaustionCheck.getAsBoolean() && hasQuorumWithSpace(membership);
+  boolean isLocalDiskExhausted() {
+    return exhaustionCheck.getAsBoolean();
   }
 
   void recordReport(int peerId, Pressure pressure) {
@@ -80,15 +76,15 @@ final class PressureExchange {
   }
 
   /**
-   * Returns the pressure of the other voters. A full disk, also this node's, counts if the
-   * reachable voters are no majority without it.
+   * Returns the pressure of the other voters. A full disk, also this node's, counts if the leader
+   * has no quorum without it.
    */
-  Pressure computeFollowerPressure(Membership membership) {
+  Pressure computeFollowerPressure(Membership membership, BooleanSupplier hasQuorumWithSpace) {
     if (reportsByPeer.isEmpty() && !isLocalDiskFull()) {
       return Pressure.NONE;
     }
     if (membership.voters().stream().anyMatch(this::isDiskFull)
-        && !hasQuorumWithSpace(membership)) {
+        && !hasQuorumWithSpace.getAsBoolean()) {
       return Pressure.DISK_FULL;
     }
     boolean busy = !membership.hasQuorum(voterId -> !reportsByPeer.containsKey(voterId));
@@ -101,12 +97,7 @@ final class PressureExchange {
     return busy ? Pressure.BUSY : Pressure.NONE;
   }
 
-  private boolean hasQuorumWithSpace(Membership membership) {
-    return membership.hasQuorum(
-        voterId -> !isDiskFull(voterId) && (voterId == nodeId || transport.isAlive(voterId)));
-  }
-
-  private boolean isDiskFull(int voterId) {
+  boolean isDiskFull(int voterId) {
     Report report = reportsByPeer.get(voterId);
     return voterId == nodeId
         ? isLocalDiskFull()

@@ -256,7 +256,7 @@ final class RaftConsensus implements Leadership.Listener {
     }
     leaderSilenceNanos = 0;
     hasCommittedEntries = false;
-    if (node.pressure().isStoringPaused(log.getMembership())) {
+    if (append.optional() && node.pressure().isLocalDiskExhausted()) {
       listener.onStateChange();
       return; // A rejection would make the leader resend, or demand a state transfer.
     }

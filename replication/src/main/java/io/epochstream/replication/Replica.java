@@ -202,7 +202,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     } else if (message instanceof PeerMessage.FollowerReport report) {
       stateMachine.onFollowerReport(peerId, report.content());
     } else if (message instanceof TransferReply reply) {
-      if (recovery != null && !node.pressure().isStoringPaused(log.getMembership())) {
+      if (recovery != null) {
         recovery.handleReply(peerId, reply);
       }
     } else if (consensus != null && message instanceof RaftMessage raftMessage) {
@@ -227,7 +227,12 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     if (recovery != null) {
       recovery.runTick();
     } else if (consensus != null) {
-      followerPressure = node.pressure().computeFollowerPressure(log.getMembership());
+      Leadership leadership = consensus.getLeadership();
+      followerPressure =
+          leadership == null
+              ? Pressure.NONE
+              : node.pressure()
+                  .computeFollowerPressure(log.getMembership(), leadership::hasQuorumWithSpace);
       consensus.runTick();
     }
   }

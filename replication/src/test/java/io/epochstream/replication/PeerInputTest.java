@@ -36,7 +36,7 @@ class PeerInputTest {
       List.of(new LogEntry(301, 8, ReplicaLog.MEMBERSHIP_ENTRY, new byte[] {1, 2, 3}));
   private static final List<PeerMessage> MESSAGES =
       List.of(
-          new Append(8, 9, POSITION, 299, ENTRIES),
+          new Append(8, 9, POSITION, 299, ENTRIES, true),
           new AppendReply(8, 9, 301, true),
           new AppendRejection(8, 9, POSITION),
           new StaleTerm(8),

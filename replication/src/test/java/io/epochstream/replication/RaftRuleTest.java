@@ -26,7 +26,7 @@ class RaftRuleTest {
   void treatsItsVoteInTheHighestReportedTermAsSpent() {
     third.reportedTerm = 7;
     startNode();
-    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of()));
+    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of(), false));
     assertThat(second.getReceived(StaleTerm.class)).containsExactly(new StaleTerm(7));
     second.send(new VoteRequest(7, false, LogPosition.ORIGIN));
     second.send(new VoteRequest(8, false, LogPosition.ORIGIN));
@@ -54,7 +54,8 @@ class RaftRuleTest {
             1,
             LogPosition.ORIGIN,
             0,
-            List.of(new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0]))));
+            List.of(new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0])),
+            false));
     third.send(new Resignation(1, 0));
     long term = electNode();
     second.send(new AppendReply(term, 100, 1, true));

@@ -100,6 +100,40 @@ class FullDiskTest {
     commitRecords(1);
   }
 
+  @Test
+  void exhaustedNodeHelpsToEndTheSuspensionOfAReturningVoter() {
+    startCluster(3);
+    setFreeBytes(leaderId, 0);
+    commitRecords(5);
+    SimulatedNode restarted = cluster.getNode(leaderId % 3 + 1);
+
+    restarted.kill();
+    cluster.runFor(Duration.ofSeconds(20));
+    restarted.start();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    commitRecords(5);
+  }
+
+  @Test
+  void exhaustedNodeKeepsReadsAvailableWhileAnotherVoterRebuilds() {
+    startCluster(3);
+    setFreeBytes(leaderId, 0);
+    commitRecords(5);
+    SimulatedNode emptied = cluster.getNode(leaderId % 3 + 1);
+
+    emptied.replaceStorage(NodeStorage.createEmpty());
+    emptied.start();
+    cluster.awaitCondition("the rebuild", () -> emptied.hasRole(GroupStatus.Role.RECOVERING));
+    emptied.getProcess().setDiskStalled(true);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(client.readTailOffset()).isEqualTo(5);
+
+    emptied.getProcess().setDiskStalled(false);
+    cluster.runFor(Duration.ofSeconds(5));
+    commitRecords(5);
+  }
+
   private void startCluster(int nodeCount) {
     cluster = ClusterFixture.startDefaultCluster(nodeCount);
     cluster.runFor(Duration.ofSeconds(5));
