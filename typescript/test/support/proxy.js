@@ -1,3 +1,5 @@
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import { pipeline } from "node:stream";
@@ -33,10 +35,25 @@ export async function* splitBytes(chunks) {
   }
 }
 
+/**
+ * Returns a port below the ephemeral range, which no outgoing connection takes. As in the Java class `LoopbackPorts`,
+ * a UDP socket with the same number reserves it against other tests until this process exits.
+ */
 export async function findFreePort() {
-  const server = createServer();
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
+  for (;;) {
+    const port = randomInt(12_000, 32_000);
+    const reservation = createSocket("udp4").unref();
+    const server = createServer();
+    try {
+      await once(reservation.bind(port, "127.0.0.1"), "listening");
+      await once(server.listen(port, "127.0.0.1"), "listening");
+      await once(server.close(), "close");
+      return port;
+    } catch (error) {
+      reservation.close();
+      if (error.code !== "EADDRINUSE") {
+        throw error;
+      }
+    }
+  }
 }
