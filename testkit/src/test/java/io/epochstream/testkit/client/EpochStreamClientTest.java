@@ -11,6 +11,7 @@ import io.epochstream.client.EpochStreamException;
 import io.epochstream.client.FencedException;
 import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
+import io.epochstream.client.RecordPage;
 import io.epochstream.client.ResolverOptions;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamClosedException;
@@ -24,6 +25,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
@@ -109,6 +111,27 @@ class EpochStreamClientTest {
     assertThat(readToEnd(client.openReader("retry"))).containsExactly("2");
     assertThatThrownBy(writeRecords("retry", 2, 1)::prepare)
         .isInstanceOf(StreamClosedException.class);
+  }
+
+  @Test
+  void readsTheLastRecordsInPagesAndAsATail() {
+    AttemptWriter writer = writeRecords("pages", 1, 1, "0", "1", "2", "3", "4");
+    writer.prepareAndClose();
+    writer.commit();
+
+    RecordPage first = client.readRecords("pages", TailPosition.last(3), 2);
+    RecordPage second = client.readRecords("pages", first.getNextPosition(), 2);
+    assertThat(first.records()).isEqualTo(RecordBatch.ofStrings("2", "3"));
+    assertThat(first.isUpToDate()).isFalse();
+    assertThat(second.records()).isEqualTo(RecordBatch.ofStrings("4"));
+    assertThat(second.isLast()).isTrue();
+    try (StreamReader reader =
+        client.openReader("pages", TailView.COMMITTED, TailPosition.last(2))) {
+      assertThat(((TailEvent.Records) reader.next()).records())
+          .isEqualTo(RecordBatch.ofStrings("3", "4"));
+    }
+    assertThatThrownBy(() -> client.readRecords("no-pages", TailPosition.START, 1))
+        .isInstanceOf(StreamNotFoundException.class);
   }
 
   @Test
