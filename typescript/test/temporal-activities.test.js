@@ -281,6 +281,13 @@ test("unsupported uses are refused with their remedy", ({ expect }) => {
   expect(() => plugin.configureWorker({ dataConverter: { externalStorage: {} } })).toThrow("payload codec");
 });
 
+test("a worker does not start if a later plugin hides the stamp", async ({ expect }) => {
+  for (const change of [{ identity: "other" }, { dataConverter: { payloadCodecs: [{}] } }]) {
+    const worker = { options: { ...plugin.configureWorker({}), ...change } };
+    await expect(plugin.runWorker(worker, async () => {})).rejects.toThrow("put EpochStreamPlugin last");
+  }
+});
+
 test("the header has the specified text, and version 2 is still read", ({ expect }) => {
   const position = { task: 7 * 2 ** 27, concurrentTasks: [2, 3, 6].map((number) => number * 2 ** 27) };
   const header = encodeHeader(7, [2, 3, 6]);

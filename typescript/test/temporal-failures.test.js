@@ -205,3 +205,27 @@ test.concurrent("neither language decides a completion whose result has lost its
   await plugin.client.admin.deliverOutcome(attempt, "completed");
   await reader.expectTranscript("released", "end:terminated");
 });
+
+test.for([
+  [1, 32, "running"],
+  [1, 33, "failed"],
+  [990, 1021, "running"],
+  [990, 1022, "failed"],
+  [40, 1, "running"],
+])(
+  "attempt %i of an activity whose pending attempt is %i is %s",
+  async ([counter, pendingAttempt, expectedOutcome], { expect }) => {
+    const events = [{ eventId: 5, activityTaskScheduledEventAttributes: { activityId: "1" } }];
+    const history = {
+      readEventsInReverse: () => events,
+      describeRun: () => ({ pendingActivities: [{ activityId: "1", attempt: pendingAttempt }] }),
+    };
+    const attempt = {
+      producer: "activity/run/5",
+      epoch: [1, 5, 7000 + counter],
+      writer: "writer",
+      reference: "temporal1/default/run/workflow",
+    };
+    expect(await getListedOutcome(history, attempt)).toBe(expectedOutcome);
+  },
+);

@@ -103,9 +103,10 @@ export async function createFixture(context, namespace = "default") {
       return Object.assign(latch, { release });
     },
     async listAttemptStates() {
+      const prefix = STREAM_PREFIX + testId;
       const states = [];
-      for await (const { stream, state, recordCount } of plugin.client.admin.listAttempts()) {
-        if (stream === STREAM_PREFIX + testId && recordCount > 0) {
+      for await (const { state, recordCount } of plugin.client.admin.listAttempts({ prefix })) {
+        if (recordCount > 0) {
           states.push(state);
         }
       }

@@ -31,8 +31,10 @@ function describeHealth(cluster) {
   if (cluster.unavailableShardCount > 0) {
     return ["error", `unavailable shards: ${cluster.unavailableShardCount}`];
   }
-  if (cluster.storageFullShardCount > 0) { return ["error", `shards out of disk space: ${cluster.storageFullShardCount}`]; }
-if (!cluster.controller) {
+  if (cluster.storageFullShardCount > 0) {
+    return ["error", `shards out of disk space: ${cluster.storageFullShardCount}`];
+  }
+  if (!cluster.controller) {
     return ["error", "the controller has no reachable leader"];
   }
   if (cluster.underReplicatedShardCount > 0) {
@@ -77,12 +79,7 @@ async function refreshCluster() {
   }
   setRows(
     document.querySelector("#nodes"),
-    nodes.map((node) => [
-      node.id,
-      node.address,
-      node.replicaCount,
-      describeNode(node),
-    ]),
+    nodes.map((node) => [node.id, node.address, node.replicaCount, describeNode(node)]),
   );
 }
 
