@@ -37,6 +37,12 @@ function describeHealth(cluster) {
   if (!cluster.controller) {
     return ["error", "the controller has no reachable leader"];
   }
+  if (cluster.nodes.some((node) => node.health === "UNKNOWN")) {
+    return ["warning", "a node does not answer"];
+  }
+  if (cluster.nodes.some((node) => node.diskState === "FULL")) {
+    return ["warning", "a disk is full"];
+  }
   if (cluster.underReplicatedShardCount > 0) {
     return ["warning", `under-replicated shards: ${cluster.underReplicatedShardCount}`];
   }
