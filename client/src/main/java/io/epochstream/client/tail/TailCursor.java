@@ -123,7 +123,9 @@ public final class TailCursor implements Cancellable {
       delivered.setPosition(TailPosition.START);
     } else {
       info = ((Response.Described) response).stream();
-      Response.Refused refusal = position.findRefusal(info);
+      // Live events may have moved a started cursor beyond the tail offset in this reply.
+      boolean validated = started && position.incarnation() == info.incarnation();
+      Response.Refused refusal = validated ? null : position.findRefusal(info);
       if (refusal != null) {
         fail(refusal);
         return;

@@ -42,6 +42,26 @@ class TailCursorTest {
         .zipSatisfy(first.events, (actual, expected) -> assertThat(actual).isSameAs(expected));
   }
 
+  /** A feed that starts before the creation makes the cursor describe the stream a second time. */
+  @Test
+  void liveCommitsMayOvertakeTheReplyToADescribe() {
+    for (int seed = 0; seed < 1000; seed++) {
+      FakeStream created = new FakeStream(seed);
+      CheckingReader reader =
+          new CheckingReader(new TailHub(created, created), TailView.COMMITTED, TailPosition.START);
+      created.createStream();
+      for (int step = 0; step < 4; step++) {
+        created.runStep();
+      }
+      created.stageRecords(COMMITTED_EPOCH, 1);
+      created.commitAttempt(COMMITTED_EPOCH);
+      created.runUntilIdle();
+
+      assertThat(reader.failure).as("seed %d", seed).isNull();
+      assertThat(reader.committed).isEqualTo(created.committed);
+    }
+  }
+
   @Test
   void failoverContinuesASurvivingAttempt() {
     CheckingReader reader = openReader(TailPosition.START);
