@@ -103,6 +103,7 @@ final class MessageCodec {
       reply.latest().write(output);
       reply.committed().write(output);
       output.writeBoolean(reply.hasState()).writeBoolean(reply.leading());
+      Membership.writeNodeIds(output, reply.referredIds());
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
     } else if (message instanceof LeadershipOffer) {
@@ -185,7 +186,8 @@ final class MessageCodec {
               Configuration.read(input),
               Configuration.read(input),
               readBoolean(input),
-              readBoolean(input));
+              readBoolean(input),
+              Membership.readNodeIds(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** What all replicas of one node share. Owned by the shard loop. */
 record NodeContext(
@@ -12,6 +13,7 @@ record NodeContext(
     PeerTransport transport,
     CatchUpThrottle throttle,
     PressureExchange pressure,
+    IntFunction<List<Integer>> publishedVoters,
     ReplicationSettings settings) {
   boolean isDiskStalled() {
     return wal.getSyncDelayNanos() > settings.diskStallTimeout().toNanos();

@@ -90,7 +90,11 @@ sealed interface PeerMessage {
     }
   }
 
-  /** The sender's log. It is {@code leading} if it is the leader of {@code term}. */
+  /**
+   * The sender's log. It is {@code leading} if it is the leader of {@code term}.
+   *
+   * @param referredIds the published voters, if the sender is not one of them and has no log
+   */
   record ProbeReply(
       long nonce,
       long term,
@@ -99,7 +103,8 @@ sealed interface PeerMessage {
       Configuration latest,
       Configuration committed,
       boolean hasState,
-      boolean leading)
+      boolean leading,
+      List<Integer> referredIds)
       implements TransferReply {
     Membership membership() {
       return latest.membership();

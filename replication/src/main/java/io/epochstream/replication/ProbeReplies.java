@@ -62,6 +62,10 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
         new TreeSet<>(
             hasEstablishedLeader() ? best.membership().voters() : best.membership().getMembers());
     nodeIds.addAll(nodeIds.isEmpty() ? seedNodeIds : best.committed().membership().voters());
+    // A voter of the best log may have been replaced, and then have lost its tombstone.
+    best.membership().voters().stream()
+        .filter(repliesByPeer::containsKey)
+        .forEach(voterId -> nodeIds.addAll(getReply(voterId).referredIds()));
     return nodeIds.stream().filter(this::isReplyMissing).toList();
   }
 

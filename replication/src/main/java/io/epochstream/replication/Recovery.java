@@ -186,7 +186,7 @@ final class Recovery {
   private ProbeReplies getReplies() {
     return new ProbeReplies(
         node.nodeId(),
-        TransferSource.answerProbe(new Probe(nonce), log, driver.hasState(), false),
+        TransferSource.answerProbe(node, new Probe(nonce), log, driver.hasState(), false),
         replies);
   }
 

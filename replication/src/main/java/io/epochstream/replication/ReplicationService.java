@@ -43,6 +43,7 @@ public final class ReplicationService {
   private final LeadershipBalancer balancer;
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
+  private IntFunction<List<Integer>> publishedVoterSource = groupId -> List.of();
   private Cancellable tickTimer;
   private long tickCount;
   private boolean shuttingDown;
@@ -86,6 +87,7 @@ public final class ReplicationService {
             transport,
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
             new PressureExchange(localNodeId, loop, transport),
+            groupId -> publishedVoterSource.apply(groupId),
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
@@ -237,6 +239,14 @@ public final class ReplicationService {
   public ChangeResult transferLeadership(int shardId, int nodeId) {
     Leadership leadership = getLeadership(shardId);
     return leadership == null ? ChangeResult.NOT_LEADER : leadership.transferTo(nodeId);
+  }
+
+  /**
+   * Sets the source of each group's voters, as the cluster last published them. It replaces the
+   * tombstones that this node has lost with a disk.
+   */
+  public void setPublishedVoterSource(IntFunction<List<Integer>> source) {
+    publishedVoterSource = source;
   }
 
   /** Sets the receiver of each local replica's shard id and latest committed membership. */

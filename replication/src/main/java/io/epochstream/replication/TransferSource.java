@@ -35,7 +35,8 @@ final class TransferSource {
     this.driver = driver;
   }
 
-  static ProbeReply answerProbe(Probe probe, ReplicaLog log, boolean hasState, boolean leading) {
+  static ProbeReply answerProbe(
+      NodeContext node, Probe probe, ReplicaLog log, boolean hasState, boolean leading) {
     return new ProbeReply(
         probe.nonce(),
         log.getCurrentTerm(),
@@ -44,7 +45,15 @@ final class TransferSource {
         log.getConfiguration(),
         log.getQuorum().committed(),
         hasState,
-        leading);
+        leading,
+        listReferredIds(node, log));
+  }
+
+  private static List<Integer> listReferredIds(NodeContext node, ReplicaLog log) {
+    List<Integer> voterIds = node.publishedVoters().apply(log.getGroupId());
+    return log.getMembership().equals(Membership.NONE) && !voterIds.contains(node.nodeId())
+        ? voterIds
+        : List.of();
   }
 
   /**
@@ -64,7 +73,8 @@ final class TransferSource {
       log.loadMemberships(
           marker.index(),
           () -> hasReplica.getAsBoolean() || !marker.equals(node.wal().getSnapshotMarker(groupId)),
-          () -> node.transport().send(peerId, groupId, answerProbe(probe, log, false, false)));
+          () ->
+              node.transport().send(peerId, groupId, answerProbe(node, probe, log, false, false)));
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
     } else {
@@ -74,7 +84,7 @@ final class TransferSource {
 
   void handleRequest(int peerId, TransferRequest request, boolean leading) {
     if (request instanceof Probe probe) {
-      send(peerId, answerProbe(probe, log, driver.hasState(), leading));
+      send(peerId, answerProbe(node, probe, log, driver.hasState(), leading));
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {

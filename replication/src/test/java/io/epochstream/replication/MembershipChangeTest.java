@@ -86,6 +86,32 @@ class MembershipChangeTest {
     cluster.awaitProgress();
   }
 
+  /** Node 3 has missed the whole move, so no log that node 1 asks for names node 4. */
+  @Test
+  void erasedFormerVoterRefersAnOldDiskToItsReplacement() {
+    TestNode first = cluster.getNode(1);
+    TestNode erased = cluster.getNode(2);
+    TestNode.DiskImage oldDisk = first.copyDisk();
+    cluster.addNode().boot();
+    cluster.isolateNode(3);
+    cluster.network.closeConnections(3);
+    moveGroup(List.of(1, 3, 4));
+    cluster.runMillis(500);
+    List.of(1, 2, 4).forEach(nodeId -> cluster.getNode(nodeId).crash());
+
+    erased.eraseDisk();
+    erased.boot();
+    erased.service.setPublishedVoterSource(groupId -> List.of(1, 3, 4));
+    first.restoreDisk(oldDisk);
+    cluster.restartNode(1);
+    cluster.network.heal();
+    cluster.runMillis(5000);
+    assertThat(first.getStatus(0).awaitedNodeIds()).containsExactly(4);
+
+    cluster.restartNode(4);
+    cluster.awaitProgress();
+  }
+
   @Test
   void childElectsThePreferredLeaderAtOnce() {
     cluster.runMillis(500);

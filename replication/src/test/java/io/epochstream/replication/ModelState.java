@@ -56,7 +56,15 @@ record ModelState(
     ProbeReply toMessage(Quorum quorum) {
       boolean hasState = log.getLastIndex() > 0;
       return new ProbeReply(
-          0, term, log.last, commitIndex, quorum.latest(), quorum.committed(), hasState, leading);
+          0,
+          term,
+          log.last,
+          commitIndex,
+          quorum.latest(),
+          quorum.committed(),
+          hasState,
+          leading,
+          List.of());
     }
   }
 

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * A leader may suspend any other voter at any time. Candidates and leaders keep the replies of
  * nodes that have since forgotten them. An old disk holds any prefix of the replica's log.
  *
- * <p>The model omits snapshots, splits, reads and forced recovery, and copies a log in one action.
- * {@link RandomFaultTest} and the scripted tests cover those.
+ * <p>The model omits snapshots, splits, reads, the cluster map and forced recovery, and copies a
+ * log in one action. {@link RandomFaultTest} and the scripted tests cover those.
  */
 final class RecoveryModel implements ModelChecker.Model<ModelState> {
   /** A deviation from the production rules. */

@@ -64,7 +64,8 @@ final class ScriptedPeer implements PeerTransport.Listener {
               Configuration.NONE,
               Configuration.NONE,
               false,
-              false));
+              false,
+              List.of()));
     }
   }
 

@@ -50,6 +50,7 @@ final class ReplicaReconciler {
     planExecutor = new PlanExecutor(context, replicas, mapFile);
     context.map().getShards().forEach(this::onRecordChanged);
     context.map().addListener(this::onRecordChanged);
+    context.replication().setPublishedVoterSource(this::listPublishedVoters);
     context.replication().setMembershipListener((groupId, membership) -> requestPass());
     requestPass();
   }
@@ -73,6 +74,11 @@ final class ReplicaReconciler {
   void close() {
     closed = true;
     timer.cancel();
+  }
+
+  private List<Integer> listPublishedVoters(int groupId) {
+    ShardDescriptor group = context.map().findShard(groupId);
+    return group == null ? List.of() : group.membership().voters();
   }
 
   private boolean isVoter(ShardDescriptor group) {
