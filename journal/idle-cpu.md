@@ -4,7 +4,7 @@
 
 An idle node took 3.3% of a core, against a limit of 3% and a goal of 1%. Of its 250 wake-ups/s, 106 were the shard
 loop's, 98 were ZGC's director thread's and 20 were the watchdog's. The figures here are percent of one core, as the mean of
-three nodes on a shared machine with a load average of 40 to 95. [The manual](../docs/operations.md#an-idle-node) has the method.
+three nodes on a shared machine with a load average of 40 to 95. [The manual](../docs/scale.md#an-idle-node) has the method.
 
 ## Options
 
@@ -77,5 +77,13 @@ compiler, because periodic code reaches its thresholds then. Jackson had the mos
 The two kept changes were not measured separately, nor on the four-core VM. Heartbeats keep their interval, and `IdleNodeTest` its limits.
 
 ## What remains
+
+Three unprivileged nodes at `22d5ac1` divided their time like this:
+
+| Minute since the start | Memory | CPU | Shard loop | ZGC's polling thread | JIT compiler |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 169 to 182 MB | 2.1 to 2.2% | 0.9 | 0.4 | 0.5 |
+| 3 | 171 to 182 MB | 2.1 to 2.3% | 0.9 | 0.5 | 0.4 |
+| 5 | 160 to 164 MB | 1.9 to 2.1% | 0.7 | 0.5 | 0.3 |
 
 ZGC's director alone takes 0.4 to 0.8, so 1% needs another collector as well as groups that stop ticking.

@@ -24,7 +24,7 @@ Only the last row of each table was built.
 | The loop's queueing delay, which admission uses | It shows no headroom: a follower at 90% has none either |
 | Wall time outside the poll's wait | A loop that batches can be busy without being at its capacity. Waiting for a CPU after a wake-up counts only once a timer is 1 ms overdue |
 
-[Operations](../docs/operations.md#slow-and-restarted-nodes) has the thresholds.
+[Placement](../docs/placement.md#slow-and-restarted-nodes) has the thresholds.
 
 ## Measurements
 

@@ -26,7 +26,7 @@ tool for about twenty small records.
 
 ## Results
 
-The controller's requests and planning steps at several cluster sizes are in [operations](../docs/operations.md). In a
+The controller's requests and planning steps at several cluster sizes are in [the manual](../docs/scale.md#the-controllers-work). In a
 steady cluster both are zero.
 
 ## What failed

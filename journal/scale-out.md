@@ -3,7 +3,7 @@
 ## Problem
 
 The design is meant for 1,000 machines, but had run on three. The simulation of 1,000 had not finished in 20 minutes.
-[Operations](../docs/operations.md#scale) describes the machines and the current figures.
+[Scale](../docs/scale.md) describes the machines and the current figures.
 
 ## What grew faster than the cluster
 
@@ -92,7 +92,16 @@ raised its lag from about 3 to 12 ms.
 
 ### With leadership balancing
 
-[Operations](../docs/operations.md#throughput) has the runs on three-core servers at `e4d4e38`. No server VM was left out, and six
+| Machines | Generators | Appends/s per machine | Total | Warm-up + duration | Worst window | Lag | Node cores | Machine cores | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 9 | 140,000 | 840,000 | 36 + 15 s | 490 ms | 2.0 ms | 1.03 | 2.0 | Passed |
+| 6 | 9 | 170,000 | 985,000 | 20 + 15 s | 3,047 ms | 8.0 ms | 0.95 | 1.8 | Failed, invalid |
+| 12, at `cc679e6` | 14 | 85,000 | 1,019,000 | 20 + 20 s | 307 ms | 4.8 ms | 0.84 | 1.9 | Passed |
+| 24 | 46 | 90,000 | 2,158,000 | 33 + 15 s | 432 ms | 1.8 ms | 0.97 | 1.9 | Passed |
+| 48 | 120 | 90,000 | 4,320,000 | 40 + 20 s | 360 ms | 2.0 ms | 0.81 | 1.9 | Passed |
+| 48 | 120 | 115,000 | 5,512,000 | 20 + 20 s | 643 ms | 3.7 ms | 0.84 | 1.9 | Failed in one of four windows |
+
+These runs used three-core servers at `e4d4e38`, and [Scale](../docs/scale.md#throughput) has their method. No server VM was left out, and six
 generator VMs with much steal were replaced. Three things had changed together, so their separate gains are unknown: a warm-up of 40 s,
 [shedding](leadership-balance.md), and real-time priority for the generator's thread.
 
@@ -163,8 +172,19 @@ In one run, a machine could reach only half of the others during the founding. S
 starting replica waits for all members. After the machine was replaced by an empty one, the cluster settled with no
 command but the start of its nodes.
 
+## Commits of the manual's figures
+
+| Section of [Scale](../docs/scale.md) | Commit |
+| --- | --- |
+| Throughput | `e4d4e38` |
+| One slow node | `c362454` |
+| Growth, shrinking and a rolling restart | `07f67ff`; the splits at `ff5fe6a` |
+| Many small machines | 100 machines at `447c118`, with their start at `8fdd98f`; 1,000 machines at `f41c25d` |
+| The controller's work, and an idle node | `22d5ac1` |
+
 ## Open
 
 - [Pacing](change-pacing.md) brought a repair on 100 one-core machines under 500 ms, and was not run on 1,000. At 1,000 machines a leadership transfer took 36 ms at the median and
   120 ms at p90, but up to 2.4 s. The slow ones that were examined had needed a second election.
-- The generators' files of the run on 1,000 machines were lost, except for their verdicts and one progress log.
+- The generators' files of the run on 1,000 machines were lost, except for their verdicts and one progress log. Of the other
+  19 generators, six held both of the workload's limits and 13 missed one.
