@@ -46,6 +46,17 @@ Few failures prove little, so bugs were planted.
 - **A recovering replica that does not adopt the highest term passes 300 seeds.** It needs a rollback in the middle of an
   election. `OldDiskTest` now [scripts it](recovery-rule.md).
 
+At `ade65b3`, with fixed placement in all seeds, the planted bugs failed these numbers of seeds:
+
+| Bug | Seeds of 300 with a violation | With any failure |
+| --- | --- | --- |
+| No fsync of the log | 31 | 72 |
+| No fence check on `open` | 299 | 299 |
+| `open` does not withdraw its predecessors | 293 | 293 |
+| No recovery rule: a replica joins without hearing from its peers | 7 | 194 |
+| Acknowledgement before the majority | 49 | 49 |
+| Read without confirmed leadership | 8 | 8 |
+
 ## A removed node and the controller waited for each other
 
 With splits, moves and membership changes, 18,000 seeds took 401 s on 8 threads. None gave a wrong answer, and one

@@ -12,7 +12,7 @@ Only the last was built.
 | Option | Assessment |
 | --- | --- |
 | An optional `--token-audience`, by default `epochstream` | Breaks nothing, and leaves the default unsafe |
-| A per-cluster audience only for JWKS keys | Keeps the helpers' signatures, but a secret is copied between environments as easily as a JWKS file |
+| A per-cluster audience only for JWKS keys | Keeps the signatures of the `createToken` functions, but a secret is copied between environments as easily as a JWKS file |
 | A required `--token-audience` | A copied configuration copies the audience too |
 | By default `epochstream:` and the cluster id | Chosen. Two clusters with identical options differ |
 
