@@ -34,10 +34,11 @@ final class BlockCodec implements AutoCloseable {
   static final int HEADER_BYTES = 12;
   private static final int ROW_HEADER_BYTES = 8;
 
-  private static final int COMPRESSION_LEVEL = 1;
+  /** Negative levels do not entropy-code literals. See journal/compression.md. */
+  private static final int COMPRESSION_LEVEL = -1;
 
   /**
-   * Rows that do not shrink to half cost the most CPU for the least gain, so the rows after them
+   * Rows that do not shrink by a third cost the most CPU for the least gain, so the rows after them
    * are not compressed. The pause doubles with each such block, up to this many times its size. See
    * journal/compression.md.
    */
@@ -156,7 +157,8 @@ final class BlockCodec implements AutoCloseable {
         compressedBody.ensureWritable(Math.toIntExact(Zstd.compressBound(decodedBytes))).array();
     int bodyBytes =
         compressor.compressByteArray(body, 0, body.length, output.array(), bodyStart, decodedBytes);
-    skipFactor = bodyBytes > decodedBytes / 2 ? Math.min(2 * skipFactor + 1, MAX_SKIP_FACTOR) : 0;
+    skipFactor =
+        bodyBytes > decodedBytes / 3 * 2 ? Math.min(2 * skipFactor + 1, MAX_SKIP_FACTOR) : 0;
     remainingSkippedBytes = (long) skipFactor * decodedBytes;
     if (bodyBytes < decodedBytes) {
       output.writerIndex(bodyStart).writeBytes(body, 0, bodyBytes);
