@@ -66,7 +66,7 @@ final class SegmentCompactor {
     List<Integer> unusedIds = files.pollUnpinnedSegments(segment == null ? 1 : SEGMENTS_PER_FLUSH);
     if (!unusedIds.isEmpty()) {
       index.flush();
-      unusedIds.forEach(segmentId -> disk.deleteFile(SegmentFiles.getFileName(segmentId)));
+      files.deleteSegments(unusedIds);
     }
     return segment != null;
   }

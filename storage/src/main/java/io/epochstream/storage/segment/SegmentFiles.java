@@ -19,13 +19,14 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** Reads segment files, and keeps each one for as long as a reader may need it. Thread-safe. */
-final class SegmentFiles {
+final class SegmentFiles implements AutoCloseable {
   private static final String SUFFIX = ".chunks";
   private static final long CACHE_BYTES = 8 << 20;
   private static final int CACHE_ENTRY_BYTES = 200;
 
   private final Disk disk;
   private final BlockCodec codec;
+  private final FileHandlePool handles;
   private final Cache<BlockAddress, ByteBuffer> decodedBlocks =
       CacheBuilder.newBuilder()
           .maximumWeight(CACHE_BYTES)
@@ -46,6 +47,7 @@ final class SegmentFiles {
   SegmentFiles(Disk disk, BlockCodec codec) {
     this.codec = codec;
     this.disk = disk;
+    handles = new FileHandlePool(disk);
   }
 
   static String getFileName(int segmentId) {
@@ -78,13 +80,8 @@ final class SegmentFiles {
     BlockAddress address = location.block();
     ByteBuffer rows = decodedBlocks.getIfPresent(address);
     if (rows == null) {
-      String name = getFileName(address.segmentId());
-      try (DiskFile file =
-          address.segmentId() == activeSegmentId
-              ? disk.openDirectFile(name)
-              : disk.openFile(name)) {
-        rows = decodeBlock(readBytes(file, address.offset(), address.sizeBytes()), address);
-      }
+      boolean direct = address.segmentId() == activeSegmentId;
+      rows = decodeBlock(handles.readBlock(address, direct), address);
       if (!rows.hasRemaining()) {
         // SegmentRepair has replaced the block with padding.
         throw reportDamage(address.segmentId(), address.offset());
@@ -129,7 +126,7 @@ final class SegmentFiles {
     return offset;
   }
 
-  private static ByteBuffer readBytes(DiskFile file, int offset, int length) {
+  static ByteBuffer readBytes(DiskFile file, int offset, int length) {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     file.read(offset, bytes);
     return bytes.flip();
@@ -170,6 +167,16 @@ final class SegmentFiles {
     List<Integer> segmentIds = List.copyOf(unpinned.values());
     unpinned.clear();
     return segmentIds;
+  }
+
+  void deleteSegments(List<Integer> segmentIds) {
+    handles.closeIdleHandles();
+    segmentIds.forEach(segmentId -> disk.deleteFile(getFileName(segmentId)));
+  }
+
+  @Override
+  public void close() {
+    handles.close();
   }
 
   private CorruptStorageException reportDamage(int segmentId, int offset) {

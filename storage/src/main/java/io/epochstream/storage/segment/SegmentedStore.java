@@ -176,6 +176,7 @@ public final class SegmentedStore implements KeyValueStore {
   public void close() {
     synchronized (writer) {
       writer.close();
+      files.close();
       codec.close();
     }
     index.close();

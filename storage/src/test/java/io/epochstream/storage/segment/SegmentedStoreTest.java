@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
@@ -142,6 +143,45 @@ class SegmentedStoreTest {
     reclaimAllSpace();
     assertThat(readRows(store)).isEmpty();
     assertThat(disk.listFiles()).isEmpty();
+  }
+
+  @Test
+  void readsKeepFewFilesOpenAndNoDeletedOne() {
+    writeInterleavedRows();
+    List<String> openNames = new ArrayList<>();
+    store = SegmentedStore.open(index, trackOpenFiles(openNames), OWNER, SMALL);
+    assertThat(readRows(store)).hasSize(1000);
+    assertThat(openNames).hasSize(FileHandlePool.MAX_IDLE_HANDLES);
+
+    store.write(List.of(createDeletion(0, 900)));
+    reclaimAllSpace();
+    assertThat(readRows(store)).hasSize(100);
+    assertThat(openNames).isNotEmpty().isSubsetOf(disk.listFiles());
+
+    store.close();
+    assertThat(openNames).isEmpty();
+  }
+
+  /** Returns a view of {@link #disk} that keeps the name of each open file in {@code openNames}. */
+  private Disk trackOpenFiles(List<String> openNames) {
+    return Reflection.newProxy(
+        Disk.class,
+        (proxy, method, arguments) -> {
+          Object result = method.invoke(disk, arguments);
+          if (!(result instanceof DiskFile)) {
+            return result;
+          }
+          String name = (String) arguments[0];
+          openNames.add(name);
+          return Reflection.newProxy(
+              DiskFile.class,
+              (fileProxy, fileMethod, fileArguments) -> {
+                if (fileMethod.getName().equals("close")) {
+                  openNames.remove(name);
+                }
+                return fileMethod.invoke(result, fileArguments);
+              });
+        });
   }
 
   @Test
