@@ -11,7 +11,7 @@ import io.epochstream.core.ShardSettings;
  * @param memoryBudgetBytes the heap for cached streams (half of it), and for commands and records
  *     that are not in the store yet
  * @param writeBatchBytes the unwritten size at which a shard writes to the store
- * @param writeIntervalMs the longest time that an applied change stays unwritten
+ * @param writeIntervalMs the time without a new entry after which a shard writes to the store
  * @param minFreeDiskBytes the free disk space below which new records are refused
  * @param packsRecords whether this node, as a leader, omits the prefixes that records share
  */

@@ -29,6 +29,12 @@ final class StoreWriter {
   /** The heap that a changed stream takes, beyond its cached state, until it is written. */
   private static final int CHANGED_STREAM_BYTES = 256;
 
+  /**
+   * A batch that keeps changing stays open for this many write intervals, because its cost depends
+   * mostly on its stream count. See journal/store-cpu.md.
+   */
+  private static final int MAX_OPEN_INTERVALS = 4;
+
   private final ShardContext context;
   private final ShardRoute route;
   private final long rangeIndex;
@@ -64,6 +70,10 @@ final class StoreWriter {
     final List<Runnable> callbacks = new ArrayList<>();
 
     long ageMs;
+
+    /** The value of {@link #ageMs} when the latest entry was applied. */
+    long lastEntryAgeMs;
+
     long earliestDeadlineMs = StreamState.NO_DEADLINE;
     boolean hasGarbage;
     boolean writeRequested;
@@ -131,6 +141,7 @@ final class StoreWriter {
   void endEntry(long index) {
     insideEntry = false;
     appliedIndex = index;
+    openBatch.lastEntryAgeMs = openBatch.ageMs;
     sealIfDue();
   }
 
@@ -214,7 +225,10 @@ final class StoreWriter {
   void runTick() {
     if (!openBatch.streams.isEmpty()) {
       openBatch.ageMs += ShardContext.TICK_MS;
-      openBatch.writeRequested |= openBatch.ageMs >= context.settings.writeIntervalMs();
+      long intervalMs = context.settings.writeIntervalMs();
+      openBatch.writeRequested |=
+          openBatch.ageMs - openBatch.lastEntryAgeMs >= intervalMs
+              || openBatch.ageMs / MAX_OPEN_INTERVALS >= intervalMs;
       sealIfDue();
     }
   }
