@@ -116,13 +116,13 @@ final class QueryHandler {
     long nowMs = state.clock.getTimeMs();
     ListingScan<?> scan = Listings.createScan(state.route, query, nowMs);
     if (query instanceof Query.ListAttempts list) {
-      List<ActiveAttempt> attempts = state.cache.listAttempts();
+      List<ActiveAttempt> attempts = state.cache.listAttempts(nowMs, list.minIdleMs());
       if (attempts != null) {
         finishPage(
             scan,
             attempts,
             active ->
-                active.getAttempt().getIdleMs(nowMs) >= list.minIdleMs() ? active.stream : null,
+                Listings.matchesQuery(active.getAttempt(), list, nowMs) ? active.stream : null,
             callback);
         return;
       }
@@ -143,7 +143,14 @@ final class QueryHandler {
     }
     TailedStreamScan scan = new TailedStreamScan(state, query);
     if (scan.hasCandidates()) {
-      submitRead(scans, () -> scan.readRows(store), rows -> callback.accept(scan.createPage(rows)));
+      submitRead(
+          scans,
+          scan::selectStreams,
+          streams ->
+              submitRead(
+                  scans,
+                  scan.prepareRead(streams, store),
+                  rows -> callback.accept(scan.createPage(rows))));
     } else {
       callback.accept(scan.createPage(List.of()));
     }

@@ -14,9 +14,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,8 @@ final class StreamCache {
 
   /** Bounds the loop task of {@link #listAttempts} to a few milliseconds. */
   private static final int MAX_SCANNED_ATTEMPTS = 32_768;
+
+  private static final long NO_CUTOFF = Long.MIN_VALUE;
 
   private static final int STREAM_BYTES = 550;
   private static final int PRODUCER_BYTES = 350;
@@ -63,6 +67,13 @@ final class StreamCache {
   /** The undecided attempts of streams that are not loaded. Valid once the store's are counted. */
   private long coldAttemptCount;
 
+  /**
+   * The numbers of all loaded attempts whose last write precedes {@link #idleCutoffMs}. Some of
+   * them may have been written or removed since.
+   */
+  private long[] idleAttemptNumbers = {};
+
+  private long idleCutoffMs = NO_CUTOFF;
   private boolean storedAttemptsCounted;
   private int remainingSweepCount;
   private boolean closed;
@@ -139,19 +150,44 @@ final class StreamCache {
     storedAttemptsCounted = true;
   }
 
-  /** Returns all the shard's undecided attempts, or null if the caller must scan the store. */
-  @Nullable List<ActiveAttempt> listAttempts() {
+  /**
+   * Returns a superset of the shard's undecided attempts that have been idle for {@code minIdleMs},
+   * or null if the caller must scan the store. One pass over all attempts serves the calls during
+   * the next three quarters of {@code minIdleMs}.
+   */
+  @Nullable List<ActiveAttempt> listAttempts(long nowMs, long minIdleMs) {
     if (!storedAttemptsCounted
         || coldAttemptCount > 0
         || attempts.getSize() > MAX_SCANNED_ATTEMPTS) {
       return null;
     }
-    return attempts.listEntries();
+    if (minIdleMs <= 0) {
+      return attempts.listEntries();
+    }
+    if (nowMs - minIdleMs >= idleCutoffMs) {
+      idleCutoffMs = nowMs - minIdleMs / 4;
+      idleAttemptNumbers =
+          attempts.listEntries().stream()
+              .filter(active -> precedesIdleCutoff(active.getAttempt()))
+              .mapToLong(ActiveAttempt::getAttemptNumber)
+              .toArray();
+    }
+    return LongStream.of(idleAttemptNumbers)
+        .mapToObj(this::findAttempt)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private boolean precedesIdleCutoff(Attempt attempt) {
+    return idleCutoffMs != NO_CUTOFF && attempt.getIdleMs(idleCutoffMs) > 0;
   }
 
   ActiveAttempt addAttempt(CachedStream stream, Attempt attempt) {
     ActiveAttempt active = new ActiveAttempt(stream, attempt);
     attempts.addEntry(active);
+    if (precedesIdleCutoff(attempt)) {
+      idleCutoffMs = NO_CUTOFF;
+    }
     return active;
   }
 

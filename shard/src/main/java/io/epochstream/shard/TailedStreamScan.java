@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of the streams that have a subscriber. Its cost follows the number of subscriptions, and
@@ -48,9 +51,8 @@ final class TailedStreamScan {
     return !candidates.isEmpty();
   }
 
-  /** Selects the streams of this page and returns their stored states. Blocks. */
-  List<StreamState> readRows(KeyValueReader reader) {
-
+  /** Returns the streams of this page. It sorts all candidates, so it runs off the loop. */
+  List<TailedStream> selectStreams() {
     // The page ends after a hash, so that the cursor needs no name.
     endHash =
         candidates.stream()
@@ -66,9 +68,32 @@ final class TailedStreamScan {
         selectedStreams.putIfAbsent(stream.name(), stream);
       }
     }
-    return selectedStreams.values().stream()
-        .map(stream -> StoredStream.read(reader, stream.name(), stream.hash(), null).state())
-        .toList();
+    return List.copyOf(selectedStreams.values());
+  }
+
+  /** Returns a blocking read of the states of {@code streams}. Cached ones need no store access. */
+  Callable<List<StreamState>> prepareRead(List<TailedStream> streams, KeyValueReader reader) {
+    List<StreamState> states = new ArrayList<>();
+    List<TailedStream> uncachedStreams = new ArrayList<>();
+    for (TailedStream stream : streams) {
+      StreamState cached = findCachedState(stream.name());
+      if (cached != null) {
+        states.add(cached);
+      } else {
+        uncachedStreams.add(stream);
+      }
+    }
+    return () -> {
+      for (TailedStream stream : uncachedStreams) {
+        states.add(StoredStream.read(reader, stream.name(), stream.hash(), null).state());
+      }
+      return states;
+    };
+  }
+
+  private @Nullable StreamState findCachedState(String name) {
+    CachedStream cached = state.cache.findStream(name);
+    return cached == null ? null : cached.state;
   }
 
   private boolean coversHash(long hash) {
@@ -81,10 +106,8 @@ final class TailedStreamScan {
     List<StreamInfo> streams = new ArrayList<>();
     for (StreamState row : rows) {
       String name = row.getName();
-      CachedStream cached = state.cache.findStream(name);
-      StreamState stream = cached != null && cached.state != null ? cached.getState() : row;
+      StreamState stream = Objects.requireNonNullElse(findCachedState(name), row);
       if (stream.exists()) {
-
         if (!listsAbsentStreams) {
           streams.add(stream.getInfo(nowMs));
         }

@@ -95,6 +95,19 @@ class ShardStorageTest {
   }
 
   @Test
+  void continuouslyChangingBatchIsWrittenAfterTwentySeconds() {
+    shard.execute(attempt.open());
+    for (int sequence = 0; sequence < 19; sequence++) {
+      shard.execute(attempt.append(sequence, "record"));
+      shard.runFor(1_000);
+    }
+    assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).isEmpty();
+
+    shard.runFor(2_000);
+    assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).hasSize(1);
+  }
+
+  @Test
   void readOfBufferedRecordsOutlastsTheirWriteBatch() {
     shard.execute(attempt.writeAll("first"));
     shard.getLeader().loop.readsStalled = true;
@@ -286,6 +299,35 @@ class ShardStorageTest {
     assertThat(shard.listAttempts(5_000, 3))
         .containsExactlyInAnyOrderElementsOf(ids.subList(9, 30));
     assertThat(shard.listStreams("", 3)).hasSize(19).doesNotHaveDuplicates().doesNotContain("s0");
+  }
+
+  @Test
+  void repeatedListingsFollowWritesDecisionsAndTheThreshold() {
+    TestAttempt written = new TestAttempt("written", 1, 1);
+    TestAttempt aborted = new TestAttempt("aborted", 1, 1);
+    TestAttempt recent = new TestAttempt("recent", 1, 1);
+    shard.execute(attempt.open(), written.open(), aborted.open());
+    shard.runFor(3_000);
+    assertThat(shard.listAttempts(4_000, 9)).isEmpty();
+
+    shard.execute(written.append(0, "record"), aborted.abort(), recent.open());
+    shard.runFor(1_000);
+    assertThat(shard.listAttempts(4_000, 9)).containsExactly(attempt.id());
+    assertThat(shard.listAttempts(1_000, 9))
+        .containsExactlyInAnyOrder(attempt.id(), written.id(), recent.id());
+  }
+
+  @Test
+  void listingIncludesAnIdleAttemptThatWasLoadedAfterAnEarlierListing() {
+    shard.execute(attempt.open());
+    shard.writeCheckpoints();
+    shard.crashNode(1);
+    shard.electLeader(1);
+    shard.runFor(2_000);
+    assertThat(shard.listAttempts(1_000, 9)).containsExactly(attempt.id());
+
+    shard.describeStream("chat");
+    assertThat(shard.listAttempts(1_000, 9)).containsExactly(attempt.id());
   }
 
   @Test

@@ -30,6 +30,12 @@ public final class Listings {
         route, query.cursor(), streams.limit(), new StreamSource(streams, nowMs));
   }
 
+  /** Returns whether {@code attempt} has the phase and the idle time that {@code query} selects. */
+  public static boolean matchesQuery(Attempt attempt, Query.ListAttempts query, long nowMs) {
+    return (attempt.isPrepared() ? query.includePrepared() : query.includeOpen())
+        && attempt.getIdleMs(nowMs) >= query.minIdleMs();
+  }
+
   /** Scans only active producer rows, so its cost follows the number of undecided attempts. */
   private record AttemptSource(Query.ListAttempts query, long nowMs)
       implements ListingScan.Source<AttemptInfo> {
@@ -44,7 +50,7 @@ public final class Listings {
         return;
       }
       for (Attempt attempt : stream.listAttempts()) {
-        if (matchesQuery(attempt)) {
+        if (matchesQuery(attempt, query, nowMs)) {
           StreamId id = new StreamId(hash, stream.getIncarnation());
           addAttempt(
               id.getProducerKey(getRowKind(), attempt.getProducer()),
@@ -60,7 +66,7 @@ public final class Listings {
       ActiveProducerRow row = ActiveProducerRow.decode(value);
 
       for (Attempt attempt : RowCodec.decodeProducer(row.producerRow()).getAttempts()) {
-        if (matchesQuery(attempt)) {
+        if (matchesQuery(attempt, query, nowMs)) {
           addAttempt(key, row.streamName(), attempt, scan);
         }
       }
@@ -69,11 +75,6 @@ public final class Listings {
     @Override
     public String getStreamName(AttemptInfo item) {
       return item.id().stream();
-    }
-
-    private boolean matchesQuery(Attempt attempt) {
-      return (attempt.isPrepared() ? query.includePrepared() : query.includeOpen())
-          && attempt.getIdleMs(nowMs) >= query.minIdleMs();
     }
 
     private void addAttempt(
