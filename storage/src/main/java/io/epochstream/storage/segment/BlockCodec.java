@@ -35,7 +35,7 @@ final class BlockCodec implements AutoCloseable {
   private static final int ROW_HEADER_BYTES = 8;
 
   /** Negative levels do not entropy-code literals. See journal/compression.md. */
-  private static final int COMPRESSION_LEVEL = SegmentSettings.DEFERS_COMPRESSION ? 1 : -1;
+  private static final int COMPRESSION_LEVEL = -1;
 
   /**
    * Rows that do not shrink by a third cost the most CPU for the least gain, so the rows after them
@@ -47,7 +47,6 @@ final class BlockCodec implements AutoCloseable {
   private final boolean compression;
   private final ByteBuf compressedBody = Unpooled.buffer(0);
   private @Nullable ZstdCompressCtx compressor;
-  private boolean suspended = SegmentSettings.DEFERS_COMPRESSION;
   private int skipFactor;
   private long remainingSkippedBytes;
 
@@ -87,12 +86,8 @@ final class BlockCodec implements AutoCloseable {
     }
   }
 
-  void setCompressionSuspended(boolean suspended) {
-    this.suspended = suspended;
-  }
-
   boolean compressesNextBlock() {
-    return compression && !suspended && remainingSkippedBytes <= 0;
+    return compression && remainingSkippedBytes <= 0;
   }
 
   /** Reserves a header in {@code output}, an unpooled heap buffer, and returns its index. */

@@ -6,11 +6,9 @@ import io.epochstream.storage.Mutation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +40,6 @@ final class SegmentCompactor {
   private final int minActiveBytes;
   private @Nullable SegmentUsage source;
 
-  /** The segments that await deferred compression. */
-  private final Set<Integer> uncompressedIds = new HashSet<>();
-
-  private final Set<Integer> compressedIds = new HashSet<>();
-  private final SegmentSettings settings;
-
   SegmentCompactor(
       Disk disk,
       KeyValueStore index,
@@ -58,11 +50,7 @@ final class SegmentCompactor {
     this.index = index;
     this.files = files;
     this.writer = writer;
-    this.settings = settings;
-    stepBytes =
-        SegmentSettings.DEFERS_COMPRESSION
-            ? 2 * settings.segmentBytes()
-            : BLOCKS_PER_STEP * settings.blockBytes();
+    stepBytes = BLOCKS_PER_STEP * settings.blockBytes();
     minActiveBytes = settings.segmentBytes() / 64;
   }
 
@@ -94,37 +82,13 @@ final class SegmentCompactor {
                   usage ->
                       !writer.isActive(usage.segmentId()) || usage.fileBytes() >= minActiveBytes)
               .max(Comparator.comparingDouble(SegmentUsage::getDeletedShare))
-              .orElseGet(this::selectUncompressedSegment);
+              .orElse(null);
 
       if (segment != null && writer.isActive(segment.segmentId())) {
         writer.startNextSegment();
       }
       return segment;
     }
-  }
-
-  /** Compression ends the active segment early, so only a full segment starts the next round. */
-  private @Nullable SegmentUsage selectUncompressedSegment() {
-    if (!SegmentSettings.DEFERS_COMPRESSION || !settings.compression()) {
-      return null;
-    }
-    List<SegmentUsage> candidates =
-        writer.getSegments().stream()
-            .filter(usage -> usage.fileBytes() >= usage.rowBytes())
-            .filter(
-                usage ->
-                    !writer.isActive(usage.segmentId())
-                        && !compressedIds.contains(usage.segmentId()))
-            .toList();
-    if (candidates.stream().anyMatch(usage -> usage.fileBytes() >= settings.segmentBytes())) {
-      candidates.forEach(usage -> uncompressedIds.add(usage.segmentId()));
-    }
-    for (SegmentUsage candidate : candidates) {
-      if (uncompressedIds.remove(candidate.segmentId())) {
-        return candidate;
-      }
-    }
-    return null;
   }
 
   private void moveRows(SegmentUsage segment) {
@@ -147,13 +111,7 @@ final class SegmentCompactor {
             return true;
           });
       List<Mutation> indexChanges = new ArrayList<>();
-      List<Mutation.LazyPut> puts = rows.values().stream().map(Mutation.LazyPut::of).toList();
-      if (SegmentSettings.DEFERS_COMPRESSION) {
-        compressedIds.remove(segmentId);
-        compressedIds.add(writer.writeCompressedSegment(puts, indexChanges));
-      } else {
-        writer.appendRows(puts, indexChanges);
-      }
+      writer.appendRows(rows.values().stream().map(Mutation.LazyPut::of).toList(), indexChanges);
       if (isFinished) {
         writer.removeSegment(segmentId, indexChanges);
         indexChanges.add(

@@ -11,13 +11,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 public record SegmentSettings(int segmentBytes, int blockBytes, boolean compression) {
   public static final SegmentSettings DEFAULT = new SegmentSettings(64 << 20, 12 << 10, true);
 
-  /**
-   * Writes rows uncompressed, and compresses each segment at level 1 once it is full. This takes
-   * compression out of write batches and saves disk space. It is off because it writes every row
-   * twice and takes more CPU in total; turn it on only to compare. See journal/compression.md.
-   */
-  static final boolean DEFERS_COMPRESSION = Boolean.getBoolean("epochstream.deferCompression");
-
   public SegmentSettings {
     checkArgument(
         blockBytes > 0 && blockBytes <= segmentBytes,

@@ -79,17 +79,6 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
-  /** Writes {@code rows} to a compressed segment of their own, and returns its id. */
-  int writeCompressedSegment(List<Mutation.LazyPut> rows, List<Mutation> indexChanges) {
-    startNextSegment();
-    int segmentId = activeSegmentId;
-    codec.setCompressionSuspended(false);
-    appendRows(rows, indexChanges);
-    codec.setCompressionSuspended(true);
-    startNextSegment();
-    return segmentId;
-  }
-
   void addDeletedBytes(int segmentId, long bytes, List<Mutation> indexChanges) {
     setUsage(getUsage(segmentId).addBytes(0, 0, bytes), indexChanges);
   }
