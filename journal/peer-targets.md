@@ -85,3 +85,17 @@ Plain Kafka's trial at 700,000 appends/s was invalid on 14 shared CPUs, with a l
 threads now run in the idle scheduling class, like the generator's collector. On an idle 32-core machine it then sustained
 1.5 million on 2.7 cores, with a lag of 1.4 ms and a worst p99 of 149 ms. On a generator without spare CPUs those threads would starve
 and Kafka would get the blame, so its trials need the headroom.
+
+## Equal merging, and the failed read-back
+
+epochstream's client merged an attempt's appends for up to 200 ms, while Valkey stored one entry per record, so the
+ratio on `ingest.toml` compared unequal batching. The Valkey target now merges too. One `XADD` carries the packed records in a
+single value, and its id is the next sequence. A field per record was rejected, because Valkey would still parse and allocate
+each record. Valkey sends no load signal, so it always gets the longest window that the workload's acknowledgement limit allows.
+Valkey figures from before this change are not comparable with later ones.
+
+On `saltgrove.toml` at scale 0.25, 214,288 of 750,000 streams could not be read back. The reads were not at fault. Two wake-ups of
+one idle stream could overlap even with `parallel_steps = 1`. The script then fenced the earlier task for good, its step
+retried without end, and its generator thread gave up before the read-back. A run at scale 0.005 did not show the failure.
+At scale 0.01 with only 120 idle streams, all 2,000 streams stayed unread. On a target without parallel steps, the later
+wake-up now waits.

@@ -66,7 +66,7 @@ public interface Target {
   }
 
   /** Opens one worker's client. Only a peer target may share connections between workers. */
-  ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls);
+  ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls, Workload workload);
 
   ReaderTransport createReaderTransport(NettyEventLoop loop, List<URI> urls, Workload workload);
 

@@ -99,14 +99,22 @@ final class Partition implements EngineListener {
     engine =
         new WorkflowEngine(
             loop,
-            () -> target.openChannel(loop, plan.urls()),
+            () -> target.openChannel(loop, plan.urls(), workload),
             createEngineOptions(workload, id, random.nextLong()),
             history,
             this);
     if (target.getFeatures().contains(Feature.LOST_OUTCOMES)) {
       engine.startWorkerResolvers(plan.streamPrefix() + index, createResolverOptions());
     }
-    producers = new Producers(workload, id, plan.streamPrefix(), engine, recorder, random.split());
+    producers =
+        new Producers(
+            workload,
+            id,
+            plan.streamPrefix(),
+            engine,
+            recorder,
+            random.split(),
+            target.getFeatures().contains(Feature.PARALLEL_STEPS));
     ReaderContext context =
         new ReaderContext(
             loop,

@@ -16,12 +16,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 
 /** The stream population and the step arrivals of one partition. Owned by its event loop. */
 public final class Producers {
   /** The size of an idle stream's first record, which no workload key sets. */
   private static final double IDLE_RECORD_BYTES = 120;
 
+  private static final long STEP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final WorkflowEngine engine;
+  private final Recorder recorder;
+  private final boolean allowsParallelSteps;
   private final Map<String, StreamPool> poolsByName = new HashMap<>();
   private final Map<StreamPool, StepArrivals> arrivalsByPool = new LinkedHashMap<>();
   private final List<Double> burstFactors = new ArrayList<>();
@@ -33,7 +39,11 @@ public final class Producers {
       String streamPrefix,
       WorkflowEngine engine,
       Recorder recorder,
-      SplittableRandom random) {
+      SplittableRandom random,
+      boolean allowsParallelSteps) {
+    this.engine = engine;
+    this.recorder = recorder;
+    this.allowsParallelSteps = allowsParallelSteps;
     preloader = new Preloader(engine);
     StreamPool.WorkflowFactory factory =
         (number, generation) ->
@@ -85,7 +95,7 @@ public final class Producers {
               random.split(),
               engine::schedule,
               recorder,
-              (workflow, nanos) -> engine.runStep(workflow, profile, nanos)));
+              (workflow, nanos) -> runStep(workflow, profile, nanos)));
       double meanRecordBytes = group.recordBytes().getMean();
       for (int rank = 0; rank < pool.getSize(); rank++) {
         int recordCount = (int) Math.round(group.preloadRecords().sample(random));
@@ -93,6 +103,19 @@ public final class Producers {
             new Preloader.Remainder(
                 pool.getStream(rank).workflow, recordCount, source, meanRecordBytes));
       }
+    }
+  }
+
+  /**
+   * Idle streams have no slots, so two wake-ups may overlap. A target without parallel steps would
+   * fence the earlier one for good, so there the later one waits.
+   */
+  private void runStep(Workflow workflow, StepProfile profile, long nanos) {
+    long retryNanos = nanos + STEP_POLL_NANOS;
+    if (allowsParallelSteps || !workflow.hasScheduledStep()) {
+      engine.runStep(workflow, profile, nanos);
+    } else if (retryNanos < recorder.getTimeline().getEndNanos()) {
+      engine.schedule(retryNanos, () -> runStep(workflow, profile, retryNanos));
     }
   }
 

@@ -28,6 +28,7 @@ class PeerTargetTest {
     assertThat(report.unsupported()).contains("close_rate").doesNotContain("zombie_rate");
     assertThat(report.totalCounts().get("attemptsFailed")).isPositive();
     assertThat(report.totalCounts().get("zombiesRefused")).isPositive();
+    assertThat(report.totalCounts().get("parallelTasks")).isZero();
   }
 
   @Test

@@ -41,6 +41,11 @@ public final class Workflow {
     return steps.isAcceptingSteps();
   }
 
+  /** Returns whether a step has started and not finished, according to the schedule. */
+  public boolean hasScheduledStep() {
+    return scheduledStepCount > 0;
+  }
+
   /** Returns the caller's own state for this workflow. */
   public @Nullable Object getAttachment() {
     return attachment;

@@ -65,7 +65,7 @@ public final class EpochStreamTarget implements Target {
   }
 
   @Override
-  public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls) {
+  public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls, Workload workload) {
     List<HostAndPort> seeds =
         urls.stream().map(url -> HostAndPort.fromString(url.getAuthority())).toList();
     return new RoutingChannel(

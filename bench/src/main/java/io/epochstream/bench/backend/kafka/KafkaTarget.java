@@ -90,7 +90,7 @@ public abstract class KafkaTarget implements Target {
   }
 
   @Override
-  public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls) {
+  public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls, Workload workload) {
     return getChannel(loop, urls);
   }
 

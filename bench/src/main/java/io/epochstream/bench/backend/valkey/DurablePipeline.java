@@ -2,6 +2,8 @@ package io.epochstream.bench.backend.valkey;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.netty.handler.codec.redis.IntegerRedisMessage;
@@ -25,6 +27,12 @@ final class DurablePipeline {
 
   private final NettyEventLoop loop;
   private final ValkeyConnection connection;
+  private final AppendMerger merger = new AppendMerger(this::encodeAppend);
+
+  /** The part of the merge window that precedes an append's wait for the next batch. */
+  private final long holdNanos;
+
+  private boolean idle = true;
   private List<Call> queuedCalls = new ArrayList<>();
   private List<Call> sentCalls = List.of();
   private final List<Response> responses = new ArrayList<>();
@@ -33,8 +41,9 @@ final class DurablePipeline {
   private record Call(Function<RedisMessage, Response> decoder, Consumer<Response> callback) {}
 
   /** Valkey has no failover here, so a failed connection ends the run. */
-  DurablePipeline(NettyEventLoop loop, URI primary) {
+  DurablePipeline(NettyEventLoop loop, URI primary, long mergeWindowNanos) {
     this.loop = loop;
+    holdNanos = Math.max(0, mergeWindowNanos - BATCH_INTERVAL_NANOS);
     nextBatchNanos = loop.nanoTime();
     connection =
         new ValkeyConnection(
@@ -50,18 +59,47 @@ final class DurablePipeline {
   ValkeyConnection startCall(
       Function<RedisMessage, Response> decoder, Consumer<Response> callback) {
     queuedCalls.add(new Call(decoder, callback));
-    if (queuedCalls.size() == 1 && sentCalls.isEmpty()) {
-      scheduleBatch();
-    }
+    scheduleBatch();
     return connection;
   }
 
+  /** Queues {@code append}, which first waits for more records of its attempt. */
+  void addAppend(Command.Append append, Consumer<Response> callback) {
+    merger.addAppend(append, callback, loop.nanoTime());
+    scheduleBatch();
+  }
+
+  /** Ends that wait for {@code writer}, whose next call then follows its appends. */
+  void releaseAppend(String writer) {
+    merger.releaseAppend(writer);
+  }
+
+  private void encodeAppend(Command.Append append, Consumer<Response> callback) {
+    RecordBatch records = append.records();
+    long endSequence = append.sequence() + records.getRecordCount();
+    startCall(reply -> Replies.decodeAppend(endSequence, reply), callback).startCommand(6);
+    connection.addArgument("XADD");
+    connection.addArgument("s:" + append.attempt().writer());
+    connection.addArgument("NOMKSTREAM");
+    connection.addArgument("1-" + endSequence);
+    connection.addArgument("r");
+    connection.addArgument(records.getArray(), records.getArrayOffset(), records.getSizeBytes());
+  }
+
   private void scheduleBatch() {
-    loop.schedule(nextBatchNanos - loop.nanoTime(), this::sendBatch);
+    if (idle) {
+      idle = false;
+      loop.schedule(nextBatchNanos - loop.nanoTime(), this::sendBatch);
+    }
   }
 
   private void sendBatch() {
     nextBatchNanos = loop.nanoTime() + BATCH_INTERVAL_NANOS;
+    merger.releaseAppendsStartedBy(loop.nanoTime() - holdNanos);
+    if (queuedCalls.isEmpty()) {
+      finishBatch();
+      return;
+    }
     sentCalls = queuedCalls;
     queuedCalls = new ArrayList<>();
     // Each wait asks the replicas for their offsets once, and they answer before they sync. Alone,
@@ -90,7 +128,12 @@ final class DurablePipeline {
     }
     sentCalls = List.of();
     responses.clear();
-    if (!queuedCalls.isEmpty()) {
+    finishBatch();
+  }
+
+  private void finishBatch() {
+    idle = true;
+    if (!queuedCalls.isEmpty() || !merger.isEmpty()) {
       scheduleBatch();
     }
   }

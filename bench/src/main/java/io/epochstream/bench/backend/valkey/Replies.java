@@ -1,11 +1,16 @@
 package io.epochstream.bench.backend.valkey;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.redis.ArrayRedisMessage;
+import io.netty.handler.codec.redis.ErrorRedisMessage;
 import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
 import io.netty.handler.codec.redis.IntegerRedisMessage;
 import io.netty.handler.codec.redis.RedisMessage;
@@ -14,6 +19,9 @@ import java.util.List;
 
 /** Decodes the replies of the functions in {@code attempts.lua}. */
 final class Replies {
+  private static final String DUPLICATE_ID_ERROR =
+      "ERR The ID specified in XADD is equal or smaller";
+
   private Replies() {}
 
   static List<RedisMessage> getElements(RedisMessage array) {
@@ -22,6 +30,16 @@ final class Replies {
 
   static long getInteger(RedisMessage array, int index) {
     return ((IntegerRedisMessage) getElements(array).get(index)).value();
+  }
+
+  static Response decodeAppend(long endSequence, RedisMessage reply) {
+    if (reply instanceof ErrorRedisMessage error) {
+      checkState(
+          error.content().startsWith(DUPLICATE_ID_ERROR), "XADD failed: %s", error.content());
+    } else if (((FullBulkStringRedisMessage) reply).isNull()) {
+      return new Response.Refused(ErrorCode.FENCED, "the attempt is not open");
+    }
+    return new Response.Appended(endSequence);
   }
 
   /** Returns the commits in a reply of {@code read_stream}. */
@@ -36,12 +54,9 @@ final class Replies {
     long offset = (long) input.getDouble();
     Epoch epoch =
         new Epoch((long) input.getDouble(), (long) input.getDouble(), (long) input.getDouble());
-    RecordBatch.Builder records = new RecordBatch.Builder();
-    while (input.hasRemaining()) {
-      int length = input.getInt();
-      records.addRecord(input.array(), input.position(), length);
-      input.position(input.position() + length);
-    }
-    return new CommittedRecords(offset, AttemptId.DEFAULT_PRODUCER, epoch, records.build());
+    int recordCount = input.getInt();
+    RecordBatch records =
+        RecordBatch.wrap(input.array(), input.position(), input.remaining(), recordCount);
+    return new CommittedRecords(offset, AttemptId.DEFAULT_PRODUCER, epoch, records);
   }
 }

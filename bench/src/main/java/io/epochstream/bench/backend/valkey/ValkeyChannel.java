@@ -1,7 +1,5 @@
 package io.epochstream.bench.backend.valkey;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.base.Enums;
 import io.epochstream.bench.backend.PeerChannel;
 import io.epochstream.protocol.Command;
@@ -14,29 +12,28 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.netty.handler.codec.redis.ErrorRedisMessage;
-import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
 import io.netty.handler.codec.redis.RedisMessage;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Maps the attempt protocol to {@code attempts.lua}, with one {@code XADD} per record. */
+/** Maps the attempt protocol to {@code attempts.lua}. */
 final class ValkeyChannel extends PeerChannel {
-  private static final String DUPLICATE_ID_ERROR =
-      "ERR The ID specified in XADD is equal or smaller";
-
   private final List<DurablePipeline> pipelines;
 
-  ValkeyChannel(NettyEventLoop loop, List<URI> primaries) {
+  ValkeyChannel(NettyEventLoop loop, List<URI> primaries, long mergeWindowNanos) {
     super(loop);
-    pipelines = primaries.stream().map(primary -> new DurablePipeline(loop, primary)).toList();
+    pipelines =
+        primaries.stream()
+            .map(primary -> new DurablePipeline(loop, primary, mergeWindowNanos))
+            .toList();
   }
 
   @Override
   public void send(Request request, Consumer<Response> callback) {
     if (request instanceof Command.Append append) {
-      sendAppend(append, callback);
+      ValkeyTarget.selectShard(pipelines, append.stream()).addAppend(append, callback);
     } else if (request instanceof Command.Open open) {
       Epoch epoch = open.attempt().epoch();
       callFunction(
@@ -67,36 +64,6 @@ final class ValkeyChannel extends PeerChannel {
     }
   }
 
-  /** Only the last record's reply is passed on: after a refused record, all are refused. */
-  private void sendAppend(Command.Append append, Consumer<Response> callback) {
-    DurablePipeline pipeline = ValkeyTarget.selectShard(pipelines, append.stream());
-    List<byte[]> records = append.records().toList();
-    for (int i = 0; i < records.size(); i++) {
-      long sequence = append.sequence() + i;
-      ValkeyConnection connection =
-          pipeline.startCall(
-              reply -> decodeAppend(sequence, reply),
-              i == records.size() - 1 ? callback : response -> {});
-      connection.startCommand(6);
-      connection.addArgument("XADD");
-      connection.addArgument("s:" + append.attempt().writer());
-      connection.addArgument("NOMKSTREAM");
-      connection.addArgument("1-" + sequence);
-      connection.addArgument("r");
-      connection.addArgument(records.get(i), 0, records.get(i).length);
-    }
-  }
-
-  private static Response decodeAppend(long sequence, RedisMessage reply) {
-    if (reply instanceof ErrorRedisMessage error) {
-      checkState(
-          error.content().startsWith(DUPLICATE_ID_ERROR), "XADD failed: %s", error.content());
-    } else if (((FullBulkStringRedisMessage) reply).isNull()) {
-      return new Response.Refused(ErrorCode.FENCED, "the attempt is not open");
-    }
-    return new Response.Appended(sequence + 1);
-  }
-
   private void callFunction(
       String name,
       Command.AttemptCommand command,
@@ -105,14 +72,15 @@ final class ValkeyChannel extends PeerChannel {
       long... numbers) {
     List<String> arguments =
         List.of("FCALL", name, "0", command.stream(), command.attempt().writer());
+    DurablePipeline pipeline = ValkeyTarget.selectShard(pipelines, command.stream());
+    pipeline.releaseAppend(command.attempt().writer());
     ValkeyConnection connection =
-        ValkeyTarget.selectShard(pipelines, command.stream())
-            .startCall(
-                reply ->
-                    reply instanceof ErrorRedisMessage error
-                        ? decodeRefusal(error.content())
-                        : decoder.apply(reply),
-                callback);
+        pipeline.startCall(
+            reply ->
+                reply instanceof ErrorRedisMessage error
+                    ? decodeRefusal(error.content())
+                    : decoder.apply(reply),
+            callback);
     connection.startCommand(arguments.size() + numbers.length);
     arguments.forEach(connection::addArgument);
     for (long number : numbers) {

@@ -11,7 +11,9 @@ import io.epochstream.bench.backend.Feature;
 import io.epochstream.bench.backend.PeerDeployment;
 import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.bench.backend.Target;
+import io.epochstream.bench.measure.Timeline;
 import io.epochstream.bench.workload.Workload;
+import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.netty.handler.codec.redis.ArrayRedisMessage;
@@ -175,8 +177,16 @@ public final class ValkeyTarget implements Target {
   }
 
   @Override
-  public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls) {
-    return channels.computeIfAbsent(loop, unused -> new ValkeyChannel(loop, urls));
+  public ClusterChannel openChannel(NettyEventLoop loop, List<URI> urls, Workload workload) {
+    return channels.computeIfAbsent(
+        loop, unused -> new ValkeyChannel(loop, urls, computeMergeWindowNanos(workload)));
+  }
+
+  /** Returns the longest wait of epochstream's client, up to half the acknowledgement limit. */
+  private static long computeMergeWindowNanos(Workload workload) {
+    long maxNanos = ChannelOptions.DEFAULT.linger().toNanos();
+    long limitNanos = Timeline.millisToNanos(workload.limits().appendAckP99Ms());
+    return limitNanos == 0 ? maxNanos : Math.min(maxNanos, limitNanos / 2);
   }
 
   @Override

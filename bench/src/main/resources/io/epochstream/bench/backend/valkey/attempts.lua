@@ -6,8 +6,9 @@
 --   s:<writer>  a Valkey stream with the records of an open attempt, after one placeholder entry
 --   p:<writer>  the same key, renamed by prepare
 --
--- An append needs no script. It is XADD s:<writer> NOMKSTREAM with the sequence as its id, so Valkey itself
--- refuses it once open, prepare or abort has removed the key, and drops a duplicate.
+-- An append needs no script. It is XADD s:<writer> NOMKSTREAM with the id 1-<next sequence>, so Valkey itself
+-- refuses it once open, prepare or abort has removed the key, and drops a duplicate. Its one value holds all of
+-- its records, each after its length.
 
 local INDEX_ENTRY = '>dddds' -- offset, run, task, attempt, writer
 
@@ -31,13 +32,22 @@ local function withdraw_records(writer)
   redis.call('DEL', 's:' .. writer, 'p:' .. writer)
 end
 
--- Returns the offset and the epoch as four doubles, then each record after its 32-bit length.
+local function parse_next_sequence(entry)
+  return tonumber(string.sub(entry[1], 3))
+end
+
+-- Returns nil if the key does not exist.
+local function count_records(key)
+  local last_entry = redis.call('XREVRANGE', key, '+', '-', 'COUNT', 1)[1]
+  return last_entry and parse_next_sequence(last_entry)
+end
+
+-- Returns the offset and the epoch as four doubles, the 32-bit record count, then the records.
 local function encode_commit(offset, run, task, attempt, writer)
-  local parts = { struct.pack('>dddd', offset, run, task, attempt) }
-  for index, entry in ipairs(redis.call('XRANGE', 'p:' .. writer, '1-0', '+')) do
-    local record = entry[2][2]
-    parts[2 * index] = struct.pack('>I4', #record)
-    parts[2 * index + 1] = record
+  local entries = redis.call('XRANGE', 'p:' .. writer, '-', '+')
+  local parts = { struct.pack('>ddddI4', offset, run, task, attempt, parse_next_sequence(entries[#entries])) }
+  for index, entry in ipairs(entries) do
+    parts[index + 1] = entry[2][2]
   end
   return table.concat(parts)
 end
@@ -60,17 +70,17 @@ local function open_attempt(_, arguments)
   end
   fence.run, fence.task, fence.attempt, fence.writer, fence.committed = run, task, attempt, writer, false
   store_fence(stream, fence)
-  redis.call('XADD', 's:' .. writer, '0-1', 'r', '')
+  redis.call('XADD', 's:' .. writer, '1-0', 'r', '')
   return 0
 end
 
 local function prepare_attempt(_, arguments)
   local writer, record_count = arguments[2], tonumber(arguments[3])
-  local entry_count = redis.call('XLEN', 's:' .. writer)
-  if entry_count == 0 then
+  local stored_count = count_records('s:' .. writer)
+  if not stored_count then
     return redis.error_reply('FENCED the attempt is not open')
-  elseif entry_count ~= record_count + 1 then
-    return redis.error_reply('SEQUENCE_GAP the attempt has ' .. (entry_count - 1) .. ' records')
+  elseif stored_count ~= record_count then
+    return redis.error_reply('SEQUENCE_GAP the attempt has ' .. stored_count .. ' records')
   end
   redis.call('RENAME', 's:' .. writer, 'p:' .. writer)
   return 0
@@ -80,10 +90,10 @@ end
 local function commit_attempt(_, arguments)
   local stream, writer = arguments[1], arguments[2]
   local fence = load_fence(stream)
-  local record_count = redis.call('XLEN', 'p:' .. writer) - 1
+  local record_count = count_records('p:' .. writer)
   if fence.writer ~= writer then
     return redis.error_reply('ALREADY_RESOLVED the attempt has a successor')
-  elseif record_count < 0 then
+  elseif not record_count then
     return redis.error_reply('NOT_PREPARED the attempt is open or aborted')
   elseif fence.committed then
     return { fence.next_offset - record_count, record_count }
