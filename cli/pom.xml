@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.epochstream</groupId>
-      <artifactId>epochstream-bench</artifactId>
+      <artifactId>epochstream-server</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -26,6 +26,11 @@
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-bench</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -48,17 +53,17 @@
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
-            <phase>package</phase>
+            <!-- ArchitectureTest reads the class path of epochstream.jar from this file. -->
+            <id>list-runtime-class-path</id>
+            <phase>generate-test-resources</phase>
             <goals>
-              <goal>copy-dependencies</goal>
+              <goal>list</goal>
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-              <silent>true</silent>
+              <outputFile>${project.build.directory}/runtime-dependencies.txt</outputFile>
             </configuration>
           </execution>
         </executions>

@@ -3,7 +3,7 @@ FROM eclipse-temurin:25-jre
 RUN useradd --uid 10001 epochstream && install -d -o epochstream /var/lib/epochstream
 COPY bin /opt/epochstream/bin
 COPY lib /opt/epochstream/lib
-COPY epochstream.jar epochstream-resolver.jar LICENSE /opt/epochstream/
+COPY epochstream.jar epochstream-tools.jar epochstream-resolver.jar LICENSE /opt/epochstream/
 USER 10001
 ENV EPOCHSTREAM_DATA_DIR=/var/lib/epochstream
 VOLUME /var/lib/epochstream

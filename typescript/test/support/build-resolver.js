@@ -1,7 +1,9 @@
 import { execFileSync } from "node:child_process";
 import { LAUNCHER } from "../../../conformance/local-cluster.js";
 
-/** Builds the resolver's jars if necessary, before concurrent test files would each do so. */
+/** Builds the jars of the resolver and the cluster if necessary, before concurrent test files would each do so. */
 export default function buildResolver() {
-  execFileSync(LAUNCHER, ["resolver", "--help"], { stdio: ["ignore", "ignore", "inherit"] });
+  for (const command of ["server", "dev", "resolver"]) {
+    execFileSync(LAUNCHER, [command, "--help"], { stdio: ["ignore", "ignore", "inherit"] });
+  }
 }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.ClusterStatus;
+import io.epochstream.server.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;

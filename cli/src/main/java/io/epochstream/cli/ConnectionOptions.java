@@ -1,7 +1,7 @@
 package io.epochstream.cli;
 
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.server.security.Credentials;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,13 +1,13 @@
 package io.epochstream.cli;
 
-import io.epochstream.bench.backend.Credentials;
+import io.epochstream.server.security.Credentials;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options with which a command reaches a secured cluster. */
-final class CredentialOptions {
+public final class CredentialOptions {
   @Option(
       names = "--token",
       description =
@@ -22,7 +22,7 @@ final class CredentialOptions {
       defaultValue = "${env:EPOCHSTREAM_TLS_CA}")
   @Nullable Path tlsCaFile;
 
-  Credentials getCredentials() {
+  public Credentials getCredentials() {
     return new Credentials(token == null ? "" : token.strip(), tlsCaFile);
   }
 }

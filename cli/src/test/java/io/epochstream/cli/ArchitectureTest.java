@@ -1,10 +1,12 @@
 package io.epochstream.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,9 +24,9 @@ class ArchitectureTest {
           "shard",
           "gateway",
           "server",
+          "cli",
           "testkit",
-          "bench",
-          "cli");
+          "bench");
 
   private final JavaClasses classes =
       new ClassFileImporter()
@@ -46,6 +48,15 @@ class ArchitectureTest {
           .resideInAnyPackage(toPackages(MODULES.subList(i, MODULES.size())))
           .check(classes);
     }
+  }
+
+  @Test
+  void serverCommandHasNoToolOnItsClassPath() {
+    assertThat(Path.of("target/runtime-dependencies.txt"))
+        .content()
+        .contains(":epochstream-server:")
+        .doesNotContain(
+            ":epochstream-testkit:", ":epochstream-bench:", ":epochstream-test-support:");
   }
 
   @Test

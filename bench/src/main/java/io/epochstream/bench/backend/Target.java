@@ -3,6 +3,7 @@ package io.epochstream.bench.backend;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.runtime.netty.NettyEventLoop;
+import io.epochstream.server.security.Credentials;
 import io.epochstream.testkit.engine.WorkflowEngine;
 import io.epochstream.testkit.history.History;
 import java.io.IOException;

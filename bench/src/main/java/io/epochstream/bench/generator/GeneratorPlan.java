@@ -1,7 +1,7 @@
 package io.epochstream.bench.generator;
 
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.workload.Workload;
+import io.epochstream.server.security.Credentials;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

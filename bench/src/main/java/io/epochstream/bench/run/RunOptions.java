@@ -1,8 +1,8 @@
 package io.epochstream.bench.run;
 
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.schedule.PartitionId;
+import io.epochstream.server.security.Credentials;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;

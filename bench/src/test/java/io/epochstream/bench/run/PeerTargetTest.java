@@ -3,7 +3,6 @@ package io.epochstream.bench.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.report.Report;
 import io.epochstream.bench.report.ReportBuilder;
@@ -11,6 +10,7 @@ import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
+import io.epochstream.server.security.Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -2,10 +2,10 @@ package io.epochstream.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.workload.WorkloadOverrides;
+import io.epochstream.server.security.Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.bench.backend.CpuAllocation;
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.measure.Json;
@@ -16,6 +15,7 @@ import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
+import io.epochstream.server.security.Credentials;
 import io.epochstream.testkit.history.HistoryDirectory;
 import java.nio.file.Path;
 import java.time.Instant;

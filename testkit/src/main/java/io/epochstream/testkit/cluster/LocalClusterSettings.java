@@ -2,6 +2,7 @@ package io.epochstream.testkit.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstream.server.node.ChildNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.server.node.ChildNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

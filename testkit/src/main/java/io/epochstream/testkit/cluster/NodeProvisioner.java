@@ -8,12 +8,12 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.server.node.ChildNode;
 import io.epochstream.server.node.LoopbackNodes;
 import io.epochstream.server.node.LoopbackPorts;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.ServerOptions;
 import io.epochstream.storage.FileDisk;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,11 +123,9 @@ final class NodeProvisioner {
   private static List<String> createCommand(
       LocalClusterSettings settings, List<NodeInfo> members, NodeInfo node) {
     String classPath =
-        Splitter.on(File.pathSeparator)
-            .omitEmptyStrings()
-            .splitToStream(System.getProperty("java.class.path"))
-            .map(entry -> Path.of(entry).toAbsolutePath().toString())
-            .collect(Collectors.joining(File.pathSeparator));
+        settings.mainClass().equals(ChildNode.class.getName())
+            ? NodeClassPath.formatWithoutTools()
+            : NodeClassPath.formatWithTools();
     String seeds =
         members.stream()
             .limit(5)

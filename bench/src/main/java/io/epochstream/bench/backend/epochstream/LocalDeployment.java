@@ -1,7 +1,6 @@
 package io.epochstream.bench.backend.epochstream;
 
 import io.epochstream.bench.backend.CpuAllocation;
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.DescriptorLimit;
 import io.epochstream.bench.backend.Target;
@@ -9,6 +8,7 @@ import io.epochstream.bench.backend.UsageAccumulator;
 import io.epochstream.bench.reader.Readers;
 import io.epochstream.bench.workload.TimedEvent;
 import io.epochstream.bench.workload.Workload;
+import io.epochstream.server.security.Credentials;
 import io.epochstream.server.usage.ProcessUsage;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;

@@ -4,8 +4,8 @@ import static io.epochstream.bench.measure.Json.MAPPER;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.epochstream.bench.backend.Credentials;
 import io.epochstream.bench.backend.UsageAccumulator;
+import io.epochstream.server.security.Credentials;
 import io.epochstream.server.usage.ProcessUsage;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,9 @@
-package io.epochstream.cli.demo;
+package io.epochstream.tools.demo;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.cli.ExternalCommand;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.engine.EngineCounters;
@@ -21,10 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Shows the service's promises on a temporary cluster, and checks them. */
-@Command(
-    name = "demo",
-    description =
-        "Watch an agent's stream survive retries, a zombie and a node kill, on a temporary three-node cluster.")
+@Command(name = "demo", description = ExternalCommand.Demo.DESCRIPTION)
 public final class DemoCommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
 

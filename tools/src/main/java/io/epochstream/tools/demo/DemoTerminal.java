@@ -1,4 +1,4 @@
-package io.epochstream.cli.demo;
+package io.epochstream.tools.demo;
 
 import com.google.common.base.CharMatcher;
 import io.epochstream.client.tail.TailEvent;

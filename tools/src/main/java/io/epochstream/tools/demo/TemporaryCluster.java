@@ -1,4 +1,4 @@
-package io.epochstream.cli.demo;
+package io.epochstream.tools.demo;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;

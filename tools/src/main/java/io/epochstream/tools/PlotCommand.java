@@ -1,4 +1,4 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.bench.measure.Json;
 import io.epochstream.bench.plot.ReportPlots;
 import io.epochstream.bench.report.Report;
+import io.epochstream.cli.ExternalCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code plot} command. */
-@Command(name = "plot", description = "Draws reports of bench, and prints the SVG.")
+@Command(name = "plot", description = ExternalCommand.Plot.DESCRIPTION)
 final class PlotCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 

@@ -1,7 +1,8 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstream.cli.ExternalCommand;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
@@ -17,9 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs a loopback cluster in the foreground. */
-@Command(
-    name = "dev",
-    description = "Run a cluster on this machine, one process per node, until interrupted.")
+@Command(name = "dev", description = ExternalCommand.Dev.DESCRIPTION)
 final class DevCommand implements Callable<Integer> {
   @Option(names = "--nodes", description = "Number of nodes.")
   int nodeCount = 3;

@@ -1,4 +1,4 @@
-package io.epochstream.cli.demo;
+package io.epochstream.tools.demo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

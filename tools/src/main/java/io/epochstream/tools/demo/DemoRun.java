@@ -1,4 +1,4 @@
-package io.epochstream.cli.demo;
+package io.epochstream.tools.demo;
 
 import com.google.common.primitives.Longs;
 import io.epochstream.testkit.cluster.LocalCluster;

@@ -1,4 +1,4 @@
-package io.epochstream.cli.demo;
+package io.epochstream.tools.demo;
 
 import io.epochstream.client.ResolverOptions;
 import io.epochstream.client.cluster.ClusterChannel;

@@ -1,7 +1,8 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.cli.ExternalCommand;
 import io.epochstream.testkit.history.CheckResult;
 import io.epochstream.testkit.history.HistoryDirectory;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Spec;
 /** Checks a recorded history. */
 @Command(
     name = "check",
-    description = "Check a history that bench or demo recorded against each promise.",
+    description = ExternalCommand.Check.DESCRIPTION,
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:Every promise held.",

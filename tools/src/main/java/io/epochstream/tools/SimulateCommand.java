@@ -1,9 +1,10 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import io.epochstream.cli.ExternalCommand;
 import io.epochstream.testkit.simulation.Simulation;
 import io.epochstream.testkit.simulation.SimulationResult;
 import java.io.PrintWriter;
@@ -18,9 +19,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Runs or replays seeds of the deterministic simulation. */
-@Command(
-    name = "simulate",
-    description = "Run a simulated cluster under faults, and check every promise.")
+@Command(name = "simulate", description = ExternalCommand.Simulate.DESCRIPTION)
 final class SimulateCommand implements Callable<Integer> {
   private static final int PROGRESS_INTERVAL = 1000;
 

@@ -1,4 +1,4 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -18,6 +18,7 @@ import io.epochstream.bench.run.WorkloadRun;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
+import io.epochstream.cli.ExternalCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ import picocli.CommandLine.Spec;
 /** The {@code bench} command. */
 @Command(
     name = "bench",
-    description = "Runs a workload, checks every answer and applies the workload's limits.",
+    description = ExternalCommand.Bench.DESCRIPTION,
     sortOptions = false,
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {

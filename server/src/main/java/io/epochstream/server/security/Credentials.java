@@ -1,4 +1,4 @@
-package io.epochstream.bench.backend;
+package io.epochstream.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
 

@@ -1,4 +1,4 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +17,10 @@ class DemoCommandTest {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     int exitCode =
-        CommandLines.createCommandLine(new Main()).setOut(writer).setErr(writer).execute(arguments);
+        CommandLines.createCommandLine(new ToolsMain())
+            .setOut(writer)
+            .setErr(writer)
+            .execute(arguments);
     assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
     return output.toString();
   }

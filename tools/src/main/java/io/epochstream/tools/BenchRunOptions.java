@@ -1,4 +1,4 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.run.RunOptions;
 import io.epochstream.bench.schedule.PartitionId;
+import io.epochstream.cli.CredentialOptions;
 import io.epochstream.client.cluster.NodeUrl;
 import java.io.IOException;
 import java.nio.file.Files;

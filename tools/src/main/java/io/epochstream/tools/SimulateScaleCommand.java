@@ -1,14 +1,12 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
+import io.epochstream.cli.ExternalCommand;
 import io.epochstream.testkit.simulation.ScaleSimulation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Prints the phases of a {@link ScaleSimulation} as a table. */
-@Command(
-    name = "simulate-scale",
-    description =
-        "Simulate a large cluster that grows and loses machines, and report the controller's work.")
+@Command(name = "simulate-scale", description = ExternalCommand.SimulateScale.DESCRIPTION)
 final class SimulateScaleCommand implements Runnable {
   private static final String ROW_FORMAT = "%-7s %8s %7s %12s %9s %15s %12s %8s%n";
 

@@ -1,20 +1,18 @@
-package io.epochstream.testkit.cluster;
+package io.epochstream.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.server.node.CommandLines;
-import io.epochstream.server.node.ServerCommand;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.util.function.Consumer;
 
 /**
- * The main class of a {@link LocalCluster}'s nodes. A node stops when its standard input closes,
- * which happens however the process that started it ends.
+ * The main class of the nodes that a tool such as {@code dev} starts. A node stops when its
+ * standard input closes, which happens however the process that started it ends.
  */
 public final class ChildNode {
-  /** Set by {@link NodeProcess}. Other programs may run a node's command without a pipe. */
-  static final String PARENT_PIPE_VARIABLE = "LOCAL_CLUSTER_PIPE";
+  /** Set by the parent process. Other programs may run a node's command without a pipe. */
+  public static final String PARENT_PIPE_VARIABLE = "LOCAL_CLUSTER_PIPE";
 
   private ChildNode() {}
 

@@ -1,9 +1,15 @@
-package io.epochstream.cli;
+package io.epochstream.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import io.epochstream.bench.measure.Json;
+import java.io.File;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,13 +20,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DevCommandTest {
   @Test
-  void killedCommandLeavesNoNode(@TempDir Path directory) throws IOException {
+  void nodeRunsWithoutTheToolsAndExitsWithItsKilledCommand(@TempDir Path directory)
+      throws IOException {
     Process command =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
-                Main.class.getName(),
+                ToolsMain.class.getName(),
                 "dev",
                 "--nodes=1",
                 "--port=0",
@@ -35,6 +42,11 @@ class DevCommandTest {
           .until(() -> Files.exists(directory.resolve("cluster.json")));
       nodes.addAll(command.children().toList());
       assertThat(nodes).hasSize(1).allMatch(DevCommandTest::isRunning);
+      try (URLClassLoader loader = createNodeClassLoader(directory.resolve("cluster.json"))) {
+        assertThat(loader.findResource("logback.xml")).isNotNull();
+        assertThat(List.of("io/epochstream/testkit/", "io/epochstream/bench/"))
+            .allMatch(name -> loader.findResource(name) == null);
+      }
 
       command.destroyForcibly();
 
@@ -43,6 +55,22 @@ class DevCommandTest {
       command.destroyForcibly();
       nodes.forEach(ProcessHandle::destroyForcibly);
     }
+  }
+
+  private static URLClassLoader createNodeClassLoader(Path clusterFile) throws IOException {
+    List<String> command =
+        Json.MAPPER
+            .readTree(clusterFile.toFile())
+            .findPath("command")
+            .valueStream()
+            .map(JsonNode::asText)
+            .toList();
+    List<URL> urls = new ArrayList<>();
+    for (String entry :
+        Splitter.on(File.pathSeparator).split(command.get(command.indexOf("-cp") + 1))) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    return new URLClassLoader(urls.toArray(URL[]::new));
   }
 
   /** A process that has exited but is not reaped counts as alive, and has no command. */
