@@ -48,6 +48,8 @@ final class FollowerProgress {
   private long lastSendNanos;
   private long sinceReplyNanos;
   private long caughtUpNanos;
+  private boolean linkSuspected;
+  private long suspectedAtNanos;
 
   FollowerProgress(NodeContext node, ReplicaLog log, int peerId, LongSupplier sequences) {
     this.node = node;
@@ -94,6 +96,18 @@ final class FollowerProgress {
 
   void resetCaughtUpTime() {
     caughtUpNanos = 0;
+  }
+
+  /** Sends a keepalive, and returns true on a later call if it has gone unanswered for too long. */
+  boolean confirmLinkFailure() {
+    if (!linkSuspected) {
+      linkSuspected = true;
+      suspectedAtNanos = node.loop().nanoTime();
+      sendKeepalive();
+    }
+    return node.loop().nanoTime() - suspectedAtNanos
+        > node.settings().failureTimeout().toNanos()
+            + 2 * node.transport().getRoundTripNanos(List.of(peerId));
   }
 
   /** Discards a disk read in progress. */
@@ -198,6 +212,7 @@ final class FollowerProgress {
 
   private boolean recordAnswer(long sequence) {
     sinceReplyNanos = 0;
+    linkSuspected = false;
     answeredSequence = Math.max(answeredSequence, sequence);
     return sequence >= firstSequence;
   }

@@ -29,6 +29,9 @@ final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final long TRANSFER_TIMEOUT_NANOS = 250_000_000;
 
+  /** Limits the time for which failing transfers around a failed link hold proposals. */
+  private static final long BYPASS_CAUGHT_UP_NANOS = 4 * TRANSFER_TIMEOUT_NANOS;
+
   /** Receives the events of a leadership. Either call may end it. */
   interface Listener {
     void onCommit();
@@ -46,6 +49,7 @@ final class Leadership {
   private final long term;
   private final long firstIndex;
   private final Map<Integer, FollowerProgress> followers = new LinkedHashMap<>();
+  private final Map<Integer, ReachabilityReport> reportsByVoter = new LinkedHashMap<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
 
   /** Proposals made during a transfer. They are appended only if it fails. */
@@ -165,6 +169,8 @@ final class Leadership {
       answerReadIndexRequest(peerId, request.nonce());
     } else if (message instanceof ReachabilityReport report) {
       recordReport(peerId, report);
+    } else if (message instanceof PeerMessage.LeaderlessReport report) {
+      bypassFailedLink(peerId, report.voterId());
     }
     scheduleFlush();
     advanceCommitIndex();
@@ -179,12 +185,35 @@ final class Leadership {
   }
 
   void recordReport(int voterId, ReachabilityReport report) {
-    suspensionPolicy.recordReport(voterId, report);
+    reportsByVoter.put(voterId, report);
+  }
+
+  /** Returns whether {@code peerId} reaches every voter that this node reaches. */
+  boolean isEquallyConnected(int peerId) {
+    ReachabilityReport report = reportsByVoter.get(peerId);
+    return report == null || report.unreachableIds().stream().noneMatch(node::isReachable);
+  }
+
+  /** Hands over to {@code reporterId}, so that the readers on {@code voterId} get commits again. */
+  private void bypassFailedLink(int reporterId, int voterId) {
+    FollowerProgress follower = followers.get(voterId);
+    if (follower != null
+        && follower.confirmLinkFailure()
+        && isEquallyConnected(reporterId)
+        && getCaughtUpNanos(reporterId) >= BYPASS_CAUGHT_UP_NANOS
+        && transferTo(reporterId) == ChangeResult.ACCEPTED) {
+      node.transport().recordLinkFailure(voterId);
+      LOG.warn(
+          "Handing shard {} to node {}, because the link to node {} has failed",
+          log.getGroupId(),
+          reporterId,
+          voterId);
+    }
   }
 
   /** The peer may have restarted with less than it acknowledged. */
   void onSessionChange(int peerId) {
-    suspensionPolicy.discardReport(peerId);
+    reportsByVoter.remove(peerId);
     FollowerProgress follower = followers.get(peerId);
     if (follower != null) {
       follower.restart(log.getLastIndex());
@@ -284,7 +313,7 @@ final class Leadership {
     Configuration next =
         new Configuration(
             current.membership(),
-            suspensionPolicy.selectSuspendedIds(current, responsiveIds),
+            suspensionPolicy.selectSuspendedIds(current, responsiveIds, reportsByVoter),
             term);
     if (!next.equals(current)) {
       LOG.info("Shard {} sets its suspended voters to {}", log.getGroupId(), next.suspendedIds());

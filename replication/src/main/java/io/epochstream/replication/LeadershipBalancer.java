@@ -109,6 +109,7 @@ final class LeadershipBalancer {
     }
     // Snapshot pages would delay a leader's commits, and its work would prolong the rebuild.
     if (!requestable.isEmpty()
+        && !node.transport().hasRecentLinkFailure()
         && replicas.values().stream().noneMatch(Replica::isRebuildingVoter)) {
       selectGroupsToRequest(requestable).forEach(this::requestGroup);
     }
@@ -176,7 +177,7 @@ final class LeadershipBalancer {
 
   private void handleRequest(int peerId, Replica replica, int peerPercent) {
     Leadership leadership = replica.getLeadership();
-    if (leadership == null) {
+    if (leadership == null || !leadership.isEquallyConnected(peerId)) {
       return;
     }
     boolean preferred = replica.getLog().getMembership().voters().get(0) == peerId;

@@ -17,6 +17,7 @@ import io.epochstream.replication.PeerMessage.CommitNotice;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.FollowerReport;
+import io.epochstream.replication.PeerMessage.LeaderlessReport;
 import io.epochstream.replication.PeerMessage.LeadershipOffer;
 import io.epochstream.replication.PeerMessage.LeadershipRequest;
 import io.epochstream.replication.PeerMessage.LogBatch;
@@ -70,6 +71,7 @@ final class MessageCodec {
   private static final int READ_INDEX_REPLY = 26;
   private static final int REACHABILITY_REPORT = 19;
   private static final int FOLLOWER_REPORT = 27;
+  private static final int LEADERLESS_REPORT = 20;
   private static final int PRESSURE_REPORT = 30;
   private static final int LEADERSHIP_OFFER = 31;
   private static final int LEADERSHIP_REQUEST = 32;
@@ -176,6 +178,7 @@ final class MessageCodec {
       case REACHABILITY_REPORT ->
           new ReachabilityReport(
               readVarLong(input), Membership.readNodeIds(input), readBoolean(input));
+      case LEADERLESS_REPORT -> new LeaderlessReport(readVarLong(input), readVarInt(input));
       case PROBE -> new Probe(readVarLong(input), readPosition(input), readVarLong(input));
       case PROBE_REPLY ->
           new ProbeReply(
@@ -270,6 +273,8 @@ final class MessageCodec {
       writeNumbers(output, REACHABILITY_REPORT, term);
       Membership.writeNodeIds(output, report.unreachableIds());
       output.writeBoolean(report.shuttingDown());
+    } else if (message instanceof LeaderlessReport report) {
+      writeNumbers(output, LEADERLESS_REPORT, term, report.voterId());
     } else {
       throw new IllegalArgumentException("no encoding for " + message.getClass());
     }

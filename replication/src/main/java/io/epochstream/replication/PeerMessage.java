@@ -57,9 +57,12 @@ sealed interface PeerMessage {
   /** The leader has released the entries that the recipient needs. */
   record TransferRequired(long term) implements RaftMessage {}
 
-  /** Tells the leader's {@link SuspensionPolicy} which voters the sender cannot reach. */
+  /** Tells the leader which voters the sender cannot reach. */
   record ReachabilityReport(long term, List<Integer> unreachableIds, boolean shuttingDown)
       implements RaftMessage {}
+
+  /** The follower {@code voterId} has asked the sender for a pre-vote, so it hears no leader. */
+  record LeaderlessReport(long term, int voterId) implements RaftMessage {}
 
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}

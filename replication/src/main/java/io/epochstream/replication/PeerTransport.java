@@ -140,6 +140,12 @@ final class PeerTransport {
     return peer != null && peer.link != null && !peer.detector.isTimedOut();
   }
 
+  /** Returns whether {@code peerId} has been alive long enough for every node to have dialed it. */
+  boolean isStablyAlive(int peerId) {
+    Peer peer = peers.get(peerId);
+    return peer != null && peer.reachableNanos > HANDSHAKE_TIMEOUT_NANOS + 3 * REDIAL_DELAY_NANOS;
+  }
+
   /** Returns for how long {@code peerId} has not been alive, counted in ticks that the loop ran. */
   long getUnreachableNanos(int peerId) {
     Peer peer = peers.get(peerId);
@@ -162,6 +168,21 @@ final class PeerTransport {
     for (Peer peer : peers.values()) {
       peer.clock.estimateTimeMs().ifPresent(timeMs -> action.accept(peer.id, timeMs));
     }
+  }
+
+  void recordLinkFailure(int peerId) {
+    Peer peer = usePeer(peerId);
+    peer.linkFailed = true;
+    peer.reachableNanos = 0;
+  }
+
+  /**
+   * Returns whether a peer has recently counted as alive, but may still be unable to hear this
+   * node.
+   */
+  boolean hasRecentLinkFailure() {
+    return peers.values().stream()
+        .anyMatch(peer -> peer.linkFailed && peer.unreachableNanos < SILENT_SESSION_TIMEOUT_NANOS);
   }
 
   boolean isWritable(int peerId) {
@@ -190,6 +211,8 @@ final class PeerTransport {
     for (Peer peer : List.copyOf(peers.values())) {
       peer.detector.runTick(tickInterval.getNanos(), localDelayNanos);
       peer.unusedNanos += tickInterval.getNanos();
+      peer.reachableNanos = isAlive(peer.id) ? peer.reachableNanos + tickInterval.getNanos() : 0;
+      peer.linkFailed &= peer.reachableNanos < 2 * SILENT_SESSION_TIMEOUT_NANOS;
       peer.unreachableNanos =
           isAlive(peer.id) ? 0 : peer.unreachableNanos + tickInterval.getNanos();
       peersResponsive &= peer.link != null && !peer.detector.isFrameOverdue();
@@ -245,6 +268,8 @@ final class PeerTransport {
     @Nullable Endpoint dial;
     long nextDialNanos = loop.nanoTime();
     long unusedNanos;
+    boolean linkFailed;
+    long reachableNanos;
     long unreachableNanos;
     boolean closedLastSession;
     boolean refusedDial;

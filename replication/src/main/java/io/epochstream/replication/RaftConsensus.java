@@ -133,6 +133,8 @@ final class RaftConsensus implements Leadership.Listener {
       election.handlePreVoteRequest(peerId, request, leaderId != 0);
       if (leadership != null) {
         leadership.handleMessage(peerId, request);
+      } else if (leaderId != 0 && node.transport().isStablyAlive(peerId)) {
+        send(leaderId, new PeerMessage.LeaderlessReport(log.getCurrentTerm(), peerId));
       }
     } else if (message instanceof VoteReply reply && reply.granted()) {
       election.handleGrant(peerId, reply);

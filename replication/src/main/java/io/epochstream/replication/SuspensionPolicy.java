@@ -1,7 +1,6 @@
 package io.epochstream.replication;
 
 import io.epochstream.replication.PeerMessage.ReachabilityReport;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -17,23 +16,16 @@ final class SuspensionPolicy {
   private static final int SHORT_DELAY_DIVISOR = 10;
 
   private final NodeContext node;
-  private final Map<Integer, ReachabilityReport> reportsByVoter = new HashMap<>();
 
   SuspensionPolicy(NodeContext node) {
     this.node = node;
   }
 
-  /** Stores the latest report of {@code voterId}, which may be the leader itself. */
-  void recordReport(int voterId, ReachabilityReport report) {
-    reportsByVoter.put(voterId, report);
-  }
-
-  void discardReport(int voterId) {
-    reportsByVoter.remove(voterId);
-  }
-
   /** Returns the voters of {@code current} to suspend, by the reports of {@code responsiveIds}. */
-  List<Integer> selectSuspendedIds(Configuration current, List<Integer> responsiveIds) {
+  List<Integer> selectSuspendedIds(
+      Configuration current,
+      List<Integer> responsiveIds,
+      Map<Integer, ReachabilityReport> reportsByVoter) {
     List<ReachabilityReport> reports =
         responsiveIds.stream()
             .filter(reportsByVoter::containsKey)

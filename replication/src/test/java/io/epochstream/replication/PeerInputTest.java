@@ -45,6 +45,7 @@ class PeerInputTest {
           new Resignation(8, 2),
           new TransferRequired(8),
           new PeerMessage.ReachabilityReport(8, List.of(2), true),
+          new PeerMessage.LeaderlessReport(8, 2),
           new Probe(-1),
           new PeerMessage.PressureReport(Pressure.DISK_FULL),
           new ProbeReply(
