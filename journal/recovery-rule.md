@@ -63,6 +63,10 @@ in flight on the old one. What remains needs four things at once: a candidate ha
 fsync, the voter loses its disk, the old leader has not noticed the election, and the candidate is cut off right after it
 answers the probe. `OldDiskTest` arranges exactly that, and loses an acknowledged commit without term adoption.
 
+## Not waiting for a dead voter
+
+See [voter suspension](voter-suspension.md).
+
 ## Not covered
 
 Restoring a virtual machine's memory bypasses the start, and is not covered.
