@@ -28,7 +28,7 @@ public final class CpuReservation {
 
   /** Omits C1: a loop runs new or deoptimized code in the interpreter until C1 has compiled it. */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-");
+      Pattern.compile("Shenandoah GC|ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-");
 
   /** Such a thread still gets a tenth of a CPU beside a busy thread of any process. */
   private static final int BACKGROUND_NICE_VALUE = 10;

@@ -46,11 +46,6 @@ public final class JvmMemory {
         .orElseGet(() -> ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
   }
 
-  /** Returns the elapsed time of the latest collection, or 0 before the first. */
-  public static long readCollectionDurationMs() {
-    return findLatestCollection().map(GcInfo::getDuration).orElse(0L);
-  }
-
   private static Optional<GcInfo> findLatestCollection() {
     return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
         // Only the cycles of a concurrent collector record the heap usage.
