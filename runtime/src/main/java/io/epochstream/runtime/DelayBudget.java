@@ -25,22 +25,21 @@ public final class DelayBudget {
 
   /** The time between two group commits of the log. */
   public static final long LOG_ROUND_NANOS =
-      COMMIT_LIMIT_MS * NANOS_PER_MS / 4 / LOG_ROUNDS_PER_COMMIT;
+      COMMIT_LIMIT_MS * NANOS_PER_MS * 2 / 5 / LOG_ROUNDS_PER_COMMIT;
+
+  /**
+   * How long a leader holds an entry of nothing but appends, unless another request ends the wait.
+   */
+  public static final long APPEND_ENTRY_NANOS = ACK_LIMIT_MS * NANOS_PER_MS / 8;
 
   /** The time between two group commits at write rates that only bulk ingest reaches. */
   public static final long BULK_LOG_ROUND_NANOS = ACK_LIMIT_MS * NANOS_PER_MS / 10;
 
   /** How long a client's append waits for later messages. */
-  public static final int LINGER_MS = ACK_LIMIT_MS / 2;
-
-  /** The linger of a loop that receives so few frames that a longer one would save little CPU. */
-  public static final int LIGHT_LINGER_MS = LINGER_MS / 2;
-
-  /** The linger of a loop that spends most of its time on frames. */
-  public static final int BUSY_LINGER_MS = ACK_LIMIT_MS * 3 / 5;
+  public static final int LINGER_MS = ACK_LIMIT_MS * 3 / 5;
 
   /** How long a provisional event waits for later events of its reader. */
-  public static final long EVENT_HOLD_NANOS = PROVISIONAL_LIMIT_MS * NANOS_PER_MS * 2 / 5;
+  public static final long EVENT_HOLD_NANOS = PROVISIONAL_LIMIT_MS * NANOS_PER_MS / 2;
 
   /** How long a client's append waits for later records of its attempt, including the linger. */
   public static final int MERGE_WINDOW_MS = DEGRADED_LIMIT_MS * 2 / 5;
@@ -52,8 +51,8 @@ public final class DelayBudget {
   public static final long SATURATED_EVENT_HOLD_NANOS =
       (DEGRADED_LIMIT_MS - MERGE_WINDOW_MS) * NANOS_PER_MS;
 
-  /** A commit passes through an I/O loop five times, which may add a tenth of its limit. */
-  private static final long POLL_INTERVAL_NANOS = COMMIT_LIMIT_MS * NANOS_PER_MS / 10 / 5;
+  /** A commit passes through an I/O loop five times, which may add an eighth of its limit. */
+  private static final long POLL_INTERVAL_NANOS = COMMIT_LIMIT_MS * NANOS_PER_MS / 8 / 5;
 
   /** Exceeds a round, whose timer thus wakes the shard loop. A request waits for that anyway. */
   private static final long HAND_OFF_NANOS = LOG_ROUND_NANOS * 5 / 4;
@@ -87,7 +86,7 @@ public final class DelayBudget {
    * @param acceptedDelayMs the longest delay that the client accepts
    */
   public static int computeAckDelayMs(int lingerMs, long responseMs, int acceptedDelayMs) {
-    int maxDelayMs = Math.min(acceptedDelayMs, LINGER_MS) * 2 / 3;
+    int maxDelayMs = Math.min(acceptedDelayMs, LINGER_MS) / 2;
     return lingerMs == 0 ? 0 : (int) Math.min(maxDelayMs, Math.max(lingerMs / 2, responseMs));
   }
 }

@@ -277,6 +277,7 @@ final class Applier {
   private void finishEntry(QueuedEntry entry) {
     context.counters.addCount(ShardCounters.Counter.APPLIED_ENTRIES, 1);
     context.counters.addCount(ShardCounters.Counter.APPLIED_OPERATIONS, operationIndex);
+    context.operations.addEvents(operationIndex);
     decodedOperationCount -= operationIndex;
     appliedOperationCount += operationIndex;
     operationIndex = 0;

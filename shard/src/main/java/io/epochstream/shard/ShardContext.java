@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.LoadMeter;
 import io.epochstream.shard.overload.LoopDelayProbe;
 import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
@@ -44,6 +45,9 @@ public final class ShardContext {
   /** The applied changes that no write batch has captured yet. */
   final MemoryAccount unwrittenMemory = new MemoryAccount(pendingMemory);
 
+  /** Counts the operations that all replicas of the node apply. */
+  final LoadMeter operations;
+
   private final LongSupplier freeDiskBytes;
   private final SpaceReclaimer spaceReclaimer;
   private final List<ShardReplica> replicas = new ArrayList<>();
@@ -69,6 +73,7 @@ public final class ShardContext {
       LongSupplier freeDiskBytes) {
     this.loop = loop;
     backgroundTasks = new BackgroundTaskQueue(loop);
+    operations = new LoadMeter(loop.nanoTime());
     this.store = store;
     this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;
@@ -77,6 +82,15 @@ public final class ShardContext {
     loopDelayProbe = new LoopDelayProbe(loop);
     this.freeDiskBytes = freeDiskBytes;
     spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
+  }
+
+  /** Returns the share of the delays before a log round that the rate of operations calls for. */
+  public double getDelayShare() {
+    return operations.getDelayShare(loop.nanoTime());
+  }
+
+  public void setUndelayedOperationRate(int operationsPerSecond) {
+    operations.setUndelayedRate(operationsPerSecond);
   }
 
   public ShardCounters getCounters() {

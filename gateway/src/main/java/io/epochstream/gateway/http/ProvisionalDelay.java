@@ -1,26 +1,17 @@
 package io.epochstream.gateway.http;
 
 import io.epochstream.runtime.DelayBudget;
+import io.epochstream.runtime.LoadMeter;
 import io.epochstream.shard.overload.SaturationMonitor;
-import java.util.concurrent.TimeUnit;
 
 /** How long one loop holds a provisional event, so that later ones share its socket write. */
 final class ProvisionalDelay {
-  private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** At one write per event, these rates take about 20% and 75% of a core. */
-  private static final double MIN_DELAYED_EVENTS_PER_SECOND = 14_000;
-
-  private static final double FULLY_DELAYED_EVENTS_PER_SECOND = 50_000;
-
   private final SaturationMonitor saturation;
-  private long windowStartNanos;
-  private long windowEventCount;
-  private long delayNanos;
+  private final LoadMeter events;
 
   ProvisionalDelay(SaturationMonitor saturation, long nowNanos) {
     this.saturation = saturation;
-    this.windowStartNanos = nowNanos;
+    events = new LoadMeter(nowNanos);
   }
 
   /**
@@ -32,20 +23,12 @@ final class ProvisionalDelay {
    * @param held whether the previous event is still being delayed
    */
   long computeDelayNanos(long nowNanos, long gapNanos, boolean held) {
-    windowEventCount++;
-    long elapsedNanos = nowNanos - windowStartNanos;
-    if (elapsedNanos >= RATE_WINDOW_NANOS) {
-      double load =
-          (windowEventCount * 1e9 / elapsedNanos - MIN_DELAYED_EVENTS_PER_SECOND)
-              / (FULLY_DELAYED_EVENTS_PER_SECOND - MIN_DELAYED_EVENTS_PER_SECOND);
-      delayNanos =
-          (long)
-              Math.max(
-                  DelayBudget.EVENT_HOLD_NANOS * Math.min(1, load),
-                  DelayBudget.SATURATED_EVENT_HOLD_NANOS * saturation.getEventDelayShare(nowNanos));
-      windowStartNanos = nowNanos;
-      windowEventCount = 0;
-    }
+    events.addEvents(1);
+    long delayNanos =
+        (long)
+            Math.max(
+                DelayBudget.EVENT_HOLD_NANOS * events.getDelayShare(nowNanos),
+                DelayBudget.SATURATED_EVENT_HOLD_NANOS * saturation.getEventDelayShare(nowNanos));
     if (!held) {
       return gapNanos < delayNanos * 3 / 2 ? delayNanos : 0;
     }

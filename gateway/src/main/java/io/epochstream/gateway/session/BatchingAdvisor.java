@@ -3,29 +3,24 @@ package io.epochstream.gateway.session;
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.runtime.DelayBudget;
+import io.epochstream.runtime.LoadMeter;
 import io.epochstream.shard.overload.SaturationMonitor;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Adapts the {@link BatchingAdvice} of one I/O loop to its load. A frame and its reply cost as much
- * CPU as 30 appends within a frame, so the controlled quantity is frames per second.
+ * CPU as 30 appends within a frame.
  *
- * <p>The linger grows first, because it delays only provisional records. The frame interval also
- * delays outcomes. It grows only while they alone cause too many frames, and never beyond the time
- * that a request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
+ * <p>The linger follows the rate of requests, and delays no outcome. The frame interval also delays
+ * outcomes. It grows only while they alone cause too many frames, and never beyond the time that a
+ * request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
  *
  * <p>A {@link SaturationMonitor} may lengthen the advised linger and merge window further, but no
  * delay that an outcome waits for.
  */
 final class BatchingAdvisor {
-  /** Above this multiple of the target frame rate, the linger may reach its busy bound. */
-  private static final double BUSY_TARGET_FACTOR = 8;
 
-  /** Up to this multiple of the target frame rate, the linger keeps to its light bound. */
-  private static final double LIGHT_TARGET_FACTOR = 3;
-
-  private static final int LINGER_STEP_MS = 3;
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long WINDOW_NANOS = LoadMeter.WINDOW_NANOS;
 
   /** A delay shrinks below this share of the target rate. */
   private static final double HYSTERESIS = 0.7;
@@ -38,19 +33,20 @@ final class BatchingAdvisor {
 
   private static final int SATURATED_STEP_MS = 10;
 
-  /** The linger grows above this rate. */
+  /** The frame interval may grow above this rate. */
   private int targetFramesPerSecond = 2000;
 
   final MergeWindow mergeWindow = new MergeWindow();
 
   private final SaturationMonitor saturation;
+  private final LoadMeter requests;
 
   /** The advice that the rates alone call for. */
   private BatchingAdvice baseAdvice = BatchingAdvice.NONE;
 
   private BatchingAdvice advice = BatchingAdvice.NONE;
   private long windowStartNanos;
-  private long frameCount;
+
   private long urgentFrameCount;
   private long responseCount;
   private long totalResponseNanos;
@@ -58,11 +54,13 @@ final class BatchingAdvisor {
 
   BatchingAdvisor(SaturationMonitor saturation, long nowNanos) {
     this.saturation = saturation;
+    requests = new LoadMeter(nowNanos);
     windowStartNanos = nowNanos;
   }
 
   void setTargetFrameRate(int framesPerSecond) {
     targetFramesPerSecond = framesPerSecond;
+    requests.setUndelayedRate(framesPerSecond);
   }
 
   BatchingAdvice getAdvice() {
@@ -80,10 +78,15 @@ final class BatchingAdvisor {
     return DelayBudget.computeAckDelayMs(baseAdvice.lingerMs(), responseMs, acceptedDelayMs);
   }
 
-  /** Counts a received frame. It is {@code urgent} if it has a command that does not linger. */
-  void countFrame(boolean urgent) {
-    frameCount++;
-    urgentFrameCount += urgent ? 1 : 0;
+  void countAppend(int recordCount) {
+    requests.addEvents(MergeWindow.limitRecordCount(recordCount));
+    mergeWindow.countAppend(recordCount);
+  }
+
+  /** Counts a received frame with a command that does not linger. */
+  void countUrgentFrame() {
+    urgentFrameCount++;
+    requests.addEvents(1);
   }
 
   void recordResponseTime(long nanos) {
@@ -91,31 +94,25 @@ final class BatchingAdvisor {
     totalResponseNanos += nanos;
   }
 
-  /** Returns whether the base advice has changed. */
+  /** Returns whether a window has ended, so that the advice may have changed. */
   boolean updateAdvice(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos < WINDOW_NANOS) {
       return false;
     }
-    long lingerMs =
-        Longs.constrainToRange(
-            baseAdvice.lingerMs()
-                + LINGER_STEP_MS * computeSteps((double) frameCount, elapsedNanos),
-            0,
-            computeMaxLingerMs(elapsedNanos));
+    long lingerMs = (long) (requests.getDelayShare(nowNanos) * DelayBudget.LINGER_MS);
     responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
     int mergeWindowMs =
         mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);
     long intervalMs = computeFrameIntervalMs(lingerMs, mergeWindowMs, elapsedNanos);
-    BatchingAdvice previousAdvice = baseAdvice;
+
     baseAdvice = new BatchingAdvice((int) lingerMs, (int) intervalMs, mergeWindowMs);
     advice = lengthenAdvice(saturation.getAppendDelayShare(nowNanos));
     windowStartNanos = nowNanos;
-    frameCount = 0;
     urgentFrameCount = 0;
     responseCount = 0;
     totalResponseNanos = 0;
-    return !baseAdvice.equals(previousAdvice);
+    return true;
   }
 
   private BatchingAdvice lengthenAdvice(double share) {
@@ -123,15 +120,6 @@ final class BatchingAdvisor {
         Math.max(baseAdvice.lingerMs(), (int) (share * DelayBudget.SATURATED_LINGER_MS)),
         baseAdvice.frameIntervalMs(),
         Math.max(baseAdvice.mergeWindowMs(), (int) (share * DelayBudget.MERGE_WINDOW_MS)));
-  }
-
-  private int computeMaxLingerMs(long elapsedNanos) {
-    if (computeSteps(frameCount / BUSY_TARGET_FACTOR, elapsedNanos) > 0) {
-      return DelayBudget.BUSY_LINGER_MS;
-    }
-    return computeSteps(frameCount / LIGHT_TARGET_FACTOR, elapsedNanos) > 0
-        ? DelayBudget.LINGER_MS
-        : DelayBudget.LIGHT_LINGER_MS;
   }
 
   private long computeFrameIntervalMs(long lingerMs, long mergeWindowMs, long elapsedNanos) {

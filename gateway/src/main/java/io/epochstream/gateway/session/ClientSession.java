@@ -97,8 +97,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     group.adaptToLoad(frameReceivedNanos);
     try {
       decoder.decodeFrame(frame);
-      if (output.acceptsDelay()) {
-        group.advisor.countFrame(frameUrgent);
+      if (frameUrgent && output.acceptsDelay()) {
+        group.advisor.countUrgentFrame();
       }
     } catch (MalformedDataException e) {
       rejectConnection("malformed frame: " + e.getMessage());
@@ -161,7 +161,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   @Override
   public void onRequest(long requestId, Request request, int handle, boolean relayed) {
     if (request instanceof Command.Append append) {
-      group.advisor.mergeWindow.countAppend(append.records().getRecordCount());
+      group.advisor.countAppend(append.records().getRecordCount());
     } else {
       frameUrgent |= request instanceof Command;
     }

@@ -46,7 +46,12 @@ final class MergeWindow {
   }
 
   void countAppend(int appendRecordCount) {
-    recordCount += Math.max(1, Math.min(appendRecordCount, MAX_COUNTED_RECORDS));
+    recordCount += limitRecordCount(appendRecordCount);
+  }
+
+  /** Returns how many one-record appends an append counts as. */
+  static int limitRecordCount(int appendRecordCount) {
+    return Math.max(1, Math.min(appendRecordCount, MAX_COUNTED_RECORDS));
   }
 
   /**

@@ -28,12 +28,12 @@ class BatchingAdvisorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0", "4000, 12", "8000, 25", "20000, 30"})
-  void lingerGrowsWithTheFramesThatItCanSave(int framesPerSecond, int expectedLingerMs) {
+  @CsvSource({"1000, 0", "3000, 15", "4500, 30", "20000, 30"})
+  void lingerGrowsWithTheRateOfAppends(int appendsPerSecond, int expectedLingerMs) {
     var advisor = new BatchingAdvisor(new SaturationMonitor(List.of(), 0), 0);
     for (int window = 1; window <= 2 * WINDOWS_PER_SECOND; window++) {
-      for (int i = 0; i < framesPerSecond / WINDOWS_PER_SECOND; i++) {
-        advisor.countFrame(false);
+      for (int i = 0; i < appendsPerSecond / WINDOWS_PER_SECOND; i++) {
+        advisor.countAppend(1);
       }
 
       advisor.updateAdvice(TimeUnit.SECONDS.toNanos(window) / WINDOWS_PER_SECOND);

@@ -54,12 +54,12 @@ final class IoWorker implements AutoCloseable {
     Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
     sessions.setSharedPayloadBudget(payloadBudget);
-    long maxOutputBytes = NODE_OUTPUT_BYTES / options.ioThreadCount;
+    long maxOutputBytes = NODE_OUTPUT_BYTES / options.getSocketLoopCount();
     sessions.setMaxOutputBytes(maxOutputBytes);
     loop.execute(
         () ->
             sessions.setTargetAppendRate(
-                SessionGroup.NODE_APPENDS_PER_SECOND / options.ioThreadCount));
+                SessionGroup.NODE_APPENDS_PER_SECOND / options.getSocketLoopCount()));
     HostAndPort ownAddress = options.getAdvertisedAddress();
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);
@@ -149,6 +149,5 @@ final class IoWorker implements AutoCloseable {
             loop)
         .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
-    loop.close();
   }
 }

@@ -55,6 +55,7 @@ final class MetricsEndpoint {
     appendShardMetrics(text);
     appendReplicationMetrics(text);
     appendOutageMetrics(text);
+    appendGauge(text, "log_delay_share", node.getShardContext().getDelayShare());
     RoutingTable table = node.getDirectory().getRoutingTable();
     CompletableFuture<Long> maxIdleMs = CompletableFuture.completedFuture(0L);
     for (ShardRoute shard : table == null ? List.<ShardRoute>of() : table.listRoutes()) {

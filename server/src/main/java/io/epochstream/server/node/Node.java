@@ -48,6 +48,7 @@ public final class Node {
             settings.replica(),
             environment.disk()::getFreeBytes);
 
+    log.setDelayShareSource(shardContext::getDelayShare);
     replication =
         new ReplicationService(
             environment.loop(),

@@ -101,8 +101,8 @@ public final class NodeServer implements AutoCloseable {
 
   private void startComponents() throws IOException {
     checkArgument(
-        options.ioThreadCount >= 1,
-        "--io-threads is %s, but must be at least 1",
+        options.ioThreadCount >= 0,
+        "--io-threads is %s, but must not be negative",
         options.ioThreadCount);
     NodeSecurity security = new NodeSecurity(options.security, options.host);
     resources.register(security::close);
@@ -196,8 +196,12 @@ public final class NodeServer implements AutoCloseable {
                 options.streams.createLimits().maxRequestBytes(),
                 Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
 
-    for (int i = 0; i < options.ioThreadCount; i++) {
-      NettyEventLoop ioLoop = new NettyEventLoop("io", failureHandler);
+    for (int i = 0; i < options.getSocketLoopCount(); i++) {
+      NettyEventLoop ioLoop =
+          options.ioThreadCount == 0 ? shardLoop : new NettyEventLoop("io", failureHandler);
+      if (options.ioThreadCount > 0) {
+        resources.register(ioLoop::close);
+      }
       shardLoop.execute(() -> startedNode.getReplication().monitorLoop(ioLoop));
       IoWorker worker =
           new IoWorker(

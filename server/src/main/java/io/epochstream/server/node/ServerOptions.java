@@ -47,8 +47,11 @@ public final class ServerOptions {
   @Option(names = "--zone", description = "Name of the failure zone.")
   String zone = "";
 
-  @Option(names = "--io-threads", description = "Event loops for client and HTTP connections.")
-  int ioThreadCount = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+  @Option(
+      names = "--io-threads",
+      description =
+          "Event loops for client and HTTP connections. With 0, the loop of the shards serves them.")
+  int ioThreadCount = Math.min(4, Runtime.getRuntime().availableProcessors() * 2 / 3);
 
   @Option(
       names = "--reserve-cpus",
@@ -99,6 +102,10 @@ public final class ServerOptions {
     return advertisedAddress != null
         ? NodeUrl.parse(advertisedAddress, port).address()
         : HostAndPort.fromParts(host, port);
+  }
+
+  int getSocketLoopCount() {
+    return Math.max(1, ioThreadCount);
   }
 
   public int getInitialShardCount(int nodeCount) {

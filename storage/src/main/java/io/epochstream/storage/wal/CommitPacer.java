@@ -2,29 +2,28 @@ package io.epochstream.storage.wal;
 
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.LoadMeter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /**
  * Decides when the next group commit starts. Owned by the loop.
  *
  * <p>A <em>round</em> lets every group append what it has collected, and then syncs the log. Its
  * fsync, thread wake-ups and peer packets cost the same for one record as for a thousand, so a busy
- * log keeps a minimum interval between rounds. The interval grows with the write rate, and is zero
- * on a nearly idle log. See journal/group-commit-pacing.md.
+ * log keeps a minimum interval between rounds. The interval is zero under a light load. See
+ * journal/group-commit-pacing.md.
  */
 final class CommitPacer {
-  private static final long SAMPLE_NANOS = 100_000_000;
-  private static final double MIN_PACED_BYTES_PER_SECOND = 512 << 10;
-
-  /** The write rate at which the interval is one millisecond. */
-  private static final double REFERENCE_BYTES_PER_SECOND = 2 << 20;
+  private static final long SAMPLE_NANOS = LoadMeter.WINDOW_NANOS;
 
   /** At high write rates CPU matters more, and each such rate adds one millisecond. */
   private static final double BULK_BYTES_PER_SECOND = 24 << 20;
 
   private final EventLoop loop;
   private final Runnable commitAction;
+  private DoubleSupplier delayShare = () -> 0;
   private List<Runnable> batchTasks = new ArrayList<>();
   private boolean roundScheduled;
   private long lastRoundNanos;
@@ -48,6 +47,10 @@ final class CommitPacer {
 
   void countBytes(int bytes) {
     sampleBytes += bytes;
+  }
+
+  void setDelayShareSource(DoubleSupplier source) {
+    delayShare = source;
   }
 
   /** Runs {@code task} at the start of the next round. */
@@ -91,17 +94,12 @@ final class CommitPacer {
     bytesPerSecond = sampleBytes * 1e9 / elapsedNanos;
     sampleStartNanos = lastRoundNanos;
     sampleBytes = 0;
-    intervalNanos = computeIntervalNanos(bytesPerSecond);
-  }
-
-  private static long computeIntervalNanos(double bytesPerSecond) {
-    if (bytesPerSecond < MIN_PACED_BYTES_PER_SECOND) {
-      return 0;
-    }
-    long lowLatencyNanos = (long) (1e6 * Math.cbrt(bytesPerSecond / REFERENCE_BYTES_PER_SECOND));
-    long bulkNanos = (long) (1e6 * bytesPerSecond / BULK_BYTES_PER_SECOND);
-    return Math.max(
-        Math.min(lowLatencyNanos, DelayBudget.LOG_ROUND_NANOS),
-        Math.min(bulkNanos, DelayBudget.BULK_LOG_ROUND_NANOS));
+    intervalNanos =
+        (long)
+            Math.max(
+                delayShare.getAsDouble() * DelayBudget.LOG_ROUND_NANOS,
+                Math.min(
+                    1e6 * bytesPerSecond / BULK_BYTES_PER_SECOND,
+                    (double) DelayBudget.BULK_LOG_ROUND_NANOS));
   }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,6 +240,11 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public void whenBatchDue(Runnable task) {
     pacer.addBatchTask(task);
+  }
+
+  /** Sets the source of the share, from 0 to 1, of the longest interval between group commits. */
+  public void setDelayShareSource(DoubleSupplier source) {
+    pacer.setDelayShareSource(source);
   }
 
   /** Returns the ids of all groups in ascending order. */

@@ -208,7 +208,8 @@ final class SimulatedNode {
 
   private void launchNode() {
     EventLoop loop = process.createLoop();
-    EventLoop ioLoop = process.createLoop();
+    // As with --io-threads 0, on the second node.
+    EventLoop ioLoop = info.id() == 2 ? loop : process.createLoop();
     shardLoop = loop;
     Network network = cluster.network.createEndpoint(process, loop);
     Consumer<NodeIdentity> starter =
@@ -225,6 +226,7 @@ final class SimulatedNode {
           // Low enough for the simulated load to cause lingering, merging and relaying on some
           // nodes.
           sessions.setTargetFrameRate(scheduler.getRandom().nextInt(40));
+          started.getShardContext().setUndelayedOperationRate(info.id() % 2 == 0 ? 20 : 1000);
           sessions.setTargetAppendRate(scheduler.getRandom().nextInt(1, 100));
           Network ioNetwork = cluster.network.createEndpoint(process, ioLoop);
           sessions.enableRelay(ioNetwork, info.address());

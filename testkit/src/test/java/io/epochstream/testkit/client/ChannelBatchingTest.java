@@ -29,7 +29,7 @@ class ChannelBatchingTest extends ChannelFixture {
   void underLoadAppendsLingerAndMerge() {
     openAttemptUnderLoad();
     sendRequests(createAppend(0));
-    cluster.runForMillis(20);
+    cluster.runForMillis(25);
     sendRequests(createAppend(1));
     assertThat(cluster.requests).isEmpty();
 
