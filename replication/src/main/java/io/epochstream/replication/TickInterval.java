@@ -12,6 +12,9 @@ import java.time.Duration;
 final class TickInterval {
   private static final long IDLE_DELAY_NANOS = 30_000_000_000L;
 
+  /** An idle shard logs its clock once a minute, in an entry that is too small to hold a write. */
+  private static final int MAX_CLOCK_ENTRY_BYTES = 16;
+
   private final long idleIntervalNanos;
   private long intervalNanos = FailureDetector.TICK_NANOS;
   private long inactiveNanos;
@@ -20,12 +23,27 @@ final class TickInterval {
     idleIntervalNanos = Math.max(FailureDetector.TICK_NANOS, failureTimeout.toNanos() * 2 / 3);
   }
 
-  /** Records a sent or received message. Any but a keepalive or a reply ends the idle period. */
+  /**
+   * Records a sent or received message. One that an idle cluster does not send ends the idle
+   * period.
+   */
   void recordMessage(PeerMessage message) {
-    boolean keepalive = message instanceof PeerMessage.Append append && append.entries().isEmpty();
-    if (!keepalive && !(message instanceof PeerMessage.AppendReply)) {
+    if (inactiveNanos > 0 && !isSentWhenIdle(message)) {
       inactiveNanos = 0;
     }
+  }
+
+  private static boolean isSentWhenIdle(PeerMessage message) {
+    if (message instanceof PeerMessage.Append append) {
+      return append.entries().stream()
+          .allMatch(
+              entry ->
+                  entry.kind() == ReplicaLog.DATA_ENTRY
+                      && entry.payload().length <= MAX_CLOCK_ENTRY_BYTES);
+    }
+    return message instanceof PeerMessage.AppendReply
+        || message instanceof PeerMessage.CommitNotice
+        || message instanceof PeerMessage.FollowerReport;
   }
 
   /** Chooses the interval until the next tick. It is long only if {@code peersResponsive}. */

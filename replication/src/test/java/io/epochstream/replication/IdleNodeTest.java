@@ -32,6 +32,15 @@ class IdleNodeTest {
   }
 
   @Test
+  void clockEntryDoesNotEndTheIdlePeriod() {
+    long activeFrameCount = countFrames(10_000);
+    cluster.runMillis(IDLE_MS);
+    cluster.getNode(1).stateMachines.get(0).proposeIfLeading(/* sizeBytes= */ 14);
+
+    assertThat(countFrames(10_000)).isLessThan(activeFrameCount * 6 / 10);
+  }
+
+  @Test
   void replacesASilentLeaderWhileIdle() {
     cluster.runMillis(IDLE_MS);
 
