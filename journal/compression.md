@@ -25,7 +25,7 @@ have a type, a UUID, a sequence number, a time and one word of English text; the
 
 We had assumed that ingest's records were incompressible. Almost half of each is the checker's envelope.
 
-## Choice
+## First choice
 
 Zstandard 1. Against LZ4, which `b52297e` removed and `01af4f4` still has, it saves 23% of Saltgrove's disk and 39% for
 token events. It costs about 1.2 µs more per 200-byte append on three replicas, out of a budget of 60. Blocks of 12 to
@@ -34,3 +34,50 @@ token events. It costs about 1.2 µs more per 200-byte append on three replicas,
 On ingest it would cost 1.2 µs per append, most of the store's budget. Blocks that do not shrink to half therefore switch
 compression off for a while. This gives up 45% of the disk for such data. The threshold is a judgement, made knowing that
 it lies between the ratios of the two workloads. Level -50 for those blocks was tried first, and saved only 14%.
+
+## Cheaper settings
+
+Level 1 later took 3.8% of the servers' CPU on Saltgrove, more than any other part of the store. A throwaway program compressed
+1,000 blocks from a real node's segments, and 600 blocks of synthetic token events, in five alternating passes. Times are thread
+CPU in ns per byte, on a busy machine.
+
+| Codec | Saltgrove: size | Compression: best, median, worst | Decompression | Token events: size | Compression |
+| --- | --- | --- | --- | --- | --- |
+| Zstandard 1 | 0.416 | 2.07, 3.99, 4.07 | 1.42 | 0.107 | 2.82 |
+| Zstandard 1, `minMatch` 7, `hashLog` 12 | 0.418 | 2.09, 3.06, 3.97 | 1.23 | 0.106 | 2.74 |
+| Zstandard -1 | 0.491 | 1.30, 1.48, 2.82 | 0.46 | 0.131 | 2.32 |
+| Zstandard -5 | 0.502 | 1.12, 1.20, 2.18 | 0.44 | 0.186 | 1.99 |
+| Zstandard -20 | 0.537 | 0.89, 0.94, 1.84 | 0.44 | 0.260 | 1.84 |
+| LZ4 | 0.509 | 0.86, 0.94, 1.87 | 0.20 | 0.181 | 1.21 |
+
+We had expected a smaller hash table and longer matches to make level 1 cheaper. Their best times are the same.
+
+## When writing, or later
+
+`5203a98` writes rows uncompressed, and has the segment compactor rewrite each full segment at level 1. `3a3d6ea` removes it.
+The table has shares of the servers' CPU in percent, from [these runs](store-cpu.md#result), which had no faults. Both designs had
+write batches of 20 s.
+
+| | When writing, level -1 | Later, level 1 |
+| --- | --- | --- |
+| Compression | 1.4, 1.9, 1.5 | 3.1, 1.9 |
+| Reading, writing and indexing the rows again | 0 | 1.5, 1.0 |
+| RocksDB's flushes and compactions | 0.3, 0.4, 0.2 | 1.6, 1.0 |
+| The whole store | 11.2, 12.2, 10.3 | 16.1, 13.0 |
+| Garbage collection | 2.2, 1.9, 1.8 | 4.1, 3.5 |
+| Segment bytes per payload byte at the end of one run | 0.48 | 0.41 |
+
+Level 1 when writing stored 0.43 bytes per payload byte.
+
+## Choice
+
+Level -1, when writing. Saltgrove keeps nearly every record for a week, so deferring saves no compression, and adds a read, a write
+and an index row for each row, and a flush before a segment's deletion. It could pay only where records expire within minutes, or
+where a node has idle hours and the disk space to wait for them.
+
+Level -1 buys 1 to 2% of the servers' CPU with 13% more disk in those runs, 18% on the sampled blocks and 22% for token events. We
+took it because CPU limits the main job; where disks are the larger cost, level 1 is the better setting. LZ4 would save an estimated
+0.6% more, but needs a new format version and 38% more disk than level -1 for token events.
+
+Saltgrove's blocks now shrink to just under half, so the threshold for pausing compression moved to two thirds. From the tables above
+and in [prefix-packing.md](prefix-packing.md), we estimate that ingest's packed records shrink to 0.8 and stay uncompressed.
