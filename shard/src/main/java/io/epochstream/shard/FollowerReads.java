@@ -3,7 +3,9 @@ package io.epochstream.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
@@ -41,6 +43,9 @@ final class FollowerReads {
   private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
 
   private final Set<PendingRead> runningReads = new LinkedHashSet<>();
+
+  /** The callbacks of the running reads that bypass the stream cache. */
+  private final Multiset<Consumer<Response>> coldReadCallbacks = LinkedHashMultiset.create();
 
   /** The waiting requests that only lack their stream's rows. */
   private final ListMultimap<CachedStream, PendingRead> readsByLoadingStream =
@@ -85,11 +90,37 @@ final class FollowerReads {
   }
 
   boolean acceptsRequests() {
-    return waitingReads.size() + runningReads.size() < MAX_REQUEST_COUNT
+    return waitingReads.size() + runningReads.size() + coldReadCallbacks.size() < MAX_REQUEST_COUNT
         && group.isCurrentFollower();
   }
 
   void submitQuery(Query.StreamQuery query, Consumer<Response> callback) {
+    if (query instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
+      readColdAttempt(read, callback);
+    } else {
+      queryCachedStream(query, callback);
+    }
+  }
+
+  private void readColdAttempt(Query.ReadStaged query, Consumer<Response> callback) {
+    coldReadCallbacks.add(callback);
+    queryHandler.readColdAttempt(
+        query,
+        response -> {
+          coldReadCallbacks.remove(callback);
+          callback.accept(response);
+        },
+        () -> {
+          coldReadCallbacks.remove(callback);
+          if (acceptsRequests()) {
+            queryCachedStream(query, callback);
+          } else {
+            callback.accept(NOT_LEADER);
+          }
+        });
+  }
+
+  private void queryCachedStream(Query.StreamQuery query, Consumer<Response> callback) {
     PendingRead read =
         new PendingRead(query.stream()) {
           @Override
@@ -164,6 +195,7 @@ final class FollowerReads {
     queryHandler.close();
     List.copyOf(waitingReads).forEach(PendingRead::refuse);
     List.copyOf(runningReads).forEach(PendingRead::refuse);
+    coldReadCallbacks.forEach(callback -> callback.accept(NOT_LEADER));
   }
 
   private void awaitReadIndex(PendingRead read) {

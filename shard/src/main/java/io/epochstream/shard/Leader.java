@@ -191,17 +191,25 @@ final class Leader {
   private void dispatchRequest(Request request, Consumer<Response> callback) {
     if (request instanceof Command command) {
       submitCommand(command, null, callback);
+    } else if (request instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
+      Reply reply = pendingRequests.trackRequest(read, null, callback);
+      queryHandler.readColdAttempt(
+          read, reply::send, () -> queryCachedStream(read, reply.untrack()));
     } else if (request instanceof Query.StreamQuery query) {
-      CachedStream stream = state.cache.getStream(query.stream(), null);
-      Reply reply = pendingRequests.trackRequest(query, stream, callback);
-      if (machine != null && QueryHandler.readsAppliedRecords(query, stream)) {
-        queryHandler.answerQuery(query, stream, reply::send);
-      } else {
-        whenReadable(stream, () -> queryHandler.answerQuery(query, stream, reply::send));
-      }
+      queryCachedStream(query, callback);
     } else {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       proposer.awaitBarrier(() -> queryHandler.answerScan((Query.ScanQuery) request, reply::send));
+    }
+  }
+
+  private void queryCachedStream(Query.StreamQuery query, Consumer<Response> callback) {
+    CachedStream stream = state.cache.getStream(query.stream(), null);
+    Reply reply = pendingRequests.trackRequest(query, stream, callback);
+    if (machine != null && QueryHandler.readsAppliedRecords(query, stream)) {
+      queryHandler.answerQuery(query, stream, reply::send);
+    } else {
+      whenReadable(stream, () -> queryHandler.answerQuery(query, stream, reply::send));
     }
   }
 

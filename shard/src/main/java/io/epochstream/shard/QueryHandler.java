@@ -9,6 +9,7 @@ import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
@@ -17,12 +18,15 @@ import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.ListingScan;
 import io.epochstream.shard.store.Listings;
 import io.epochstream.shard.store.RecordReader;
+import io.epochstream.shard.store.StoredStream;
+import io.epochstream.shard.store.StreamId;
 import io.epochstream.storage.KeyValueStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -76,13 +80,58 @@ final class QueryHandler {
         && read.offset() < stream.getNextOffset();
   }
 
+  /** Returns whether {@link #readColdAttempt} may serve {@code query}. */
+  boolean isColdRead(Query.ReadStaged query) {
+    return query.incarnation() != 0 && state.cache.findStream(query.stream()) == null;
+  }
+
+  /**
+   * Reads an attempt of an uncached stream from the store, which has all applied changes of such a
+   * stream. Loading the stream would decode all its undecided attempts for the read of one. See
+   * journal/cold-staged-reads.md.
+   *
+   * @param callback receives records, which need no confirmation, as in {@link
+   *     #readsAppliedRecords}
+   * @param onMiss runs instead if the store has no such record; only a state that is known to be
+   *     current can give the reason
+   */
+  void readColdAttempt(Query.ReadStaged query, Consumer<Response> callback, Runnable onMiss) {
+    queueStagedRead(
+        query,
+        () ->
+            submitRead(
+                reads,
+                () -> readStoredRecords(query).map(Response.StagedRecords::new),
+                response -> response.ifPresentOrElse(callback, onMiss)));
+  }
+
+  /** Blocks, on a thread of the read executor. */
+  private Optional<RecordBatch> readStoredRecords(Query.ReadStaged query) {
+    StreamId id = new StreamId(query.getRoutingHash(), query.incarnation());
+    RecordReader reader = new RecordReader(store, id, Math.min(query.maxBytes(), MAX_READ_BYTES));
+    return Optional.ofNullable(
+            StoredStream.readAttempt(store, query.stream(), id, query.producer(), query.epoch()))
+        .map(
+            attempt ->
+                reader.readAttempt(
+                    attempt.getNumber(),
+                    query.sequence(),
+                    attempt.getRecordCount(),
+                    BufferedRecords.NONE))
+        .filter(records -> records.getRecordCount() > 0);
+  }
+
+  private void queueStagedRead(Query.ReadStaged query, Runnable read) {
+    // A reader that has a prefix of the attempt was at the tail, and awaits the commit.
+    reads.queueRead(/* live= */ query.sequence() > 0, read);
+  }
+
   /** {@code stream} must stay pinned until {@code callback} has run. */
   void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read) {
       reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
     } else if (query instanceof Query.ReadStaged read) {
-      // A reader that has a prefix of the attempt was at the tail, and awaits the commit.
-      reads.queueRead(/* live= */ read.sequence() > 0, () -> readStaged(read, stream, callback));
+      queueStagedRead(read, () -> readStaged(read, stream, callback));
     } else {
       Response refusal = checkIncarnation(stream.getState(), 0);
       callback.accept(

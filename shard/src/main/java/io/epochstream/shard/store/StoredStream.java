@@ -1,9 +1,11 @@
 package io.epochstream.shard.store;
 
+import io.epochstream.core.Attempt;
 import io.epochstream.core.ProducerState;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Table;
@@ -18,16 +20,14 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
   /** Reads the stream, and the producer that {@code firstCommand} needs. Blocks. */
   public static StoredStream read(
       KeyValueReader reader, String name, long hash, @Nullable Command firstCommand) {
-    byte[] row = reader.get(Table.STATE, RowKind.STREAM.createNamedKey(name, hash));
-    StreamState state = RowCodec.decodeStream(name, row);
+    StreamState state = readStreamRow(reader, name, hash);
     StreamId id = new StreamId(hash, state.getIncarnation());
     List<String> activeProducers = new ArrayList<>();
     int activeCount = state.getActiveProducerCount();
     if (activeCount > 0) {
       for (KeyRange.Row active :
           RowKind.ACTIVE_PRODUCER.getStreamRange(id).readRows(reader, activeCount)) {
-        ProducerState producer =
-            RowCodec.decodeProducer(ActiveProducerRow.decode(active.value()).producerRow());
+        ProducerState producer = decodeActiveProducer(active.value());
         state.loadProducer(producer);
         activeProducers.add(producer.getName());
       }
@@ -37,6 +37,33 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
       state.loadProducer(missing, readIdleProducer(reader, id, missing));
     }
     return new StoredStream(state, activeProducers);
+  }
+
+  /**
+   * Reads one undecided attempt of the incarnation {@code id}, without the other producers' rows.
+   * Returns null if the store has no such attempt. Blocks.
+   */
+  public static @Nullable Attempt readAttempt(
+      KeyValueReader reader, String name, StreamId id, String producer, Epoch epoch) {
+    StreamState state = readStreamRow(reader, name, id.hash());
+    if (!state.exists() || state.getIncarnation() != id.incarnation()) {
+      return null;
+    }
+    byte[] row = reader.get(Table.STATE, id.getProducerKey(RowKind.ACTIVE_PRODUCER, producer));
+    if (row == null) {
+      return null;
+    }
+    state.loadProducer(decodeActiveProducer(row));
+    return state.findAttempt(producer, epoch);
+  }
+
+  private static StreamState readStreamRow(KeyValueReader reader, String name, long hash) {
+    return RowCodec.decodeStream(
+        name, reader.get(Table.STATE, RowKind.STREAM.createNamedKey(name, hash)));
+  }
+
+  private static ProducerState decodeActiveProducer(byte[] row) {
+    return RowCodec.decodeProducer(ActiveProducerRow.decode(row).producerRow());
   }
 
   /** Reads the row of a producer that has no undecided attempt. Blocks. */
@@ -75,10 +102,7 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
         .scan(
             reader,
             (key, value) -> {
-              count.add(
-                  RowCodec.decodeProducer(ActiveProducerRow.decode(value).producerRow())
-                      .getAttempts()
-                      .size());
+              count.add(decodeActiveProducer(value).getAttempts().size());
               return true;
             });
     return count.sum();
