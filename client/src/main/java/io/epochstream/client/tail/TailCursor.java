@@ -7,6 +7,8 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ public final class TailCursor implements Cancellable {
    * its predecessor's withdrawal, or follow its own committed copy.
    */
   private boolean outcomesDelivered;
+
+  /** The remainder of the current scan of the feed's attempts for undelivered records. */
+  private Iterator<AttemptKey> unscannedAttempts = Collections.emptyIterator();
 
   TailCursor(
       EventLoop loop, StreamFeed feed, TailPosition start, boolean reset, TailListener listener) {
@@ -244,10 +249,29 @@ public final class TailCursor implements Cancellable {
         }
       }
     }
-    for (AttemptKey key : feed.getStagedCounts().listAttempts()) {
+    readUnscannedAttempts();
+    if (pendingRequestCount == 0) {
+      // Only a complete scan without a read shows that the cursor is at the tail.
+      unscannedAttempts = feed.getStagedCounts().listAttempts().iterator();
+      readUnscannedAttempts();
+    }
+    if (pendingRequestCount == 0) {
+      pageSizer.onTailReached();
+      reportCaughtUp();
+      TailEvent.End end = feed.getEnd();
+      if (end != null) {
+        deliverEvent(end);
+        cancel();
+      }
+    }
+  }
+
+  private void readUnscannedAttempts() {
+    while (pendingRequestCount < MAX_CONCURRENT_STAGED_READS && unscannedAttempts.hasNext()) {
+      AttemptKey key = unscannedAttempts.next();
       long stagedCount = feed.getStagedCounts().getCount(key);
       long sequence = delivered.getProvisionalCount(key);
-      if (sequence < stagedCount && pendingRequestCount < MAX_CONCURRENT_STAGED_READS) {
+      if (sequence < stagedCount) {
         readPage(
             new Query.ReadStaged(
                 feed.getStream(),
@@ -258,14 +282,9 @@ public final class TailCursor implements Cancellable {
                 pageSizer.getPageBytes()));
       }
     }
-    if (pendingRequestCount == 0) {
-      pageSizer.onTailReached();
-      reportCaughtUp();
-      TailEvent.End end = feed.getEnd();
-      if (end != null) {
-        deliverEvent(end);
-        cancel();
-      }
+    if (!unscannedAttempts.hasNext()) {
+      // Releases the list.
+      unscannedAttempts = Collections.emptyIterator();
     }
   }
 

@@ -74,6 +74,24 @@ class TailCursorTest {
     assertThat(reader.provisional).isEqualTo(stream.visible);
   }
 
+  /** A scan that restarted after each group of reads would be quadratic in the attempt count. */
+  @Test
+  void scanOfManyAttemptsContinuesAfterEachGroupOfReads() {
+    CheckingReader reader = openReader(TailPosition.START);
+    int attemptCount = 50;
+    for (int task = 0; task < attemptCount; task++) {
+      stream.stageRecords(new Epoch(1, task, 0), 4);
+    }
+    stream.failOver();
+    stream.runUntilIdle();
+
+    assertThat(stream.requests)
+        .extracting(request -> ((Query.ReadStaged) request).sequence())
+        .hasSize(2 * attemptCount)
+        .isSorted();
+    assertThat(reader.provisional).isEqualTo(stream.visible);
+  }
+
   @Test
   void pagesGrowDuringALongBacklogAndStartSmallInTheNext() {
     CheckingReader reader = openReader(TailPosition.START);
