@@ -113,7 +113,7 @@ public final class AsyncAttemptWriter {
 
   /** Sends the queued appends without further linger. */
   public void flush() {
-    client.getChannel().flush();
+    client.flush();
   }
 
   /**

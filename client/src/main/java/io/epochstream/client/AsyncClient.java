@@ -73,9 +73,18 @@ public final class AsyncClient implements AutoCloseable {
     return writer;
   }
 
-  /** Sends any request, with the guarantees of {@link ClusterChannel#send}. */
+  /**
+   * Sends any request, and passes exactly one response to {@code callback} in a later task.
+   * Requests for one stream reach its leader in call order. A failure is a {@link
+   * Response.Refused}; after {@code UNAVAILABLE} the request may have taken effect.
+   */
   public void send(Request request, Consumer<Response> callback) {
     channel.send(request, callback);
+  }
+
+  /** Sends the requests that wait to share a packet. It does not wait for their responses. */
+  public void flush() {
+    channel.flush();
   }
 
   /**
@@ -112,11 +121,11 @@ public final class AsyncClient implements AutoCloseable {
     return admin;
   }
 
-  public ClusterChannel getChannel() {
+  ClusterChannel getChannel() {
     return channel;
   }
 
-  public EventLoop getLoop() {
+  EventLoop getLoop() {
     return loop;
   }
 

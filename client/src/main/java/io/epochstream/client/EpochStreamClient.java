@@ -90,10 +90,15 @@ public final class EpochStreamClient implements AutoCloseable {
     return openAttempt(stream, epoch, startedAt.toEpochMilli());
   }
 
+  /** Like {@link #openAttempt(String, Epoch, Instant)}, with Unix time in milliseconds. */
   public AttemptWriter openAttempt(String stream, Epoch epoch, long startedAtMs) {
     return openAttempt(AttemptSpec.builder(stream, epoch, startedAtMs).build());
   }
 
+  /**
+   * Starts an attempt without waiting for the cluster. If the {@code open} is refused, a later call
+   * to the writer throws, at the latest {@link AttemptWriter#prepare}.
+   */
   public AttemptWriter openAttempt(AttemptSpec spec) {
     return new AttemptWriter(
         thread, delegate, spec.createOpenCommand(random), spec.singleProducer());
@@ -104,6 +109,10 @@ public final class EpochStreamClient implements AutoCloseable {
     return openReader(stream, TailView.COMMITTED, TailPosition.START);
   }
 
+  /**
+   * Follows the stream from {@code start}, and waits for a stream that does not exist yet. The
+   * caller must close the reader.
+   */
   public StreamReader openReader(String stream, TailView view, TailPosition start) {
     return new StreamReader(createPublisher(stream, view, start));
   }

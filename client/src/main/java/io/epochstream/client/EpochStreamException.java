@@ -33,6 +33,7 @@ public class EpochStreamException extends RuntimeException {
     return code;
   }
 
+  /** Returns the refusal with its details, such as the state of the stream. */
   public final Response.Refused getRefusal() {
     return refusal;
   }

@@ -43,6 +43,7 @@ public final class StreamAdmin {
     this.channel = channel;
   }
 
+  /** Returns the current state of {@code stream}, or fails with {@link StreamNotFoundException}. */
   public CompletableFuture<StreamInfo> describeStream(String stream) {
     return requestStreamInfo(new Query.Describe(stream));
   }

@@ -8,6 +8,7 @@ public sealed interface Command extends Request {
   String stream();
 
   @Override
+  @InternalApi
   default long getRoutingHash() {
     return StreamHash.hashName(stream());
   }

@@ -3,6 +3,7 @@ package io.epochstream.protocol;
 import java.util.Locale;
 
 /** How the records of a stream are validated and presented. */
+@InternalApi
 public enum ContentKind {
   /** Each record is one JSON value in UTF-8. */
   JSON,

@@ -35,6 +35,7 @@ public enum ErrorCode {
     this.httpStatus = httpStatus;
   }
 
+  @InternalApi
   public int getWireId() {
     return wireId;
   }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
  * The field encodings that all wire and disk formats share. Readers check each length before they
  * allocate, and throw {@link MalformedDataException}.
  */
+@InternalApi
 public final class Fields {
   private Fields() {}
 

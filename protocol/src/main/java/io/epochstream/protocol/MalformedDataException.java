@@ -1,6 +1,7 @@
 package io.epochstream.protocol;
 
 /** Bytes from the network or the disk do not follow their format. */
+@InternalApi
 public final class MalformedDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

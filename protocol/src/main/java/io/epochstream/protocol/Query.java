@@ -7,6 +7,7 @@ public sealed interface Query extends Request {
     String stream();
 
     @Override
+    @InternalApi
     default long getRoutingHash() {
       return StreamHash.hashName(stream());
     }
@@ -17,6 +18,7 @@ public sealed interface Query extends Request {
     ScanCursor cursor();
 
     @Override
+    @InternalApi
     default long getRoutingHash() {
       return cursor().hash();
     }
@@ -72,6 +74,7 @@ public sealed interface Query extends Request {
       this(cursor, includeOpen, includePrepared, minIdleMs, limit, "", /* isPrefix= */ true);
     }
 
+    @InternalApi
     public boolean matchesStream(String stream) {
       return isPrefix ? stream.startsWith(name) : stream.equals(name);
     }
@@ -86,6 +89,7 @@ public sealed interface Query extends Request {
    * Lists what readers are waiting for, so that a resolver can prefer it. An item may be out of
    * date.
    */
+  @InternalApi
   record ListTailed(ScanCursor cursor, Kind kind, long minIdleMs, int limit) implements ScanQuery {
     /** The items to list. */
     public enum Kind {

@@ -39,11 +39,13 @@ public final class RecordBatch {
    * Returns a view of a range of {@code array}, which must never change. The range is not parsed:
    * it must hold the bytes of batches with {@code recordCount} records in total.
    */
+  @InternalApi
   public static RecordBatch wrap(byte[] array, int arrayOffset, int sizeBytes, int recordCount) {
     Objects.checkFromIndexSize(arrayOffset, sizeBytes, array.length);
     return new RecordBatch(array, arrayOffset, sizeBytes, recordCount);
   }
 
+  /** Returns a batch with a copy of each of {@code records}. */
   public static RecordBatch of(List<byte[]> records) {
     int size = 0;
     for (byte[] record : records) {
@@ -57,6 +59,7 @@ public final class RecordBatch {
     return new RecordBatch(encoded, records.size());
   }
 
+  /** Returns a batch with the UTF-8 encoding of each of {@code records}. */
   public static RecordBatch ofStrings(String... records) {
     return of(Arrays.stream(records).map(record -> record.getBytes(UTF_8)).toList());
   }
@@ -81,6 +84,7 @@ public final class RecordBatch {
   }
 
   /** Reads what {@link #writeTo} wrote, and checks each record's length. */
+  @InternalApi
   public static RecordBatch readFrom(ByteBuf input) {
     byte[] encoded = Fields.readBytes(input);
     int recordCount = 0;
@@ -92,6 +96,7 @@ public final class RecordBatch {
     return new RecordBatch(encoded, recordCount);
   }
 
+  @InternalApi
   public void writeTo(ByteBuf output) {
     Fields.writeVarLong(output, sizeBytes);
     output.writeBytes(array, arrayOffset, sizeBytes);
@@ -107,10 +112,12 @@ public final class RecordBatch {
   }
 
   /** Returns the array that holds the records, which the caller must not modify. */
+  @InternalApi
   public byte[] getArray() {
     return array;
   }
 
+  @InternalApi
   public int getArrayOffset() {
     return arrayOffset;
   }

@@ -1,6 +1,7 @@
 package io.epochstream.protocol;
 
 /** The names of the streams that epochstream writes for itself. */
+@InternalApi
 public final class ReservedNames {
   public static final String PREFIX = ".epochstream/";
 

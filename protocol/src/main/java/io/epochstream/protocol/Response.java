@@ -29,6 +29,7 @@ public sealed interface Response {
       implements Response {}
 
   /** A create had no effect, and must be sent again with {@code incarnation}. */
+  @InternalApi
   record NotCreated(long incarnation) implements Response {}
 
   record Records(StreamInfo stream, List<CommittedRecords> ranges) implements Response {}
@@ -46,6 +47,7 @@ public sealed interface Response {
    *
    * @param maybeApplied whether the command was proposed before leadership was lost
    */
+  @InternalApi
   record NotLeader(boolean maybeApplied) implements Response {}
 
   /**

@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param nodes the members of those shards
  */
+@InternalApi
 public record RoutingTable(String clusterId, List<NodeInfo> nodes, List<Entry> entries) {
   public static final int REGION_COUNT = 256;
   private static final long REGION_HASH_COUNT = StreamHash.END / REGION_COUNT;

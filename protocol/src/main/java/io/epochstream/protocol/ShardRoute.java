@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param replicaNodeIds the voters, with the preferred leader first
  */
+@InternalApi
 public record ShardRoute(int id, long startHash, long endHash, List<Integer> replicaNodeIds) {
   public boolean containsHash(long hash) {
     return hash >= startHash && hash < endHash;

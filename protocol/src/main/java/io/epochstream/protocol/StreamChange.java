@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * in apply order. Only provisional subscribers get {@link Staged}, {@link Withdrawn} and a
  * snapshot's attempts.
  */
+@InternalApi
 public sealed interface StreamChange {
   /**
    * The linearizable state of the stream, which replaces all that the subscriber knew. It is sent

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
  * Maps stream names into the hash space {@code [0, END)}. The function is part of the disk and wire
  * formats.
  */
+@InternalApi
 public final class StreamHash {
   public static final long END = 1L << 32;
 

@@ -1,5 +1,6 @@
 package io.epochstream.client.cluster;
 
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * incarnation that existed while its caller was waiting.
  */
 @FunctionalInterface
+@InternalApi
 public interface BindingGuard {
   /** For a caller that waits for every response. */
   BindingGuard NONE = () -> null;

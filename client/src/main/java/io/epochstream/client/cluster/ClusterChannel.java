@@ -1,5 +1,6 @@
 package io.epochstream.client.cluster;
 
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -10,7 +11,9 @@ import java.util.function.Consumer;
  * Sends requests and subscriptions to shard leaders. It owns routing, batching and resends, for the
  * Java client and for each node's gateway alike.
  *
- * <p>All calls and callbacks are on one event loop, and no callback runs inline.
+ * <p>All calls and callbacks are on one event loop, and no callback runs inline. An application
+ * only creates a {@link RoutingChannel} and passes it to a client; it must not implement this
+ * interface.
  */
 public interface ClusterChannel {
   /**
@@ -20,25 +23,30 @@ public interface ClusterChannel {
    * idempotent and may have been applied. In that case, or after the request timeout, it is refused
    * with {@code UNAVAILABLE}.
    */
+  @InternalApi
   void send(Request request, Consumer<Response> callback);
 
   /**
    * Like {@link #send(Request, Consumer)}. A channel that binds incarnations asks {@code guard}.
    */
+  @InternalApi
   default void send(Request request, BindingGuard guard, Consumer<Response> callback) {
     send(request, callback);
   }
 
   /** Sends the requests that wait to share a packet, because a caller now waits for them. */
+  @InternalApi
   default void flush() {}
 
   /** Follows {@code stream}, which need not exist, and resubscribes after each failover. */
+  @InternalApi
   Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
 
   /**
    * Like {@link #subscribe}, for a subscriber that has been without changes for {@code waitNanos}.
    * That time counts towards the subscription timeout.
    */
+  @InternalApi
   default Cancellable resubscribe(
       String stream, boolean provisional, Subscriber subscriber, long waitNanos) {
     return subscribe(stream, provisional, subscriber);
@@ -48,6 +56,7 @@ public interface ClusterChannel {
   void close();
 
   /** Receives the changes of one stream. */
+  @InternalApi
   interface Subscriber {
     void onChange(StreamChange change);
 

@@ -3,11 +3,13 @@ package io.epochstream.client.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.InternalApi;
 import java.net.URI;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The location of a node, as users give it to clients, commands and other nodes. */
+@InternalApi
 public record NodeUrl(boolean usesTls, HostAndPort address) {
   public static final int DEFAULT_PORT = 4437;
 

@@ -6,6 +6,7 @@ import io.epochstream.client.RecordPage;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -14,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A read of at most {@code limit} committed records and about 1 MiB, without a subscription. */
+@InternalApi
 public record PageRead(
     BiConsumer<Query, Consumer<Response>> sender,
     String stream,

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoutingChannel implements ClusterChannel {
   /** The refusal of all work after {@link #close}. */
+  @InternalApi
   public static final Response.Refused CLOSED =
       new Response.Refused(ErrorCode.UNAVAILABLE, "the client is closed");
 
@@ -52,27 +54,32 @@ public final class RoutingChannel implements ClusterChannel {
   }
 
   @Override
+  @InternalApi
   public void send(Request request, Consumer<Response> callback) {
     send(request, BindingGuard.NONE, callback);
   }
 
   @Override
+  @InternalApi
   public void send(Request request, BindingGuard guard, Consumer<Response> callback) {
     requests.addRequest(request, guard, callback);
     scheduleTick();
   }
 
   @Override
+  @InternalApi
   public void flush() {
     topology.flushRequests();
   }
 
   @Override
+  @InternalApi
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
     return resubscribe(stream, provisional, subscriber, /* waitNanos= */ 0);
   }
 
   @Override
+  @InternalApi
   public Cancellable resubscribe(
       String stream, boolean provisional, Subscriber subscriber, long waitNanos) {
     Cancellable subscription =

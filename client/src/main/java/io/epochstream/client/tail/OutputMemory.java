@@ -1,6 +1,9 @@
 package io.epochstream.client.tail;
 
+import io.epochstream.protocol.InternalApi;
+
 /** The memory in which the consumers of a {@link PageScheduler} hold their unsent output. */
+@InternalApi
 public interface OutputMemory {
   /** The memory of consumers that bound their own buffers. */
   OutputMemory UNLIMITED =

@@ -1,6 +1,7 @@
 package io.epochstream.client.tail;
 
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.LogLabels;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
  * <p>Small pages never wait. Medium and large ones have a queue each, and large ones get only half
  * of the memory, so that they delay no medium one.
  */
+@InternalApi
 public final class PageScheduler {
   /** The size to expect of a page that was refused with {@link ResponseSize#BUFFERS_FULL}. */
   public static final int REFUSED_PAGE_BYTES = 2 << 20;

@@ -1,6 +1,7 @@
 package io.epochstream.client.tail;
 
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * commit without its records) {@link #advance} compares that state with the feed's and reads the
  * difference.
  */
+@InternalApi
 public final class TailCursor implements Cancellable {
   private static final int MAX_CONCURRENT_STAGED_READS = 8;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

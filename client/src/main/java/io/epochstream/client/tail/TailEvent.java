@@ -4,8 +4,8 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 
 /**
- * What a {@link TailCursor} delivers. Cursors of one hub that are at the same position receive the
- * same instance, so a consumer can cache its encoding by identity.
+ * An immutable event that a reader receives. Readers of one client that are at the same position
+ * receive the same instance, so a consumer can cache its encoding by identity.
  */
 public sealed interface TailEvent {
   String stream();

@@ -1,6 +1,7 @@
 package io.epochstream.client.tail;
 
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Map;
  *
  * <p>All calls are on the channel's event loop, and no listener is called inline.
  */
+@InternalApi
 public final class TailHub {
   private record FeedKey(String stream, TailView view) {}
 

@@ -1,5 +1,6 @@
 package io.epochstream.client.tail;
 
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The consumer of one cursor. Callbacks run on the hub's loop, and may call the cursor and the hub.
  */
+@InternalApi
 public interface TailListener {
   /**
    * Reports that the start position is valid and resolved. It precedes all events, and is also

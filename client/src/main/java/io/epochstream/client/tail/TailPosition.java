@@ -3,6 +3,7 @@ package io.epochstream.client.tail;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
@@ -39,11 +40,13 @@ public record TailPosition(long incarnation, long offset) {
   }
 
   /** Returns whether this is {@link #NOW} or a result of {@link #last}. */
+  @InternalApi
   public boolean isRelativeToTail() {
     return offset < 0;
   }
 
   /** Returns the offset that this position denotes in {@code stream}. */
+  @InternalApi
   public long resolveOffset(StreamInfo stream) {
     if (equals(START)) {
       return stream.firstOffset();
@@ -54,6 +57,7 @@ public record TailPosition(long incarnation, long offset) {
   }
 
   /** Returns why {@code stream} cannot be read from this position, or null if it can. */
+  @InternalApi
   public Response.@Nullable Refused findRefusal(StreamInfo stream) {
     long resolvedOffset = resolveOffset(stream);
     ErrorCode code;

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
@@ -11,6 +12,7 @@ import io.epochstream.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
 /** Keeps a stream with a TTL from expiring while a reader follows it. Owned by the event loop. */
+@InternalApi
 public final class TtlRenewer implements Cancellable {
   private static final long MIN_INTERVAL_MS = 250;
   private static final long MAX_INTERVAL_MS = TimeUnit.HOURS.toMillis(1);

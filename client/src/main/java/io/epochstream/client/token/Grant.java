@@ -2,6 +2,7 @@ package io.epochstream.client.token;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.protocol.InternalApi;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,6 +51,7 @@ public record Grant(Action action, String name, boolean isPrefix) {
   }
 
   /** Parses one element of the {@code grants} claim, or throws {@link IllegalArgumentException}. */
+  @InternalApi
   public static Grant parseClaim(@Nullable Object claim) {
     if (claim instanceof Map<?, ?> fields && fields.size() == 2) {
       boolean isPrefix = fields.containsKey("prefix");

@@ -1,6 +1,6 @@
 package io.epochstream.testkit.engine;
 
-import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.AsyncClient;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
@@ -25,7 +25,7 @@ final class ReadBack {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final EngineContext context;
-  private final ClusterChannel channel;
+  private final AsyncClient client;
   private final Iterator<StreamSteps> remainingStreams;
   private final long timeoutNanos;
   private final Runnable onDone;
@@ -35,12 +35,12 @@ final class ReadBack {
 
   ReadBack(
       EngineContext context,
-      ClusterChannel channel,
+      AsyncClient client,
       List<StreamSteps> streams,
       long timeoutNanos,
       Runnable onDone) {
     this.context = context;
-    this.channel = channel;
+    this.client = client;
     this.timeoutNanos = timeoutNanos;
     this.onDone = onDone;
     remainingStreams = streams.iterator();
@@ -76,7 +76,7 @@ final class ReadBack {
     }
 
     void readPage() {
-      channel.send(new Query.Read(steps.stream, 0, offset, PAGE_BYTES), this::onResponse);
+      client.send(new Query.Read(steps.stream, 0, offset, PAGE_BYTES), this::onResponse);
     }
 
     private void onResponse(Response response) {

@@ -238,12 +238,7 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
    */
   public void readBack(long timeoutNanos, Runnable onDone) {
     context.readBackStarted = true;
-    new ReadBack(
-            context,
-            resolverClient.getChannel(),
-            List.copyOf(streams.values()),
-            timeoutNanos,
-            onDone)
+    new ReadBack(context, resolverClient, List.copyOf(streams.values()), timeoutNanos, onDone)
         .startReads();
   }
 

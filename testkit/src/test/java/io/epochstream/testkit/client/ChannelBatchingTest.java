@@ -104,7 +104,7 @@ class ChannelBatchingTest extends ChannelFixture {
 
   private void assertFlushAndPrepareAnsweredWithin(int timeoutMs) {
     sendRequests(createAppend(0));
-    client.getChannel().flush();
+    client.flush();
     cluster.runForMillis(timeoutMs);
     assertThat(responses).hasSize(1);
 

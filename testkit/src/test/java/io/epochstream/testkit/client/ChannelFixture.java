@@ -53,8 +53,8 @@ abstract class ChannelFixture {
   }
 
   final Cancellable subscribeToStream(String stream) {
-    return client
-        .getChannel()
+    return cluster
+        .getChannel(client)
         .subscribe(
             stream,
             false,

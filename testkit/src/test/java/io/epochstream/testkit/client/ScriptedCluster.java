@@ -1,6 +1,7 @@
 package io.epochstream.testkit.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.AsyncClient;
@@ -69,6 +70,7 @@ final class ScriptedCluster {
   int closeCount;
   int routeRequestCount;
 
+  private final Map<AsyncClient, ClusterChannel> channelsByClient = new HashMap<>();
   private final RoutingTable table;
   private long term;
   @Nullable Function<String, Permissions> authenticator;
@@ -141,7 +143,13 @@ final class ScriptedCluster {
             countingEndpoint,
             table.nodes().stream().map(NodeInfo::address).toList(),
             options);
-    return new AsyncClient(loop, channel, source, loop, maxBufferBytes);
+    AsyncClient client = new AsyncClient(loop, channel, source, loop, maxBufferBytes);
+    channelsByClient.put(client, channel);
+    return client;
+  }
+
+  ClusterChannel getChannel(AsyncClient client) {
+    return requireNonNull(channelsByClient.get(client));
   }
 
   AsyncClient createClient(ChannelOptions options) {

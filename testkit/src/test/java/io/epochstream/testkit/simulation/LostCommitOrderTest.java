@@ -37,14 +37,14 @@ class LostCommitOrderTest {
                 // All children open before any prepares, so that their own replies list nothing.
                 List<AsyncAttemptWriter> children =
                     IntStream.range(0, CHILD_COUNT)
-                        .mapToObj(index -> stageRecord(client, "child/" + index))
+                        .mapToObj(index -> stageRecord(host, client, "child/" + index))
                         .toList();
                 var unused =
                     CompletableFuture.allOf(
                             children.stream()
                                 .map(child -> child.prepare(false))
                                 .toArray(CompletableFuture<?>[]::new))
-                        .thenApply(done -> stageRecord(client, AttemptId.DEFAULT_PRODUCER))
+                        .thenApply(done -> stageRecord(host, client, AttemptId.DEFAULT_PRODUCER))
                         .thenCompose(
                             parent -> parent.prepare(false).thenCompose(done -> parent.commit()))
                         .thenAccept(callback);
@@ -54,9 +54,10 @@ class LostCommitOrderTest {
     }
   }
 
-  private static AsyncAttemptWriter stageRecord(AsyncClient client, String producer) {
+  private static AsyncAttemptWriter stageRecord(
+      SimulatedClient host, AsyncClient client, String producer) {
     AttemptSpec spec =
-        AttemptSpec.builder("stream", new Epoch(1, 1, 1), client.getLoop().currentTimeMillis())
+        AttemptSpec.builder("stream", new Epoch(1, 1, 1), host.loop.currentTimeMillis())
             .producer(producer)
             .build();
     AsyncAttemptWriter writer = client.openAttempt(spec, new AttemptListener() {});
