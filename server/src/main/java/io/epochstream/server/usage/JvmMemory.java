@@ -1,25 +1,27 @@
 package io.epochstream.server.usage;
 
-import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import javax.management.JMException;
-import javax.management.ObjectName;
 
-/** Measures the heap of this JVM. Thread-safe. */
+/** Measures the heap of this JVM without pausing it. See journal/soak.md. Thread-safe. */
 public final class JvmMemory {
+  /** How long a costly reading is reused. It is no multiple of a node's background write period. */
+  static final Duration READING_LIFETIME = Duration.ofSeconds(13);
+
   private static final Supplier<Long> LIVE_HEAP_BYTES =
-      Suppliers.memoizeWithExpiration(JvmMemory::sumClassHistogram, Duration.ofSeconds(13));
+      Suppliers.memoizeWithExpiration(JvmMemory::collectAndReadHeapBytes, READING_LIFETIME);
 
   private JvmMemory() {}
 
@@ -29,8 +31,9 @@ public final class JvmMemory {
   }
 
   /**
-   * Returns the size of all reachable objects. Counting them pauses the JVM, so a result is reused
-   * for 13 s, which is no multiple of the period of a node's background writes.
+   * Estimates the size of all reachable objects from a concurrent collection, which it starts
+   * unless it has a recent result. With a collector that would pause the JVM for that, it returns
+   * {@link #readRetainedHeapBytes}.
    */
   public static long measureLiveHeapBytes() {
     return LIVE_HEAP_BYTES.get();
@@ -64,20 +67,28 @@ public final class JvmMemory {
         .sum();
   }
 
-  private static long sumClassHistogram() {
-    try {
-      Object histogram =
-          ManagementFactory.getPlatformMBeanServer()
-              .invoke(
-                  new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                  "gcClassHistogram",
-                  new Object[] {new String[0]},
-                  new String[] {String[].class.getName()});
-      // The last word is the total size.
-      return Long.parseLong(
-          Iterables.getLast(Splitter.on(' ').split(histogram.toString().strip())));
-    } catch (JMException e) {
-      throw new IllegalStateException("the JVM cannot run GC.class_histogram", e);
+  private static long collectAndReadHeapBytes() {
+    if (!collectsConcurrently()) {
+      return readRetainedHeapBytes();
     }
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    long startBytes = sumAllocatedBytes();
+    ManagementFactory.getMemoryMXBean().gc();
+    long allocatedBytes = Math.max(0, sumAllocatedBytes() - startBytes);
+    long cycleMs = findLatestCollection().map(GcInfo::getDuration).orElse(0L);
+    // A cycle retains all that is allocated during it. The call may also await an earlier cycle.
+    double cycleShare = Math.min(1, cycleMs * 1e6 / stopwatch.elapsed().toNanos());
+    return Math.max(0, readRetainedHeapBytes() - Math.round(cycleShare * allocatedBytes));
+  }
+
+  /** Returns true for Shenandoah and ZGC, which report their cycles apart from their pauses. */
+  private static boolean collectsConcurrently() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .anyMatch(collector -> collector.getName().endsWith("Cycles"));
+  }
+
+  private static long sumAllocatedBytes() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    return Arrays.stream(threads.getThreadAllocatedBytes(threads.getAllThreadIds())).sum();
   }
 }

@@ -1,6 +1,5 @@
 package io.epochstream.server.usage;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import java.io.File;
@@ -42,25 +41,18 @@ public record ProcessUsage(
         .orElse(null);
   }
 
-  /**
-   * Reads the usage of this JVM, with {@code heapBytes} plus the resident native memory. The latter
-   * is exact with ZGC, and with other collectors if the committed heap is resident ({@code
-   * -XX:+AlwaysPreTouch}).
-   */
+  /** Reads the usage of this JVM, with {@code heapBytes} plus the resident native memory. */
   public static ProcessUsage readCurrentJvm(Path dataDirectory, long heapBytes) {
     ProcessUsage usage =
         Objects.requireNonNull(readProcess(ProcessHandle.current(), dataDirectory));
     if (usage.memoryBytes == 0) {
       return usage;
     }
-    // ZGC maps its heap from a shared memory file, which RssAnon excludes.
-    long anonymousHeapBytes = JvmMemory.usesZgc() ? 0 : Runtime.getRuntime().totalMemory();
-    long nativeBytes = Math.max(0, readStatusBytes(usage.pid, "RssAnon:") - anonymousHeapBytes);
     return new ProcessUsage(
         usage.pid,
         usage.cpuSeconds,
         usage.machineCpuSeconds,
-        nativeBytes + heapBytes,
+        NativeMemory.getRecentResidentBytes() + heapBytes,
         usage.diskBytes);
   }
 
@@ -84,7 +76,7 @@ public record ProcessUsage(
     try {
       return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
           .filter(line -> Stream.of(keys).anyMatch(line::startsWith))
-          .mapToLong(line -> 1024 * Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)))
+          .mapToLong(NativeMemory::parseSizeBytes)
           .sum();
     } catch (IOException e) {
       return 0;
