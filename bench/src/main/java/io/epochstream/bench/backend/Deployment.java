@@ -14,6 +14,11 @@ public interface Deployment extends AutoCloseable {
   /** Returns the totals of all servers, or null if they are unknown. */
   @Nullable ServerUsage readUsage();
 
+  /** Returns the leaders that the reachable servers know. A shard may occur several times. */
+  default List<ShardLeader> readShardLeaders() {
+    return List.of();
+  }
+
   default boolean supportsEvent(TimedEvent.Kind kind) {
     return false;
   }
@@ -43,6 +48,9 @@ public interface Deployment extends AutoCloseable {
   interface OutageListener {
     void onOutageChanged(Set<URI> servers, boolean started);
   }
+
+  /** The node that won {@code term} of a shard. */
+  record ShardLeader(int shardId, long term, int nodeId) {}
 
   /**
    * The resources that servers use.

@@ -3,8 +3,8 @@ package io.epochstream.bench.generator;
 import com.google.common.hash.Hashing;
 import io.epochstream.bench.backend.Feature;
 import io.epochstream.bench.backend.Target;
+import io.epochstream.bench.measure.AppendLatencies;
 import io.epochstream.bench.measure.Counter;
-import io.epochstream.bench.measure.Latency;
 import io.epochstream.bench.measure.Measurements;
 import io.epochstream.bench.measure.Recorder;
 import io.epochstream.bench.measure.Timeline;
@@ -65,6 +65,7 @@ final class Partition implements EngineListener {
   private final Target target;
   private final NettyEventLoop loop;
   private final Recorder recorder = new Recorder();
+  private final AppendLatencies appendLatencies = new AppendLatencies(recorder);
   private final History history;
   private final WorkflowEngine engine;
   private final Producers producers;
@@ -176,7 +177,22 @@ final class Partition implements EngineListener {
             timeline.getEventNanos(event), () -> applyEvent(event, timeline.getEventNanos(event)));
       }
     }
+    engine.schedule(timeline.getStartNanos(), () -> countPayloadBytes(timeline));
     engine.schedule(timeline.getEndNanos() + DRAIN_POLL_NANOS, this::drainLoad);
+  }
+
+  /** Counts the bytes that are appended from now until the end of the measured period. */
+  private void countPayloadBytes(Timeline timeline) {
+    long startBytes = engine.getCounters().get(EngineCounter.PAYLOAD_BYTES_APPENDED);
+    engine.schedule(
+        timeline.getEndNanos(),
+        () -> {
+          long endBytes = engine.getCounters().get(EngineCounter.PAYLOAD_BYTES_APPENDED);
+          recorder
+              .getMeasurements()
+              .total()
+              .addCount(Counter.PAYLOAD_BYTES_APPENDED, endBytes - startBytes);
+        });
   }
 
   Readers getReaders() {
@@ -232,14 +248,25 @@ final class Partition implements EngineListener {
     engine.stopSteps(
         () -> {
           timeout.cancel();
-          target.readBack(loop, engine, history, READ_BACK_TIMEOUT_NANOS, this::finishRun);
+          target.readBack(
+              loop, engine, history, READ_BACK_TIMEOUT_NANOS, this::awaitAcknowledgements);
         });
+  }
+
+  private void awaitAcknowledgements() {
+    if (appendLatencies.hasOpenSamples()
+        && loop.nanoTime() < recorder.getTimeline().getDrainEndNanos()) {
+      loop.schedule(DRAIN_POLL_NANOS, this::awaitAcknowledgements);
+    } else {
+      finishRun();
+    }
   }
 
   private void finishRun() {
     if (result != null) {
       return;
     }
+    appendLatencies.expireOpenSamples();
     engine.close();
     CheckResult check = history.finish();
     Map<String, Long> counts = new LinkedHashMap<>();
@@ -279,6 +306,17 @@ final class Partition implements EngineListener {
   }
 
   @Override
+  public void onAttemptStarted(AttemptSchedule attempt) {
+    readers.onAttemptStarted(attempt);
+  }
+
+  @Override
+  public void onAttemptEnded(AttemptSchedule attempt) {
+    appendLatencies.onAttemptEnded(attempt);
+    readers.onAttemptEnded(attempt);
+  }
+
+  @Override
   public void onCompletionDue(AttemptSchedule attempt) {
     if (recorder.getTimeline().isLimited(attempt.getCompletionNanos())) {
       uncommittedAttemptCount++;
@@ -300,10 +338,12 @@ final class Partition implements EngineListener {
     long nowNanos = loop.nanoTime();
     acknowledgedAppendCount += toSequence - fromSequence;
     recorder.addCount(Counter.ACKNOWLEDGED_APPENDS, nowNanos, toSequence - fromSequence);
-    for (int sequence = fromSequence; sequence < toSequence; sequence++) {
-      long scheduledNanos = attempt.getRecordNanos(sequence);
-      recorder.recordLatency(Latency.APPEND_ACK, scheduledNanos, nowNanos - scheduledNanos);
-    }
+    appendLatencies.onResponse(attempt, fromSequence, toSequence, nowNanos);
+  }
+
+  @Override
+  public void onAppendsFenced(AttemptSchedule attempt, int fromSequence, int toSequence) {
+    appendLatencies.onResponse(attempt, fromSequence, toSequence, loop.nanoTime());
   }
 
   @Override

@@ -11,5 +11,7 @@ public enum Counter {
   RECORDS_DELIVERED,
   READER_CONNECTS,
   /** Reader connections that failed, were closed by the server, or went silent. */
-  READER_CONNECTION_FAILURES
+  READER_CONNECTION_FAILURES,
+  /** The size of the records handed to a client, without duplicates and replays. */
+  PAYLOAD_BYTES_APPENDED
 }

@@ -10,6 +10,11 @@ import java.util.EnumMap;
  */
 @SuppressWarnings("EnumOrdinal") // An array avoids boxing on each append.
 public record Samples(EnumMap<Latency, LatencyHistogram> latencies, long[] counts) {
+  /** Counters beyond the end of {@code counts} are 0. */
+  public Samples {
+    counts = Arrays.copyOf(counts, Counter.values().length);
+  }
+
   static Samples createEmpty() {
     return new Samples(new EnumMap<>(Latency.class), new long[Counter.values().length]);
   }
@@ -22,7 +27,7 @@ public record Samples(EnumMap<Latency, LatencyHistogram> latencies, long[] count
     return counts[counter.ordinal()];
   }
 
-  void addCount(Counter counter, long amount) {
+  public void addCount(Counter counter, long amount) {
     counts[counter.ordinal()] += amount;
   }
 

@@ -17,7 +17,8 @@ public final class Timeline {
   /** Commits later than this after the measured period do not count as goodput. */
   public static final int DRAIN_SECONDS = 15;
 
-  private static final int RECOVERY_SECONDS = 30;
+  /** The time after an event that is not yet steady. */
+  public static final int RECOVERY_SECONDS = 30;
 
   private final long warmupStartNanos;
   private final long startNanos;

@@ -7,6 +7,7 @@ import io.epochstream.bench.measure.Recorder;
 import io.epochstream.testkit.engine.AttemptSchedule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Times the deliveries to one reader.
@@ -23,6 +24,7 @@ final class ReaderLatencies {
   private final Recorder recorder;
   private final List<TrackedAttempt> attempts = new ArrayList<>(1);
   private long samplingStartNanos = NEVER;
+  private long samplingEndNanos = NEVER;
   private long terminationNanos = NEVER;
 
   private static final class TrackedAttempt {
@@ -47,11 +49,19 @@ final class ReaderLatencies {
   /** Expects what is scheduled from {@code nowNanos} on. No effect while already sampling. */
   void startSampling(long nowNanos) {
     samplingStartNanos = Math.min(samplingStartNanos, nowNanos);
+    samplingEndNanos = NEVER;
   }
 
-  /** Adds no further expectations, and keeps the present ones. */
-  void stopSampling() {
-    samplingStartNanos = NEVER;
+  /** Expects nothing that is scheduled from {@code nowNanos} on. Earlier expectations remain. */
+  void stopSampling(long nowNanos) {
+    samplingEndNanos = Math.min(samplingEndNanos, nowNanos);
+  }
+
+  /** Expects each record of a running attempt that becomes due while the reader is sampling. */
+  void expectRecords(AttemptSchedule schedule) {
+    if (provisional && samplingStartNanos != NEVER && schedule.getRecordCount() > 0) {
+      trackAttempt(schedule);
+    }
   }
 
   void expectCommit(AttemptSchedule schedule) {
@@ -77,7 +87,9 @@ final class ReaderLatencies {
         || attempts.stream()
             .anyMatch(
                 attempt ->
-                    attempt.commitExpected || (attempt.withdrawalExpected && attempt.displayed));
+                    attempt.commitExpected
+                        || (attempt.withdrawalExpected && attempt.displayed)
+                        || findExpectedRecordNanos(attempt) != NEVER);
   }
 
   /**
@@ -87,6 +99,10 @@ final class ReaderLatencies {
     List<String> descriptions = new ArrayList<>();
     for (TrackedAttempt attempt : attempts) {
       AttemptSchedule schedule = attempt.schedule;
+      long recordNanos = findExpectedRecordNanos(attempt);
+      if (recordNanos != NEVER && !attempt.commitExpected) {
+        descriptions.add(describeExpectation("provisional record", recordNanos, nowNanos));
+      }
       if (attempt.commitExpected) {
         descriptions.add(
             describeExpectation(
@@ -137,6 +153,7 @@ final class ReaderLatencies {
     hideAttempt(attempt, nowNanos);
     // After a refused write, the engine runs the same schedule again under a new epoch.
     if (schedule.getWithdrawalNanos() != NEVER) {
+      sampleRemainingRecords(attempt, nowNanos);
       attempts.remove(attempt);
     }
   }
@@ -146,14 +163,22 @@ final class ReaderLatencies {
   }
 
   void onEndMarker(long nowNanos) {
+    for (TrackedAttempt attempt : attempts) {
+      // The server may skip a record once it is withdrawn, so the wait for it ends there.
+      AttemptSchedule schedule = attempt.schedule;
+      sampleRemainingRecords(
+          attempt,
+          schedule.isInterrupted() ? Math.min(nowNanos, schedule.getWithdrawalNanos()) : NEVER);
+    }
     if (terminationNanos != NEVER) {
       recordSample(Latency.UNREPORTED_OUTCOME, terminationNanos, nowNanos);
       terminationNanos = NEVER;
     }
   }
 
-  /** Records an infinite sample for each expected delivery. */
-  void expireExpectations() {
+  /** Records an infinite sample for each delivery that is expected at {@code nowNanos}. */
+  void expireExpectations(long nowNanos) {
+    stopSampling(nowNanos);
     attempts.forEach(attempt -> sampleCommit(attempt, NEVER));
     onReset(NEVER);
     onEndMarker(NEVER);
@@ -162,13 +187,14 @@ final class ReaderLatencies {
 
   /** Stops sampling and forgets the expectations, because another latency covers this interval. */
   void discardExpectations() {
-    stopSampling();
+    samplingStartNanos = NEVER;
     attempts.clear();
     terminationNanos = NEVER;
   }
 
   private boolean isSampled(long scheduledNanos) {
     return scheduledNanos >= samplingStartNanos
+        && scheduledNanos < samplingEndNanos
         && scheduledNanos < recorder.getTimeline().getEndNanos();
   }
 
@@ -183,10 +209,32 @@ final class ReaderLatencies {
     return attempt;
   }
 
+  /** Returns the scheduled time of the first record that the reader awaits, or {@code NEVER}. */
+  private long findExpectedRecordNanos(TrackedAttempt attempt) {
+    AttemptSchedule schedule = attempt.schedule;
+    if (!provisional || schedule.getWithdrawalNanos() != NEVER) {
+      return NEVER;
+    }
+    return IntStream.range((int) attempt.nextSequence, schedule.getScheduledRecordCount())
+        .mapToLong(schedule::getRecordNanos)
+        .filter(nanos -> nanos >= samplingStartNanos)
+        .limit(1)
+        .filter(this::isSampled)
+        .findFirst()
+        .orElse(NEVER);
+  }
+
+  private void sampleRemainingRecords(TrackedAttempt attempt, long deliveryNanos) {
+    if (provisional) {
+      sampleRecords(attempt, Long.MAX_VALUE, deliveryNanos);
+    }
+  }
+
   private void sampleRecords(TrackedAttempt attempt, long endSequence, long nowNanos) {
-    while (attempt.nextSequence < Math.min(endSequence, attempt.schedule.getRecordCount())) {
+    while (attempt.nextSequence
+        < Math.min(endSequence, attempt.schedule.getScheduledRecordCount())) {
       long scheduledNanos = attempt.schedule.getRecordNanos((int) attempt.nextSequence++);
-      if (scheduledNanos >= samplingStartNanos) {
+      if (isSampled(scheduledNanos)) {
         recordSample(Latency.PROVISIONAL, scheduledNanos, nowNanos);
       }
     }

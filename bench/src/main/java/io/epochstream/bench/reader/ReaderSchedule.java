@@ -143,7 +143,7 @@ final class ReaderSchedule {
   }
 
   private void leaveWhenSampled(long dueNanos, Runnable leave) {
-    requireNonNull(session).getLatencies().stopSampling();
+    requireNonNull(session).getLatencies().stopSampling(getNowNanos());
     if (session.hasOpenSamples() && getNowNanos() - dueNanos < readers.getDeliveryTimeoutNanos()) {
       setTimer(getNowNanos() + LEAVE_POLL_NANOS, () -> leaveWhenSampled(dueNanos, leave));
     } else {

@@ -118,10 +118,12 @@ final class ReaderSession implements DeliveryListener {
       markRecoveryOffset();
     }
     checkRecovery();
+    long nowNanos = context.loop().nanoTime();
+    latencies.stopSampling(nowNanos);
     if (latencies.hasExpectations()) {
       readers.logMissingDeliveries(describeMissingDeliveries());
     }
-    latencies.expireExpectations();
+    latencies.expireExpectations(nowNanos);
     finishCatchUp(NEVER);
     if (connection != null) {
       resumeToken = connection.getResumeToken();
@@ -385,8 +387,9 @@ final class ReaderSession implements DeliveryListener {
     catchUpStartNanos = NEVER;
     failoverStartNanos = NEVER;
     recoveryOffset = Long.MAX_VALUE;
-    if (!isThrottled()) {
+    if (!failed && !isThrottled()) {
       latencies.startSampling(nanos);
+      readers.getRunningAttempts(workflow).forEach(latencies::expectRecords);
     }
   }
 }

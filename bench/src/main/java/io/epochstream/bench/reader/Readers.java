@@ -1,6 +1,8 @@
 package io.epochstream.bench.reader;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Doubles;
@@ -45,6 +47,9 @@ public final class Readers {
   private final List<StreamPicker> pickers = new ArrayList<>();
   private final List<ReaderSchedule> schedules = new ArrayList<>();
   private final SetMultimap<Workflow, ReaderSession> sessions = LinkedHashMultimap.create();
+  private final boolean hasProvisionalReaders;
+  private final ListMultimap<Workflow, AttemptSchedule> runningAttempts =
+      ArrayListMultimap.create();
   private final Map<Workflow, Long> endingNanos = new HashMap<>();
   private final ArrayDeque<ReaderConnection> halfOpenConnections = new ArrayDeque<>();
   private int loggedSessionCount;
@@ -57,6 +62,7 @@ public final class Readers {
       ReaderContext context,
       SplittableRandom random) {
     this.context = context;
+    hasProvisionalReaders = workload.readers().stream().anyMatch(ReaderGroup::isProvisional);
     balancer = new ServerBalancer(servers, partition.index());
     retentionNanos = Timeline.secondsToNanos(workload.retentionSeconds());
     PassLimits limits = workload.limits();
@@ -154,6 +160,19 @@ public final class Readers {
     }
   }
 
+  public void onAttemptStarted(AttemptSchedule attempt) {
+    if (hasProvisionalReaders) {
+      runningAttempts.put(attempt.getWorkflow(), attempt);
+      sessions
+          .get(attempt.getWorkflow())
+          .forEach(session -> session.getLatencies().expectRecords(attempt));
+    }
+  }
+
+  public void onAttemptEnded(AttemptSchedule attempt) {
+    runningAttempts.remove(attempt.getWorkflow(), attempt);
+  }
+
   public void onCompletionDue(AttemptSchedule attempt) {
     sessions
         .get(attempt.getWorkflow())
@@ -235,6 +254,10 @@ public final class Readers {
       loggedSessionCount++;
       LOG.warn("Missing delivery: {}", description);
     }
+  }
+
+  List<AttemptSchedule> getRunningAttempts(Workflow workflow) {
+    return runningAttempts.get(workflow);
   }
 
   ReaderContext getContext() {

@@ -30,6 +30,8 @@ public record Report(
     @Nullable Double generatorCoresUsed,
     @Nullable Double serverMachineCoresUsed,
     @Nullable Double generatorMachineCoresUsed,
+    @Nullable Double diskBytesPerPayloadByte,
+    long unexplainedElectionCount,
     RunSamples.Environment environment,
     List<LimitCheck> limits,
     Map<String, LatencySummary> latencies,
@@ -37,6 +39,7 @@ public record Report(
     Map<String, Long> measuredCounts,
     Map<String, Long> totalCounts,
     List<RunSamples.EventRecord> events,
+    List<RunSamples.Election> elections,
     List<Window> windows) {
   public static final int FORMAT_VERSION = 1;
 

@@ -162,6 +162,8 @@ public final class ReportBuilder {
         ResourceSeries.ofGenerator(
                 run.resources(), RunSamples.ResourceSample::generatorMachineCpuSeconds)
             .getRate(0, seconds),
+        getDiskBytesPerPayloadByte(),
+        run.elections().stream().filter(election -> !election.explained()).count(),
         run.environment(),
         checks,
         latencies,
@@ -169,6 +171,7 @@ public final class ReportBuilder {
         measuredCounts,
         totalCounts,
         run.events(),
+        run.elections(),
         createWindows());
   }
 
@@ -193,6 +196,14 @@ public final class ReportBuilder {
               disk.getMean(start, end)));
     }
     return windows;
+  }
+
+  private @Nullable Double getDiskBytesPerPayloadByte() {
+    Double diskBytesPerSecond = disk.getRate(0, workload.durationSeconds());
+    long payloadBytes = total.getCount(Counter.PAYLOAD_BYTES_APPENDED);
+    return diskBytesPerSecond == null || payloadBytes == 0
+        ? null
+        : diskBytesPerSecond * workload.durationSeconds() / payloadBytes;
   }
 
   private @Nullable Double getWorstWindowP99Ms() {

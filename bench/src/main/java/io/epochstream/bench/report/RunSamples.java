@@ -3,6 +3,8 @@ package io.epochstream.bench.report;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.bench.measure.Json.MAPPER;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.generator.GeneratorResult;
@@ -35,6 +37,7 @@ public record RunSamples(
     GeneratorResult result,
     List<ResourceSample> resources,
     List<EventRecord> events,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Election> elections,
     List<String> unsupported,
     List<String> failures) {
   public static final int FORMAT_VERSION = 2;
@@ -76,6 +79,13 @@ public record RunSamples(
   /** A timed event that ran, with the server machines that it affected. */
   public record EventRecord(
       String kind, double atSeconds, double forSeconds, List<String> machines) {}
+
+  /**
+   * A new term of a shard, first read at {@code atSeconds}.
+   *
+   * @param explained whether a server event was running, or had ended within the recovery time
+   */
+  public record Election(double atSeconds, Deployment.ShardLeader leader, boolean explained) {}
 
   public static RunSamples readFile(Path file) throws IOException {
     try {
@@ -134,6 +144,7 @@ public record RunSamples(
         GeneratorResult.mergeAll(parts.stream().map(RunSamples::result).toList()),
         resources,
         first.events,
+        first.elections,
         first.unsupported,
         parts.stream().flatMap(part -> part.failures.stream()).toList());
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats a {@link Report} for a terminal, with the verdict in the last line. */
 public final class Summary {
   private static final int MAX_VIOLATION_LINES = 10;
+  private static final int MAX_LISTED_ELECTIONS = 5;
   private static final MathContext PRECISION = new MathContext(4);
 
   private final List<String> lines = new ArrayList<>();
@@ -57,6 +58,7 @@ public final class Summary {
     if (!report.unsupported().isEmpty()) {
       addLine("unsupported: %s", String.join(", ", report.unsupported()));
     }
+    addElections(report);
     RunSamples.Environment environment = report.environment();
     addLine(
         "generator: %s cores, scheduling lag p99 %s ms (valid up to %s)",
@@ -81,6 +83,9 @@ public final class Summary {
         formatCpuPerAppend(report.serverCoresUsed(), report),
         formatCpuPerAppend(report.generatorCoresUsed(), report));
     addLine(
+        "disk bytes per payload byte: %s over all replicas",
+        formatNumber(report.diskBytesPerPayloadByte()));
+    addLine(
         "p99 in ms: commit visibility %s steady, %s in the worst window; provisional %s",
         formatNumber(report.commitVisibilityP99Ms()),
         formatNumber(report.worstWindowP99Ms()),
@@ -96,6 +101,26 @@ public final class Summary {
         formatNumber(report.durationSeconds()),
         report.violationCount(),
         report.getMissedLimits().size());
+  }
+
+  private void addElections(Report report) {
+    if (report.elections().isEmpty()) {
+      return;
+    }
+    addLine(
+        "elections: %d, of which no event explains %d",
+        report.elections().size(), report.unexplainedElectionCount());
+    report.elections().stream()
+        .filter(election -> !election.explained())
+        .limit(MAX_LISTED_ELECTIONS)
+        .forEach(
+            election ->
+                addLine(
+                    "unexplained election at %.0f s: node %d leads shard %d in term %d",
+                    election.atSeconds(),
+                    election.leader().nodeId(),
+                    election.leader().shardId(),
+                    election.leader().term()));
   }
 
   private static String formatCpuPerAppend(@Nullable Double coresUsed, Report report) {

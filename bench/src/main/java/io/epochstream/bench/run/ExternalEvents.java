@@ -91,6 +91,11 @@ final class ExternalEvents implements Deployment {
   }
 
   @Override
+  public List<ShardLeader> readShardLeaders() {
+    return delegate.readShardLeaders();
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }

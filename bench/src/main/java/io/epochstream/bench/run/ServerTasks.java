@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 
 /** Injects the timed events of a run and reads its resource usage, each on a thread of its own. */
 final class ServerTasks implements AutoCloseable {
@@ -28,6 +29,7 @@ final class ServerTasks implements AutoCloseable {
   final List<ResourceSample> resources = new CopyOnWriteArrayList<>();
   final List<EventRecord> events = new CopyOnWriteArrayList<>();
   final List<String> failures = new CopyOnWriteArrayList<>();
+  final ElectionLog electionLog = new ElectionLog();
   final Set<String> unsupported = new LinkedHashSet<>();
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -47,7 +49,17 @@ final class ServerTasks implements AutoCloseable {
 
   /** Starts the tasks. Among several generator machines, only one needs {@code readsServers}. */
   void startTasks(Workload workload, Timeline timeline, boolean readsServers) {
-    startTask("reading the servers' usage", () -> sampleResources(timeline, readsServers));
+    startTask(
+        "reading the servers' usage",
+        () -> samplePeriodically(timeline, atSeconds -> sampleResources(atSeconds, readsServers)));
+    if (readsServers) {
+      startTask(
+          "reading the shards' leaders",
+          () ->
+              samplePeriodically(
+                  timeline,
+                  atSeconds -> electionLog.addReading(atSeconds, deployment.readShardLeaders())));
+    }
     for (TimedEvent event : workload.getMeasuredEvents()) {
       if (event.kind().isServerEvent() && !deployment.supportsEvent(event.kind())) {
         unsupported.add(event.kind().getTomlName());
@@ -95,24 +107,43 @@ final class ServerTasks implements AutoCloseable {
         String.format(
             Locale.ROOT, "event   %4.0f s: %s", event.atSeconds(), event.kind().getTomlName()));
     List<String> machines =
-        event.kind().isServerEvent() ? deployment.runEvent(event, generators) : List.of();
+        event.kind().isServerEvent() ? runServerEvent(event, timeline) : List.of();
     events.add(
         new EventRecord(
             event.kind().getTomlName(), event.atSeconds(), event.forSeconds(), machines));
   }
 
-  private void sampleResources(Timeline timeline, boolean readsServers)
+  private List<String> runServerEvent(TimedEvent event, Timeline timeline)
+      throws IOException, InterruptedException {
+    electionLog.onServerEventStarted();
+    try {
+      return deployment.runEvent(event, generators);
+    } finally {
+      // An externally injected event returns before its scheduled end.
+      double scheduledEndSeconds =
+          event.atSeconds() + Math.max(event.forSeconds(), event.graceSeconds());
+      electionLog.onServerEventEnded(
+          Math.max(scheduledEndSeconds, (System.nanoTime() - timeline.getStartNanos()) / 1e9));
+    }
+  }
+
+  private void sampleResources(double atSeconds, boolean readsServers) {
+    resources.add(
+        new ResourceSample(
+            atSeconds,
+            readsServers ? deployment.readUsage() : null,
+            generators.getCpuSeconds(),
+            ProcessUsage.readMachineCpuSeconds()));
+  }
+
+  /** Calls {@code sampler} with the seconds since the start of the measured period, to its end. */
+  private static void samplePeriodically(Timeline timeline, DoubleConsumer sampler)
       throws InterruptedException {
     long nanos = timeline.getStartNanos();
     while (true) {
       sleepUntil(nanos);
       long nowNanos = System.nanoTime();
-      resources.add(
-          new ResourceSample(
-              (nowNanos - timeline.getStartNanos()) / 1e9,
-              readsServers ? deployment.readUsage() : null,
-              generators.getCpuSeconds(),
-              ProcessUsage.readMachineCpuSeconds()));
+      sampler.accept((nowNanos - timeline.getStartNanos()) / 1e9);
       if (nowNanos >= timeline.getEndNanos()) {
         return;
       }

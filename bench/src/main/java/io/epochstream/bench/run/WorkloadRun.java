@@ -145,6 +145,7 @@ public final class WorkloadRun {
           result,
           tasks.resources,
           tasks.events,
+          tasks.electionLog.getElections(),
           List.copyOf(tasks.unsupported),
           tasks.failures);
     }

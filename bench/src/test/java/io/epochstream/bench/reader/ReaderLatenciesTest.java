@@ -1,43 +1,24 @@
 package io.epochstream.bench.reader;
 
+import static io.epochstream.bench.measure.AttemptSchedules.createRecorder;
+import static io.epochstream.bench.measure.AttemptSchedules.scheduleAttempt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.epochstream.bench.backend.SilentChannel;
 import io.epochstream.bench.measure.Latency;
 import io.epochstream.bench.measure.LatencyHistogram;
 import io.epochstream.bench.measure.Recorder;
-import io.epochstream.bench.measure.Timeline;
-import io.epochstream.bench.workload.WorkloadOverrides;
-import io.epochstream.bench.workload.WorkloadParser;
-import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.testkit.engine.AttemptFault;
 import io.epochstream.testkit.engine.AttemptSchedule;
-import io.epochstream.testkit.engine.AttemptScript;
-import io.epochstream.testkit.engine.EngineListener;
-import io.epochstream.testkit.engine.EngineOptions;
-import io.epochstream.testkit.engine.FaultRates;
-import io.epochstream.testkit.engine.StepProfile;
-import io.epochstream.testkit.engine.WorkflowEngine;
-import io.epochstream.testkit.history.History;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReaderLatenciesTest {
   private static final long MS = 1_000_000;
 
-  private final Recorder recorder = new Recorder();
+  private final Recorder recorder = createRecorder();
   private final ReaderLatencies latencies = new ReaderLatencies("group", true, recorder);
 
   ReaderLatenciesTest() {
-    recorder.setTimeline(
-        new Timeline(
-            WorkloadParser.parseFile(
-                Path.of("src/test/resources/small.toml"),
-                new WorkloadOverrides(null, 0.0, 1000.0, 1)),
-            System.nanoTime()));
     latencies.startSampling(System.nanoTime());
   }
 
@@ -66,13 +47,13 @@ class ReaderLatenciesTest {
   @Test
   void missingDeliveryIsInfinite() {
     latencies.expectCommit(scheduleAttempt(AttemptFault.NONE));
-    latencies.expireExpectations();
+    latencies.expireExpectations(System.nanoTime());
     assertSingleSample(Latency.COMMIT_VISIBILITY, LatencyHistogram.INFINITE_MS);
   }
 
   @Test
   void readerThatIsNotCaughtUpGivesNoSample() {
-    latencies.stopSampling();
+    latencies.stopSampling(System.nanoTime());
     AttemptSchedule attempt = scheduleAttempt(AttemptFault.NONE);
     latencies.expectCommit(attempt);
     latencies.onCommitted(attempt, 2, 0, attempt.getCompletionNanos() + MS);
@@ -94,10 +75,39 @@ class ReaderLatenciesTest {
     latencies.onProvisional(attempt, 1, attempt.getRecordNanos(0) + 7 * MS);
     latencies.onReset(attempt.getRecordNanos(0) + 8 * MS);
     latencies.onProvisional(attempt, 1, attempt.getRecordNanos(0) + 9 * MS);
+    assertSingleSample(Latency.PROVISIONAL, 7);
     latencies.expectWithdrawal(attempt);
     latencies.onWithdraw(attempt, attempt.getWithdrawalNanos() + 20 * MS);
-    assertSingleSample(Latency.PROVISIONAL, 7);
     assertSingleSample(Latency.WITHDRAW, 20);
+  }
+
+  @Test
+  void missingProvisionalRecordIsInfiniteIfItWasDueBeforeTheReaderLeft() {
+    AttemptSchedule attempt = scheduleAttempt(AttemptFault.NONE);
+    latencies.expectRecords(attempt);
+    latencies.stopSampling(attempt.getRecordNanos(1));
+    assertThat(latencies.hasExpectations()).isTrue();
+    latencies.expireExpectations(attempt.getRecordNanos(1) + 15_000 * MS);
+    assertSingleSample(Latency.PROVISIONAL, LatencyHistogram.INFINITE_MS);
+  }
+
+  @Test
+  void leavingReaderSamplesALateProvisionalRecord() {
+    AttemptSchedule attempt = scheduleAttempt(AttemptFault.NONE);
+    latencies.expectRecords(attempt);
+    latencies.stopSampling(attempt.getRecordNanos(1));
+    latencies.onProvisional(attempt, 1, attempt.getRecordNanos(0) + 900 * MS);
+    assertThat(latencies.hasExpectations()).isFalse();
+    assertSingleSample(Latency.PROVISIONAL, 900);
+  }
+
+  @Test
+  void skippedRecordsOfAFailedAttemptAreTimedUntilTheirWithdrawal() {
+    latencies.expectRecords(scheduleAttempt(AttemptFault.REPORTED_FAILURE));
+    assertThat(latencies.hasExpectations()).isFalse();
+    latencies.expireExpectations(System.nanoTime() + 1000 * MS);
+    assertThat(getSamples(Latency.PROVISIONAL).getSampleCount()).isEqualTo(2);
+    assertThat(getSamples(Latency.PROVISIONAL).getInfiniteCount()).isZero();
   }
 
   private void assertSingleSample(Latency latency, double expectedMs) {
@@ -107,42 +117,5 @@ class ReaderLatenciesTest {
 
   private LatencyHistogram getSamples(Latency latency) {
     return recorder.getMeasurements().total().getHistogram(latency);
-  }
-
-  /**
-   * Returns the schedule of an attempt with two records, once its completion or withdrawal is due.
-   */
-  private static AttemptSchedule scheduleAttempt(AttemptFault fault) {
-    CompletableFuture<AttemptSchedule> due = new CompletableFuture<>();
-    EngineListener listener =
-        new EngineListener() {
-          @Override
-          public void onCompletionDue(AttemptSchedule attempt) {
-            due.complete(attempt);
-          }
-
-          @Override
-          public void onWithdrawalDue(AttemptSchedule attempt) {
-            due.complete(attempt);
-          }
-        };
-    try (NettyEventLoop loop = new NettyEventLoop("test", due::completeExceptionally)) {
-      loop.execute(
-          () -> {
-            WorkflowEngine engine =
-                new WorkflowEngine(
-                    loop,
-                    SilentChannel::new,
-                    new EngineOptions(1, 1, 60_000, 60_000, 0, FaultRates.NONE),
-                    History.create(loop::nanoTime),
-                    listener);
-            StepProfile profile = StepProfile.ofFixed(2, 1, (writer, sequence) -> new byte[0]);
-            engine.runScript(
-                engine.startWorkflow("stream"),
-                List.of(new AttemptScript(profile, fault, 0.9)),
-                loop.nanoTime());
-          });
-      return due.join();
-    }
   }
 }

@@ -16,6 +16,7 @@ import io.epochstream.bench.workload.WorkloadParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ class ReportBuilderTest {
   private static final long SECOND = 1000 * MS;
 
   private final Recorder recorder = new Recorder();
+  private final List<RunSamples.Election> elections = new ArrayList<>();
   private Workload workload;
   private long diskBytesPerSecond;
 
@@ -121,6 +123,20 @@ class ReportBuilderTest {
     assertThat(report.generatorMachineCoresUsed()).isEqualTo(8);
   }
 
+  @Test
+  void summaryListsUnexplainedElectionsAndDiskBytesPerPayloadByte() {
+    elections.add(new RunSamples.Election(21, new Deployment.ShardLeader(4, 2, 1), true));
+    elections.add(new RunSamples.Election(70, new Deployment.ShardLeader(4, 3, 2), false));
+    diskBytesPerSecond = 90;
+    recorder.addCount(Counter.PAYLOAD_BYTES_APPENDED, 0, 2000);
+    assertThat(Summary.formatReport(buildReport(0, List.of())))
+        .contains(
+            "elections: 2, of which no event explains 1",
+            "unexplained election at 70 s: node 2 leads shard 4 in term 3",
+            "disk bytes per payload byte: 4.5 ")
+        .doesNotContain("at 21 s");
+  }
+
   private Report buildReport(long violationCount, List<String> unsupported) {
     return ReportBuilder.buildReport(createSamples(PartitionId.WHOLE, violationCount, unsupported));
   }
@@ -147,6 +163,7 @@ class ReportBuilderTest {
         new GeneratorResult(recorder.getMeasurements(), violationCount, List.of(), 0, Map.of()),
         resources,
         List.of(),
+        elections,
         unsupported,
         List.of());
   }

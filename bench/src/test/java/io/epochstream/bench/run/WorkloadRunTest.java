@@ -59,6 +59,8 @@ class WorkloadRunTest {
       assertThat(report.latencies().get(latency).sampleCount()).as(latency).isPositive();
     }
     assertThat(report.measuredCounts().get("readerConnectionFailures")).isPositive();
+    assertThat(report.elections()).anyMatch(RunSamples.Election::explained);
+    assertThat(report.measuredCounts().get("payloadBytesAppended")).isPositive();
     assertThat(HistoryDirectory.check(history).isPassed()).isTrue();
   }
 

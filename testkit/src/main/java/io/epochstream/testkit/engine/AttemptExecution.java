@@ -102,6 +102,7 @@ final class AttemptExecution implements AttemptListener {
       sentRecordCount++;
       history.onAppendSent(sentRecordCount);
       context.counters.increment(EngineCounter.RECORDS_APPENDED);
+      context.counters.add(EngineCounter.PAYLOAD_BYTES_APPENDED, record.length);
     }
     return true;
   }
@@ -143,8 +144,12 @@ final class AttemptExecution implements AttemptListener {
   @Override
   public void onAcknowledged(long nextSequence) {
     history.onAppendAcknowledged(nextSequence);
-    if (!attempt.isResumed()) {
-      listener.onAppendsAcknowledged(attempt.schedule, acknowledgedRecordCount, (int) nextSequence);
+    AttemptSchedule schedule = attempt.schedule;
+    // The records that a zombie sends after its pause have no scheduled time.
+    int endSequence = Math.min((int) nextSequence, schedule.getScheduledRecordCount());
+    if (endSequence > acknowledgedRecordCount) {
+      schedule.answeredRecordCount = Math.max(schedule.answeredRecordCount, endSequence);
+      listener.onAppendsAcknowledged(schedule, acknowledgedRecordCount, endSequence);
     }
     acknowledgedRecordCount = (int) nextSequence;
   }
@@ -156,6 +161,12 @@ final class AttemptExecution implements AttemptListener {
 
   @Override
   public void onFailure(EpochStreamException failure) {
+    AttemptSchedule schedule = attempt.schedule;
+    if (schedule.isInterrupted() && !failure.getCode().isRetryable()) {
+      int fromSequence = schedule.answeredRecordCount;
+      schedule.answeredRecordCount = schedule.getScheduledRecordCount();
+      listener.onAppendsFenced(schedule, fromSequence, schedule.answeredRecordCount);
+    }
     if (refused) {
       return;
     }

@@ -12,6 +12,9 @@ public final class AttemptSchedule {
   private final boolean outcomeLost;
   private final long completionNanos;
   private long withdrawalNanos = NEVER;
+  private int scheduledRecordCount;
+  private boolean interrupted;
+  int answeredRecordCount;
   boolean commitAcknowledged;
 
   AttemptSchedule(
@@ -20,6 +23,7 @@ public final class AttemptSchedule {
     outcomeLost = script.fault() == AttemptFault.LOST_OUTCOME;
     StepProfile profile = script.profile();
     recordNanos = new long[(int) Math.round(profile.recordCount().sample(random))];
+    scheduledRecordCount = recordNanos.length;
     long timeNanos = startNanos;
     for (int i = 0; i < recordNanos.length; i++) {
       timeNanos += profile.recordGapMs().sampleMillisAsNanos(random);
@@ -35,6 +39,28 @@ public final class AttemptSchedule {
   /** Returns the number of records that the attempt writes if nothing stops it. */
   public int getRecordCount() {
     return recordNanos.length;
+  }
+
+  /**
+   * Returns {@link #getRecordCount}, or after an interruption the records that were due by then.
+   */
+  public int getScheduledRecordCount() {
+    return scheduledRecordCount;
+  }
+
+  /** Returns how many records the store has acknowledged, or has refused after an interruption. */
+  public int getAnsweredRecordCount() {
+    return answeredRecordCount;
+  }
+
+  /** Returns whether the schedule has ended the attempt without a completion. */
+  public boolean isInterrupted() {
+    return interrupted;
+  }
+
+  void markInterrupted(int dueRecordCount) {
+    interrupted = true;
+    scheduledRecordCount = dueRecordCount;
   }
 
   public long getRecordNanos(int sequence) {

@@ -10,6 +10,7 @@ public enum EngineCounter {
   UNSCHEDULED_RETRIES,
   /** Records handed to a client, without duplicates and replays. */
   RECORDS_APPENDED,
+  PAYLOAD_BYTES_APPENDED,
   RECORDS_COMPLETED,
   OUTCOMES_LOST,
   ZOMBIES_RESUMED,

@@ -6,7 +6,7 @@ import io.epochstream.protocol.Response;
 /**
  * Observes an engine, on its loop. Times are values of the loop's monotonic clock.
  *
- * <p>The first four methods follow the schedule, which assumes a store without latency. They are
+ * <p>The first six methods follow the schedule, which assumes a store without latency. They are
  * called on time even if the store is down. The others report what happened.
  */
 public interface EngineListener {
@@ -21,6 +21,11 @@ public interface EngineListener {
    */
   default void onWorkflowEnding(Workflow workflow, long scheduledNanos, boolean terminated) {}
 
+  default void onAttemptStarted(AttemptSchedule attempt) {}
+
+  /** The attempt completes or is interrupted, so no more of its records become due. */
+  default void onAttemptEnded(AttemptSchedule attempt) {}
+
   default void onCompletionDue(AttemptSchedule attempt) {}
 
   /** The attempt's failure is reported, or its successor starts. */
@@ -28,6 +33,9 @@ public interface EngineListener {
 
   /** The records in {@code [fromSequence, toSequence)} are durable. */
   default void onAppendsAcknowledged(AttemptSchedule attempt, int fromSequence, int toSequence) {}
+
+  /** The records in {@code [fromSequence, toSequence)} of an interrupted attempt are fenced. */
+  default void onAppendsFenced(AttemptSchedule attempt, int fromSequence, int toSequence) {}
 
   /** Returns whether {@link Workflow#findAttempt} must keep the attempt that has just committed. */
   default boolean hasReaders(Workflow workflow) {

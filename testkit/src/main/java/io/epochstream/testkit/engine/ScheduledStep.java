@@ -100,6 +100,7 @@ final class ScheduledStep {
             : context.workers.pickWorker(random);
     ScheduledAttempt attempt = new ScheduledAttempt(context.timers, this, script, schedule, worker);
     runningAttempt = attempt;
+    getListener().onAttemptStarted(schedule);
     execution.startAttempt(attempt);
     attempt.scheduleNextAction();
   }
@@ -160,7 +161,7 @@ final class ScheduledStep {
   }
 
   void failAttempt(long timeNanos) {
-    ScheduledAttempt attempt = stopAttempt();
+    ScheduledAttempt attempt = interruptAttempt();
     markWithdrawalDue(attempt, timeNanos);
     execution.failAttempt(attempt);
     scheduleAttempt(timeNanos + context.options.getBackoffNanos(attemptCount));
@@ -172,7 +173,7 @@ final class ScheduledStep {
    * zombie.
    */
   void silenceAttempt(long timeNanos, long resumeNanos) {
-    ScheduledAttempt attempt = stopAttempt();
+    ScheduledAttempt attempt = interruptAttempt();
     long retryNanos = timeNanos + context.options.getTaskTimeoutNanos();
     context.timers.schedule(
         retryNanos,
@@ -193,7 +194,7 @@ final class ScheduledStep {
   void abandon(long timeNanos) {
     if (!finished) {
       if (runningAttempt != null) {
-        stopAttempt();
+        interruptAttempt();
       }
       finishStep(timeNanos, false, false);
       execution.abandonTask();
@@ -204,16 +205,23 @@ final class ScheduledStep {
   void cancel(long timeNanos) {
     workflow.steps.dropNextRunSteps(workflow, timeNanos);
     if (runningAttempt != null) {
-      execution.failAttempt(stopAttempt());
+      execution.failAttempt(interruptAttempt());
     }
     finishStep(timeNanos, false, false);
     execution.cancelTask();
+  }
+
+  private ScheduledAttempt interruptAttempt() {
+    ScheduledAttempt attempt = requireNonNull(runningAttempt);
+    attempt.schedule.markInterrupted(attempt.getDueRecordCount());
+    return stopAttempt();
   }
 
   private ScheduledAttempt stopAttempt() {
     ScheduledAttempt attempt = requireNonNull(runningAttempt);
     attempt.stop();
     runningAttempt = null;
+    getListener().onAttemptEnded(attempt.schedule);
     return attempt;
   }
 

@@ -125,6 +125,11 @@ final class LocalDeployment implements Deployment {
   }
 
   @Override
+  public List<ShardLeader> readShardLeaders() {
+    return api.fetchShardLeaders(getUrls());
+  }
+
+  @Override
   public void close() {
     events.close();
     // No node remains to which a graceful stop could hand its shards.

@@ -4,6 +4,7 @@ import static io.epochstream.bench.measure.Json.MAPPER;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.epochstream.bench.backend.Deployment.ShardLeader;
 import io.epochstream.bench.backend.UsageAccumulator;
 import io.epochstream.server.security.Credentials;
 import io.epochstream.server.usage.ProcessUsage;
@@ -65,6 +66,20 @@ final class NodeApi {
         .forEach(
             (url, usage) ->
                 accumulator.updateUsage(url, MAPPER.convertValue(usage, ProcessUsage.class)));
+  }
+
+  /** Returns the leader that each replica on a reachable node knows. */
+  List<ShardLeader> fetchShardLeaders(List<URI> urls) {
+    return fetchJson(urls, STATUS_PATH).values().stream()
+        .flatMap(status -> status.path("replicas").valueStream())
+        .map(
+            replica ->
+                new ShardLeader(
+                    replica.path("shardId").asInt(),
+                    replica.path("term").asLong(),
+                    replica.path("leaderId").asInt()))
+        .filter(leader -> leader.nodeId() != 0)
+        .toList();
   }
 
   private static JsonNode parseBody(HttpResponse<byte[]> response) {

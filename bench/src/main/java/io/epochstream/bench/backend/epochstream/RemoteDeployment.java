@@ -41,5 +41,10 @@ final class RemoteDeployment implements Deployment {
   }
 
   @Override
+  public List<ShardLeader> readShardLeaders() {
+    return api.fetchShardLeaders(urls);
+  }
+
+  @Override
   public void close() {}
 }
