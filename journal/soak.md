@@ -49,3 +49,25 @@ Since `127bd83` the figure is a class histogram's total plus resident native mem
 | Near `c974980` | 1.062 | 1.014 | Invalid: generator lag of 60 ms on oversubscribed CPUs |
 | `dd829d6`, at a raised priority on those CPUs | 1.045 | 1.012 | Passed |
 | `1339da4`, likewise | 1.049 | 1.010 | Passed |
+
+## Without a pause
+
+The class histogram stopped each loaded node for 0.6 to 1 s every 13 s. That caused about 170 leader changes per shard in
+25 minutes, and no report showed them. The report now lists each new term, and counts those that no server event explains.
+
+| Option | Result |
+| --- | --- |
+| Class histogram | Exact, but it pauses the node for a time that grows with the heap |
+| Heap after the latest collection | No pause, but too noisy (see above). With a large heap, that collection may also be minutes old |
+| A requested concurrent collection, less what was allocated during it | Chosen |
+
+The chosen figure still includes the garbage in regions that the collector finds too full to evacuate. With 100 MiB reachable
+and 100 MiB of garbage in an 8 GiB heap on JDK 25, it was 127 MiB with Shenandoah and 137 MiB with ZGC.
+
+In a soak of 120 s at scale 0.05 with Shenandoah, on oversubscribed CPUs, the median collector pause was 0.12 to 0.14 ms and the longest
+41 ms. There was no election. The heap after the last three cycles was 74 to 89 MiB per node, in a total of about 385 MiB.
+The 30-minute soak has not been repeated with this figure.
+
+Native memory used to be `RssAnon` less the committed heap, which gives 0 when most of that heap is untouched. It is now the
+anonymous memory of the mappings outside the heap's address range. A direct buffer of 64 MiB, allocated beside 200 MiB of
+arrays, raised it by 58 MiB with Shenandoah, and by 64 MiB with ZGC, G1, Parallel and Serial.
