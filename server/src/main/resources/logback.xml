@@ -1,4 +1,6 @@
 <configuration>
+  <!-- Logback would print its own warnings to standard output, which carries the results of commands. -->
+  <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
