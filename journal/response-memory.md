@@ -50,5 +50,5 @@ unless noted, and all readers used one node.
 - A discarded page is read again, so a burst of large reads wastes some work.
 - A provisional reader fetches each undecided attempt with its own read. In the last row it had 19 of 106 MiB after 28 s. On three nodes
   it had 22 MiB after 41 s, where 0.1.0 finished in 22 s. The heap was full, and stack samples showed the stream cache evicting and
-  loading streams. The cause was not established.
+  loading streams. [A later entry](cold-staged-reads.md) has the cause and the fix.
 - A snapshot is one message, so one above the 64 MiB frame limit still cannot cross a socket.
