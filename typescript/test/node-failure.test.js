@@ -98,7 +98,9 @@ test("a bare EventSource survives its node's restart with no gap or repeat, and 
   await commitAttempt(writer);
   const statusPage = await openPage(context, urls[1]);
   await expect.poll(() => statusPage.locator("#health").textContent()).toContain("under-replicated");
-  expect(await statusPage.locator("#nodes").textContent()).toContain("down");
+  // A node that answers no ping is "unknown" until the controller declares it down.
+  expect(await statusPage.locator("#nodes").textContent()).toMatch(/unknown|down/);
+  await expect.poll(() => statusPage.locator("#nodes").textContent()).toContain("down");
   cluster.restartNode(cluster.nodes[0]);
   await expect.poll(getReceived).toEqual([0, 1, 2, 3]);
 
