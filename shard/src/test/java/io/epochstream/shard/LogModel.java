@@ -19,7 +19,7 @@ import java.util.TreeMap;
 /** The result of a log, computed with all state in memory: no cache, store or speculation. */
 final class LogModel implements StreamEffects {
   final Map<String, StreamState> streams = new TreeMap<>();
-  private final ShardState shard = new ShardState();
+  final ShardState shard = new ShardState();
   private final StreamStateMachine machine = new StreamStateMachine(shard, this);
   private final Map<List<Long>, List<String>> stagedRecords = new HashMap<>();
   private final Map<Long, List<String>> committedRecords = new HashMap<>();

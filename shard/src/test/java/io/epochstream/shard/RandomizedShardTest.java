@@ -71,13 +71,15 @@ class RandomizedShardTest {
       model.catchUp(shard.log);
     }
     resumeDisks();
+    // A follower may apply the last entry one tick late, and does not count that tick.
+    long minTimeMs = model.shard.getTimeMs() + 10_000 - ShardContext.TICK_MS;
     shard.runFor(10_000);
     model.catchUp(shard.log);
     assertThat(responseCount).isEqualTo(REQUEST_COUNT);
     subscribers.forEach(this::checkSubscriber);
     for (int i = 0; i < shard.nodes.size(); i++) {
       shard.electLeader(i);
-      checkLeaderState();
+      checkLeaderState(minTimeMs);
     }
     checkThatDeletionLeavesNothing();
   }
@@ -201,10 +203,10 @@ class RandomizedShardTest {
     }
   }
 
-  private void checkLeaderState() {
+  private void checkLeaderState(long minTimeMs) {
     shard.runUntilIdle();
     long timeMs = shard.getLeader().replica.getTimeMs();
-    assertThat(timeMs).isLessThanOrEqualTo(shard.nowMs);
+    assertThat(timeMs).isBetween(minTimeMs, shard.nowMs);
     List<StreamState> streams =
         model.streams.values().stream().filter(StreamState::exists).toList();
     List<AttemptId> expectedAttempts = new ArrayList<>();
