@@ -39,7 +39,21 @@ RocksDB has the same gap: it accepts a truncated manifest, and deletes the table
 | Never delete | Each incident keeps a copy of the node's data until someone looks |
 | Delete once recovered, if no co-member has a quarantine | Chosen |
 
-Two damaged replicas of three still recover from the third without an operator. They keep their files and log an error.
+## A damaged majority
+
+At first, two damaged replicas of three recovered from the third without an operator. With the third stopped during the last 30 of
+60 acknowledged creates, those 30 streams got 404 while the status was healthy, and a later salvage could not restore them. With one
+damaged log and one empty disk, the damaged node also deleted the only copy.
+
+| A replica waits for an operator if | Verdict |
+| --- | --- |
+| A majority's nodes have a quarantine | Kept files would block every later cold start. Misses the empty disk |
+| A majority knows nothing of the group | Also true of a new group, and of a split's child that one voter skipped and another lost |
+| The same, and one of them is damaged | Built first. Simulation seed 37 stalled after one node's damage, beside a voter that had skipped a split |
+| A majority reports a damaged or erased log, and one is damaged | Chosen. A node reports that for a group until it has recovered the group |
+
+Some gaps remain. Two empty disks still recover from a lagging third, and lost the same 30 streams. An old disk beside a damaged
+one cannot be detected. And a replica that restarts between its snapshot and the rest of its log no longer reports its loss.
 
 ## Salvage
 

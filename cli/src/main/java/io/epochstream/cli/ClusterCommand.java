@@ -145,13 +145,13 @@ final class ClusterCommand {
   @Command(
       name = "recover",
       description =
-          "List the replicas of the node at --url that wait for an unreachable member, and optionally start them without it.")
+          "List the replicas of the node at --url that wait for unreachable or damaged members, and optionally start them anyway.")
   void recoverReplicas(
       @Mixin ClientOptions options,
       @Option(
               names = "--accept-data-loss",
               description =
-                  "Start them. If this node's disk is old or empty, writes that only the unreachable members hold are lost.")
+                  "Start them. If this node's disk is old, empty or damaged, writes that only those members hold are lost.")
           boolean acceptDataLoss)
       throws IOException, InterruptedException {
     ClusterApi api = new ClusterApi(options);
@@ -165,12 +165,7 @@ final class ClusterCommand {
         result
             .path("replicas")
             .valueStream()
-            .map(
-                replica ->
-                    "shard "
-                        + replica.path("shardId")
-                        + " waits for nodes "
-                        + replica.path("awaitedNodeIds"))
+            .map(ClusterCommand::describeBlockedReplica)
             .collect(Collectors.joining(", "));
     options.printResult(
         result,
@@ -181,8 +176,17 @@ final class ClusterCommand {
                 ? "no replica is blocked"
                 : replicas
                     + (acceptDataLoss
-                        ? ". They now start without those nodes."
-                        : ". Start those nodes, or repeat with --accept-data-loss.")));
+                        ? ". They now start without those nodes' data."
+                        : ". Start those nodes, after 'cluster salvage' if they are damaged, or repeat with --accept-data-loss.")));
+  }
+
+  private static String describeBlockedReplica(JsonNode replica) {
+    JsonNode lostNodeIds = replica.path("lostNodeIds");
+    return "shard "
+        + replica.path("shardId")
+        + (lostNodeIds.isEmpty()
+            ? " waits for nodes " + replica.path("awaitedNodeIds")
+            : " is damaged or empty on nodes " + lostNodeIds);
   }
 
   private static void requestChange(ClientOptions options, String action, List<Integer> nodeIds)

@@ -11,6 +11,8 @@ import java.util.Map;
  * @param followerLag on a leader, the number of entries that each other member has not acknowledged
  * @param awaitedNodeIds while recovering, the members that have not answered. Otherwise the
  *     unreachable voters, if the reachable ones are a majority only with a suspended voter
+ * @param lostNodeIds the damaged or empty voters, if they are a majority and this replica therefore
+ *     waits for an operator
  * @param suspendedNodeIds the voters that count in no quorum, and that no restart waits for
  */
 public record GroupStatus(
@@ -24,6 +26,7 @@ public record GroupStatus(
     Membership membership,
     Map<Integer, Long> followerLag,
     List<Integer> awaitedNodeIds,
+    List<Integer> lostNodeIds,
     List<Integer> suspendedNodeIds) {
   /** A replica's part in its group. */
   public enum Role {

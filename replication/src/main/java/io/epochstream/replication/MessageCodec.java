@@ -80,6 +80,8 @@ final class MessageCodec {
   private static final List<Pressure> PRESSURES =
       List.of(Pressure.NONE, Pressure.BUSY, Pressure.DISK_FULL);
 
+  private static final List<LogLoss> LOG_LOSSES = List.of(LogLoss.values());
+
   private MessageCodec() {}
 
   static void write(ByteBuf output, PeerMessage message) {
@@ -106,6 +108,7 @@ final class MessageCodec {
       reply.committed().write(output);
       output.writeBoolean(reply.hasState()).writeBoolean(reply.leading());
       Membership.writeNodeIds(output, reply.referredIds());
+      Fields.writeVarLong(output, LOG_LOSSES.indexOf(reply.loss()));
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
     } else if (message instanceof LeadershipOffer) {
@@ -190,7 +193,8 @@ final class MessageCodec {
               Configuration.read(input),
               readBoolean(input),
               readBoolean(input),
-              Membership.readNodeIds(input));
+              Membership.readNodeIds(input),
+              readLogLoss(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));
@@ -220,6 +224,14 @@ final class MessageCodec {
       throw new MalformedDataException("unknown pressure " + code);
     }
     return PRESSURES.get(code);
+  }
+
+  private static LogLoss readLogLoss(ByteBuf input) {
+    int code = Fields.readVarInt(input);
+    if (code >= LOG_LOSSES.size()) {
+      throw new MalformedDataException("unknown log loss " + code);
+    }
+    return LOG_LOSSES.get(code);
   }
 
   private static void writeRaftMessage(ByteBuf output, RaftMessage message) {

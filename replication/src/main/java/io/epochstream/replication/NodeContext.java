@@ -14,6 +14,7 @@ record NodeContext(
     CatchUpThrottle throttle,
     PressureExchange pressure,
     IntFunction<List<Integer>> publishedVoters,
+    LostGroups lostGroups,
     ReplicationSettings settings) {
   boolean isDiskStalled() {
     return wal.getSyncDelayNanos() > settings.diskStallTimeout().toNanos();

@@ -97,6 +97,7 @@ sealed interface PeerMessage {
    * The sender's log. It is {@code leading} if it is the leader of {@code term}.
    *
    * @param referredIds the published voters, if the sender is not one of them and has no log
+   * @param loss why the sender lost its log, until it has recovered the group
    */
   record ProbeReply(
       long nonce,
@@ -107,7 +108,8 @@ sealed interface PeerMessage {
       Configuration committed,
       boolean hasState,
       boolean leading,
-      List<Integer> referredIds)
+      List<Integer> referredIds,
+      LogLoss loss)
       implements TransferReply {
     Membership membership() {
       return latest.membership();

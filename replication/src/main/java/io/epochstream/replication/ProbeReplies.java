@@ -98,6 +98,25 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
             nodeId -> repliesByPeer.containsKey(nodeId) && getReply(nodeId).hasState());
   }
 
+  /**
+   * Returns the voters that have lost their logs, if they are a majority that includes the local
+   * node and a damaged one. Otherwise returns an empty list. A committed entry may exist only in
+   * the damaged files of such a majority.
+   */
+  List<Integer> listLostMajorityIds() {
+    Membership membership = findBestReply().membership();
+    List<Integer> lostIds =
+        membership.voters().stream()
+            .filter(nodeId -> nodeId == localId || repliesByPeer.containsKey(nodeId))
+            .filter(nodeId -> getReply(nodeId).loss() != LogLoss.NONE)
+            .toList();
+    return lostIds.contains(localId)
+            && membership.hasQuorum(lostIds::contains)
+            && lostIds.stream().anyMatch(nodeId -> getReply(nodeId).loss() == LogLoss.DAMAGED)
+        ? lostIds
+        : List.of();
+  }
+
   /** Returns whether the peer {@code nodeId} answered that it knows nothing of the group. */
   boolean isGroupUnknownTo(int nodeId) {
     ProbeReply reply = repliesByPeer.get(nodeId);

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.ProbeReply;
@@ -55,6 +56,7 @@ final class Recovery {
   private @Nullable StateTransfer transfer;
   private boolean mayHaveForgotten;
   private boolean forced;
+  private boolean lostMajorityReported;
   private long nonce;
 
   /** The lowest usable state's index, which had committed before this round of probes began. */
@@ -115,7 +117,7 @@ final class Recovery {
     if (transfer != null) {
       transfer.runTick();
     } else if (elapsedNanos % PROBE_INTERVAL_NANOS == 0) {
-      if (elapsedNanos == WARNING_DELAY_NANOS) {
+      if (elapsedNanos == WARNING_DELAY_NANOS && !lostMajorityReported) {
         LOG.warn(
             "Shard {} cannot recover yet: it needs a replica with data, and answers from nodes {}",
             log.getGroupId(),
@@ -147,10 +149,12 @@ final class Recovery {
     }
   }
 
-  /** Stops waiting for unreachable voters, at the risk of losing what only they hold. */
+  /** Stops waiting for unreachable or damaged voters, at the risk of losing what only they hold. */
   void force() {
     LOG.warn(
-        "Shard {} is forced to recover without nodes {}", log.getGroupId(), getAwaitedNodeIds());
+        "Shard {} is forced to recover without nodes {}",
+        log.getGroupId(),
+        Iterables.concat(getAwaitedNodeIds(), getLostNodeIds()));
     forced = true;
   }
 
@@ -183,6 +187,11 @@ final class Recovery {
     return getReplies().listAwaitedIds(seedNodeIds);
   }
 
+  /** Returns the voters whose lost state makes this replica wait for an operator. */
+  List<Integer> getLostNodeIds() {
+    return forced || transfer != null ? List.of() : getReplies().listLostMajorityIds();
+  }
+
   private ProbeReplies getReplies() {
     return new ProbeReplies(
         node.nodeId(),
@@ -208,6 +217,10 @@ final class Recovery {
     if (!hasEnoughReplies()) {
       return;
     }
+    if (!getLostNodeIds().isEmpty()) {
+      reportLostMajority();
+      return;
+    }
     ProbeReplies received = getReplies();
     int bestId = received.findBestNodeId();
     LogPosition target = received.getReply(bestId).last();
@@ -229,6 +242,16 @@ final class Recovery {
     }
     transfer = new StateTransfer(node, log, driver, sourceId, target, this::finishTransfer);
     transfer.start();
+  }
+
+  private void reportLostMajority() {
+    if (!lostMajorityReported) {
+      lostMajorityReported = true;
+      LOG.error(
+          "Shard {} stays unavailable, because nodes {} have damaged or empty replicas and the others may lack acknowledged writes. Stop the damaged nodes and run 'epochstream cluster salvage', or run 'epochstream cluster recover --accept-data-loss'",
+          log.getGroupId(),
+          getLostNodeIds());
+    }
   }
 
   /**

@@ -319,6 +319,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         log.getCommittedConfiguration().membership(),
         followerLag,
         listAwaitedIds(),
+        recovery == null ? List.of() : recovery.getLostNodeIds(),
         log.getMembership().voters().stream()
             .filter(log.getQuorum()::hasCommittedSuspension)
             .toList());
@@ -385,6 +386,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private void joinConsensus() {
     membershipInDoubt = recovery != null && recovery.isMembershipInDoubt();
     recovery = null;
+    node.lostGroups().recordRecovery(log.getGroupId());
     consensus = new RaftConsensus(node, log, driver, this);
     recoveredIndex = Math.min(recoveredIndex, log.getLastIndex());
     if (retired) {

@@ -88,6 +88,7 @@ public final class ReplicationService {
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
             new PressureExchange(localNodeId, loop, transport),
             groupId -> publishedVoterSource.apply(groupId),
+            new LostGroups(),
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
@@ -103,6 +104,14 @@ public final class ReplicationService {
    */
   public void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork) {
     node.transport().startWatchdog(watchdogLoop, watchdogNetwork);
+  }
+
+  /**
+   * Declares that the log has replaced a lost one, which held {@code expectedGroupIds}. It must be
+   * called before any group starts.
+   */
+  public void recordLogLoss(LogLoss loss, List<Integer> expectedGroupIds) {
+    node.lostGroups().recordLoss(loss, expectedGroupIds, node.wal());
   }
 
   /** Sets the source of the disk space that a longer log could use. The default is unlimited. */
@@ -304,8 +313,9 @@ public final class ReplicationService {
   }
 
   /**
-   * Lets a replica proceed without its {@link GroupStatus#awaitedNodeIds}, and cancels the group's
-   * suspensions. If its disk is old or empty, entries that only those nodes hold are lost.
+   * Lets a replica proceed without its {@link GroupStatus#awaitedNodeIds} or despite its {@link
+   * GroupStatus#lostNodeIds}, and cancels the group's suspensions. If its disk is old or empty,
+   * entries that only those nodes hold are lost.
    *
    * @return false if this node has no recovering or waiting replica of {@code shardId}
    */

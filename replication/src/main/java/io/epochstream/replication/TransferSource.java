@@ -46,7 +46,8 @@ final class TransferSource {
         log.getQuorum().committed(),
         hasState,
         leading,
-        listReferredIds(node, log));
+        listReferredIds(node, log),
+        node.lostGroups().getLoss(log.getGroupId()));
   }
 
   private static List<Integer> listReferredIds(NodeContext node, ReplicaLog log) {

@@ -64,7 +64,8 @@ record ModelState(
           quorum.committed(),
           hasState,
           leading,
-          List.of());
+          List.of(),
+          LogLoss.NONE);
     }
   }
 

@@ -200,6 +200,41 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void damagedMajorityWaitsUntilOneReplicaIsForced(int voterCount) {
+    TestCluster cluster = new TestCluster(5, voterCount, 1).start();
+    cluster.proposing = false;
+    cluster.runMillis(500);
+    List<TestNode> majority = cluster.nodes.subList(0, voterCount / 2 + 1);
+    majority.forEach(TestNode::damageDisk);
+    majority.forEach(node -> cluster.restartNode(node.id));
+    cluster.runMillis(15_000);
+
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(cluster.getNode(1).getStatus(0).lostNodeIds())
+        .isEqualTo(majority.stream().map(node -> node.id).toList());
+
+    assertThat(cluster.getNode(1).service.forceRecovery(0)).isTrue();
+    cluster.proposing = true;
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void damageOfOneReplicaAtATimeNeedsNoOperator() {
+    TestCluster cluster = new TestCluster(5, 3, 1).start();
+    for (TestNode node : cluster.nodes) {
+      cluster.awaitProgress();
+      node.damageDisk();
+      cluster.restartNode(node.id);
+    }
+    cluster.awaitProgress();
+
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.forEach(node -> cluster.restartNode(node.id));
+    cluster.awaitProgress();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void emptyDisksNeverCreateAGroup(int voterCount) {
     TestCluster cluster = new TestCluster(6, voterCount, 1);

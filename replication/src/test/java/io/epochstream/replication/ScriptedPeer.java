@@ -65,7 +65,8 @@ final class ScriptedPeer implements PeerTransport.Listener {
               Configuration.NONE,
               false,
               false,
-              List.of()));
+              List.of(),
+              LogLoss.NONE));
     }
   }
 

@@ -30,6 +30,7 @@ final class TestNode {
   WriteAheadLog wal;
   ReplicationService service;
   boolean running;
+  private boolean hasDamagedLog;
   private final TestCluster cluster;
   private MemoryDisk disk = new MemoryDisk();
 
@@ -65,6 +66,9 @@ final class TestNode {
               leaders.put(leader.shardId(), leader);
               cluster.getChecker(leader.shardId()).recordLeader(leader);
             });
+    if (hasDamagedLog) {
+      service.recordLogLoss(LogLoss.DAMAGED, List.of(0));
+    }
   }
 
   Network createNetwork(TestLoop owner) {
@@ -114,6 +118,13 @@ final class TestNode {
 
   void eraseDisk() {
     restoreDisk(new DiskImage(new MemoryDisk(), Map.of()));
+  }
+
+  /** Crashes the node, which next starts as if its files had moved into quarantine. */
+  void damageDisk() {
+    crash();
+    eraseDisk();
+    hasDamagedLog = true;
   }
 
   GroupStatus getStatus(int groupId) {

@@ -27,7 +27,7 @@ final class ClusterEndpoints {
 
   record StateChange(int nodeId, NodeRecord.State state) {}
 
-  record BlockedReplica(int shardId, List<Integer> awaitedNodeIds) {}
+  record BlockedReplica(int shardId, List<Integer> awaitedNodeIds, List<Integer> lostNodeIds) {}
 
   record RecoveryResult(int nodeId, boolean forced, List<BlockedReplica> replicas) {}
 
@@ -95,7 +95,10 @@ final class ClusterEndpoints {
         () -> {
           List<BlockedReplica> replicas =
               node.getControlPlane().listBlockedReplicas().stream()
-                  .map(status -> new BlockedReplica(status.shardId(), status.awaitedNodeIds()))
+                  .map(
+                      status ->
+                          new BlockedReplica(
+                              status.shardId(), status.awaitedNodeIds(), status.lostNodeIds()))
                   .toList();
           if (forced) {
             replicas.forEach(replica -> node.getReplication().forceRecovery(replica.shardId()));

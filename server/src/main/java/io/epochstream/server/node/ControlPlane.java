@@ -154,13 +154,17 @@ public final class ControlPlane {
     context.sendToController(new ControlMessage.SetNodeState(nodeId, state), callback);
   }
 
-  /** Returns the local replicas that cannot recover because a member does not answer. */
+  /**
+   * Returns the local replicas that cannot recover because a member does not answer or a majority
+   * has lost its state.
+   */
   public List<GroupStatus> listBlockedReplicas() {
     return context.replication().getGroupStatuses().stream()
         .filter(
             status ->
-                status.awaitedNodeIds().stream()
-                    .anyMatch(nodeId -> !context.replication().isPeerAlive(nodeId)))
+                !status.lostNodeIds().isEmpty()
+                    || status.awaitedNodeIds().stream()
+                        .anyMatch(nodeId -> !context.replication().isPeerAlive(nodeId)))
         .toList();
   }
 

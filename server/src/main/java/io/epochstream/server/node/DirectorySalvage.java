@@ -181,6 +181,10 @@ public final class DirectorySalvage {
     try (Closer resources = Closer.create()) {
       ScannedLog localLog = resources.register(scanLog(identity, sourceDirectory));
       report.accept("Damaged or missing ranges in the log: " + localLog.getGapCount());
+      if (localLog.getGapCount() > 0) {
+        report.accept(
+            "They may have held acknowledged writes beyond the indexes below, which are lost unless a peer has them");
+      }
       List<ScannedLog> logs = new ArrayList<>(List.of(localLog));
       for (Path peerDirectory : request.peerDirectories()) {
         DataDirectory peer = DataDirectory.openExisting(peerDirectory);

@@ -6,6 +6,7 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
+import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.Admission;
@@ -34,7 +35,12 @@ public final class Node {
   private final RefusalCounts httpRefusalCounts = new RefusalCounts();
   private final ClockMonitor clockMonitor;
 
-  public Node(NodeEnvironment environment, NodeSettings settings, NodeIdentity identity) {
+  /** {@code hasDamagedLog} says whether the node keeps a damaged log in its quarantine. */
+  public Node(
+      NodeEnvironment environment,
+      NodeSettings settings,
+      NodeIdentity identity,
+      boolean hasDamagedLog) {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
     log = openLog(environment, settings, identity, map);
     directory = new LocalShardDirectory(identity, environment.loop(), map);
@@ -61,6 +67,14 @@ public final class Node {
             map::findAddress,
             settings.replication(),
             directory::setLeader);
+    if (hasDamagedLog || (log.getGroupIds().isEmpty() && !identity.createsShards())) {
+      replication.recordLogLoss(
+          hasDamagedLog ? LogLoss.DAMAGED : LogLoss.ERASED,
+          map.getShards().stream()
+              .filter(shard -> shard.membership().contains(identity.nodeId()))
+              .map(shard -> shard.id())
+              .toList());
+    }
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);

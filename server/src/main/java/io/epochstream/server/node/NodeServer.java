@@ -144,8 +144,11 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("read", READ_THREAD_COUNT, shardLoop),
                 createExecutor("bulk-read", BULK_READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
+    boolean hasDamagedLog =
+        !dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).isEmpty();
     node =
-        CompletableFuture.supplyAsync(() -> new Node(environment, settings, identity), shardLoop)
+        CompletableFuture.supplyAsync(
+                () -> new Node(environment, settings, identity, hasDamagedLog), shardLoop)
             .join();
     security.setClusterId(identity.clusterId());
     security.setClockLagSource(node.getClockMonitor()::getLagMs);

@@ -148,7 +148,7 @@ class DamagedDirectoryTest {
   }
 
   @Test
-  void damagedMajorityKeepsItsFilesAfterRecovery() throws IOException {
+  void damagedMajorityKeepsItsFilesAfterAForcedRecovery() throws IOException {
     List<Path> nodes = copyCluster(ownNodes, "own");
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       for (int i = 0; i < 2; i++) {
@@ -158,6 +158,15 @@ class DamagedDirectoryTest {
       List<HashCode> expected = hashSegments(nodes.get(0));
       cluster.startNode(0);
       cluster.startNode(1);
+      URI url = cluster.getUrls().get(0);
+      waitForLostMajority(url);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                sendRequest(url, "POST", "/v1/cluster/recover?acceptDataLoss=true", "");
+                return sendRequest(url, "GET", "/readyz", "").statusCode() == 200;
+              });
       cluster.waitUntilReady();
       assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
       await()
@@ -165,6 +174,39 @@ class DamagedDirectoryTest {
           .untilAsserted(
               () ->
                   assertThat(hashSegments(nodes.get(0).resolve("quarantine"))).isEqualTo(expected));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesThatOnlyDamagedLogsHoldWaitForASalvage(boolean isSecondLogErased) throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      URI url = cluster.getUrls().get(0);
+      cluster.stopNode(2);
+      assertThat(sendRequest(url, "PUT", "/v1/stream/late", "acknowledged").statusCode())
+          .isEqualTo(201);
+      for (int i = 0; i < 2; i++) {
+        cluster.stopNode(i);
+        flipBit(nodes.get(i).resolve(LOG_FILE), formatRecord("own", i));
+      }
+      if (isSecondLogErased) {
+        DataDirectory.moveLogAndStore(
+            nodes.get(1), Files.createDirectory(directory.resolve("erased")));
+      }
+      for (int i = 0; i < 3; i++) {
+        cluster.startNode(i);
+      }
+
+      waitForLostMajority(url);
+      assertThat(sendRequest(url, "GET", "/readyz", "").statusCode()).isEqualTo(503);
+
+      cluster.stopNode(0);
+      salvageNode(nodes.get(0), List.of());
+      cluster.startNode(0);
+      cluster.waitUntilReady();
+      assertThat(readStreams(url)).isEqualTo(listExpectedRecords("own"));
+      assertThat(sendRequest(url, "GET", "/v1/stream/late", "").body()).isEqualTo("acknowledged");
     }
   }
 
@@ -264,13 +306,24 @@ class DamagedDirectoryTest {
     }
 
     assertThat(salvageNode(nodes.get(0), List.of()))
-        .anyMatch(line -> line.contains("are lost unless"));
+        .anyMatch(line -> line.matches(".*the entries through \\d+ are lost unless.*"));
 
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       List<String> streams = readStreams(cluster.getUrls().get(0));
       assertThat(streams.subList(0, 10)).isEqualTo(listExpectedRecords("own").subList(0, 10));
       assertThat(streams.subList(10, 30)).containsOnly("404");
     }
+  }
+
+  @Test
+  void salvageOfATruncatedLogWarnsOfEntriesThatItCannotCount() throws IOException {
+    Path node = copyCluster(singleNode, "intact").get(0);
+    assertThat(salvageNode(node, List.of())).noneMatch(line -> line.contains("are lost"));
+    node = copyCluster(singleNode, "truncated").get(0);
+    MoreFiles.deleteRecursively(node.resolve("store"));
+    truncateFile(node.resolve(LOG_FILE), formatRecord("own", 10));
+
+    assertThat(salvageNode(node, List.of())).anyMatch(line -> line.contains("are lost"));
   }
 
   @Test
@@ -304,6 +357,15 @@ class DamagedDirectoryTest {
     }
 
     assertAllRecordsAreServed(nodes);
+  }
+
+  private static void waitForLostMajority(URI url) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(sendRequest(url, "POST", "/v1/cluster/recover", "").body())
+                    .containsAnyOf("\"lostNodeIds\":[1,2]", "\"lostNodeIds\":[2,1]"));
   }
 
   private static List<String> salvageNode(Path node, List<Path> peers) throws IOException {

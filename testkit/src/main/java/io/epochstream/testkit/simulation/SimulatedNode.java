@@ -264,13 +264,17 @@ final class SimulatedNode {
     // No fault damages a store, so an exception from opening it fails the run.
     NodeEnvironment environment = createEnvironment(loop, network);
     try {
-      return new Node(environment, cluster.settings.node(), identity);
+      return new Node(environment, cluster.settings.node(), identity, /* hasDamagedLog= */ false);
     } catch (CorruptStorageException e) {
 
       LoggerFactory.getLogger(SimulatedNode.class)
           .error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
       storage = storage.copyWithoutReplicas();
-      return new Node(createEnvironment(loop, network), cluster.settings.node(), identity);
+      return new Node(
+          createEnvironment(loop, network),
+          cluster.settings.node(),
+          identity,
+          /* hasDamagedLog= */ true);
     }
   }
 
