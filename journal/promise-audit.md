@@ -314,3 +314,47 @@ and `TopologyFaultsTest` with seed 22. Seed 21 had passed with compression at `0
 
 Full-scale load, key rotation, the TypeScript client, overload and the soak. Temporal was tested without node faults. The fixes
 of findings 1 and 2 have simulated tests only.
+
+## The fifth audit, at `3db98fc`
+
+A model that wrote none of the fixes repeated the faults that were known at `6dd22e6`, over HTTP on local processes. Each ran
+once on each commit, with libfaketime for the clocks.
+
+| Fault, with variants | `6dd22e6` | `3db98fc` |
+| --- | --- | --- |
+| A delete, close, append or trim waits in a paused node; 30 requests | 26 changed the new stream | None did |
+| An attempt from before a delete is resent; 7 variants | 6 committed | All were fenced |
+| One, two and then all clocks are two days ahead | All 100 streams were deleted | None was |
+| A node's clock is two days behind | It was ready, and accepted an expired token | Neither |
+| A node has another cluster's `store/` | 14 of 60 streams were wrong | Refused. Six variants were refused or rebuilt |
+| One bit is flipped in each log | Unavailable, with no files kept | Salvage restored all 60 streams |
+| A reset founder; a `--join` list with two clusters | A second cluster; registered in both | One cluster; refused |
+| A tenant lists among 200,000 streams; foreign tokens | Cursors held other names; accepted | No name; 401 |
+| A node restarts 15 s after a machine's loss | Still down after 26 s | Served again in five variants |
+
+The last took 3.5 to 14.9 s from the process's start, at a load average of about 60. In the three runs above the limit of 10 s, the
+node's start took most of that, and its logged recoveries under 1 s each. Two repeats on a later commit took 3.0 and 7.3 s.
+
+### Findings
+
+1. **Silent loss.** A [damaged majority](damaged-directories.md#a-damaged-majority) recovered from a lagging replica, and lost
+   30 of 60 streams. It now waits, and a salvage restored all 60. Two empty disks still lose them silently.
+2. The salvage of a truncated log called every shard intact while 20 of 30 streams were lost. It now warns of the missing range.
+3. Not fixed: a single-replica node whose `store/` was deleted stays unready instead of refusing to start. Salvage restored it.
+
+### Tests that were changed, up to `48562b7`
+
+| Change | Verdict |
+| --- | --- |
+| `RandomizedShardTest` checks deadlines against the replica's clock | Looser: that check passed with a stopped clock. Shard time now has a lower bound too |
+| `SplitDurabilityTest` and one `RecoveryTest` disable suspension | Accepted, with unchanged assertions. They show a real cost: by default, a suspended voter cannot replace a second failed one. `SuspensionTest` asserts that wait |
+| `ClusterCommandsTest` forces another node's recovery | Accepted: the same assertions, and the old case must now recover by itself |
+| `PressureTest` and `OverloadTest` no longer expect one full disk to refuse writes | Accepted: intended. `FullDiskTest` makes the old checks without a majority that has space |
+| `DeadlineTest` no longer counts downtime; `ReferenceModel` fences from the delete | Accepted: the old expectations were the faults |
+| `AttemptFaultsTest` waits for the quarantine's deletion | Accepted: the same searches, and one more assertion |
+| `refusedWriteBlocksTheWorkflowTasksCompletion` closes the stream itself | Accepted: a reused workflow id is no longer refused |
+| `TestShard.crashNode` closes the replica | Accepted: that also ends a follower's subscriptions, and flushes nothing |
+| `ChannelBatchingTest` and `BatchingAdvisorTest` expect a longer linger | Accepted: the same window of 8 ms, and exact values |
+| A retry test of `PeriodicScanTest`, and `HeapSizePolicyTest`, are deleted | Accepted: `ResolverTest` covers the retry, and the policy is gone |
+| Even simulation seeds read through a gateway, and two fault kinds are new | Accepted. Each seed now draws another run, and every planted bug is still caught |
+| Two audits wait for `/v1/node`; limits, formats and token claims | Accepted: they follow changed behavior, with exact values |
