@@ -34,8 +34,18 @@ points to then replaced the list of subscriptions; its gain was not measured by 
 - The new messages changed the timing of `LeadershipBalanceTest`, which then failed. The released code failed it too, for 4 of 14 seeds: a node that
   shed a group to its preferred leader started no backoff. With that backoff all 14 pass.
 
+## Steering
+
+Behind a load balancer, 3 in N readers reach a replica. With `redirect=replica`, the other nodes answer 307. Redirecting by default was
+rejected on paper: a reader behind a proxy cannot reach the advertised addresses. The redirect drops the parameter, so stale cluster maps cannot
+form a loop. The target is a random replica and not the leader, so that three nodes share the readers of a popular stream.
+
+One 14 s run of `bench --steer-readers` on five nodes, with about 70 readers, a power loss and a pause, redirected 330 of 788 connects and had no
+violation. Two in five were expected. The gain in CPU and latency has not been measured.
+
 ## Not done
 
 A subscription from a node without a replica could stay with a former leader, which would make a planned handover free. It still moves,
-because only the loss of a leader is announced within 200 ms. Readers are not yet steered to a node that has their stream, so on N nodes
-only 3 in N are served locally.
+because only the loss of a leader is announced within 200 ms. The TypeScript reader is not steered, so on N nodes only 3 in N of its connections
+are served locally. A browser's `fetch` either follows a redirect and drops `Authorization`, or hides `Location`. Putting the token in the URL
+would put it in proxies' logs, and `urls` may name proxies whose nodes the page cannot reach. Steering that reader needs a hint that is not a redirect.

@@ -292,6 +292,11 @@ public final class ReplicationService {
     return node.transport().isAlive(nodeId);
   }
 
+  /** Returns whether this node tries to keep a session with {@code nodeId} and cannot reach it. */
+  public boolean isPeerUnreachable(int nodeId) {
+    return node.transport().getUnreachableNanos(nodeId) > 0;
+  }
+
   /**
    * Returns whether this node reaches a majority in none of its groups, so that readers should use
    * another node. May be called on any thread.

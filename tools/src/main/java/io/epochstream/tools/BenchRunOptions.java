@@ -70,6 +70,11 @@ final class BenchRunOptions {
   private int threadCount;
 
   @Option(
+      names = "--steer-readers",
+      description = "Epochstream's readers follow a redirect to a node that stores their stream.")
+  private boolean steerReaders;
+
+  @Option(
       names = "--part",
       paramLabel = "I/N",
       description = "Runs part I, from 0, of a load that N machines generate.")
@@ -126,7 +131,8 @@ final class BenchRunOptions {
         historyDirectory,
         threadCount,
         partId,
-        startEpochSeconds == null ? null : Instant.ofEpochSecond(startEpochSeconds));
+        startEpochSeconds == null ? null : Instant.ofEpochSecond(startEpochSeconds),
+        steerReaders && target.equals("epochstream"));
   }
 
   static void checkWritable(String option, @Nullable Path file) throws IOException {

@@ -1,6 +1,7 @@
 package io.epochstream.bench.backend;
 
 import io.epochstream.protocol.Epoch;
+import java.net.URI;
 
 /** Receives what a server sends on one reader connection. */
 public interface DeliveryListener {
@@ -23,6 +24,9 @@ public interface DeliveryListener {
 
   /** The connection failed, went silent or was closed by the server. A resume may succeed. */
   void onDisconnect(long retryDelayNanos);
+
+  /** The server names {@code replica} as the one to connect to. The connection is closed. */
+  void onRedirect(URI replica);
 
   /** The server no longer has the requested position. The connection is closed. */
   void onPositionGone(String detail);

@@ -14,6 +14,9 @@ public interface ReaderTransport {
    * @param resumeToken the position of an earlier connection, which overrides {@code fromStart}
    * @param readBytesPerSecond the read throttle, or 0 for none
    * @param failureCount the connections in a row that have failed before they caught up
+   * @param acceptsRedirect whether the server may redirect the reader to a replica of the stream
+   * @param failedServer the server of the connection that has just failed, which no redirect may
+   *     name
    */
   record Subscription(
       String stream,
@@ -21,7 +24,9 @@ public interface ReaderTransport {
       boolean fromStart,
       @Nullable String resumeToken,
       double readBytesPerSecond,
-      int failureCount) {}
+      int failureCount,
+      boolean acceptsRedirect,
+      @Nullable URI failedServer) {}
 
   /** One connection. Its listener gets no call after {@link #close} or {@link #leaveHalfOpen}. */
   interface ReaderConnection {

@@ -22,4 +22,5 @@ public record GeneratorPlan(
     String streamPrefix,
     List<Integer> partitionIndexes,
     int partitionCount,
-    @Nullable Path historyDirectory) {}
+    @Nullable Path historyDirectory,
+    boolean steerReaders) {}

@@ -121,6 +121,7 @@ final class Partition implements EngineListener {
             loop,
             engine::schedule,
             target.createReaderTransport(loop, plan.urls(), workload),
+            plan.steerReaders(),
             history,
             recorder,
             this::addReaderViolation);

@@ -12,6 +12,8 @@ public enum Counter {
   READER_CONNECTS,
   /** Reader connections that failed, were closed by the server, or went silent. */
   READER_CONNECTION_FAILURES,
+  /** Reader connects that a server redirected to a replica of the stream. */
+  READER_REDIRECTS,
   /** The size of the records handed to a client, without duplicates and replays. */
   PAYLOAD_BYTES_APPENDED
 }

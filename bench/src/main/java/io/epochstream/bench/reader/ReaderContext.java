@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the readers of one partition share.
  *
+ * @param steerReaders whether readers ask for a redirect to a replica of their stream
  * @param violationHandler receives wrong answers that the history has no event for
  */
 public record ReaderContext(
     EventLoop loop,
     Timer timer,
     ReaderTransport transport,
+    boolean steerReaders,
     History history,
     Recorder recorder,
     Consumer<String> violationHandler) {

@@ -258,6 +258,18 @@ final class ReaderSession implements DeliveryListener {
   }
 
   @Override
+  public void onRedirect(URI replica) {
+    if (!readers.getBalancer().hasServer(replica)) {
+      onProtocolError(
+          "redirected to " + replica + "; list every node's advertised address in --url");
+      return;
+    }
+    readers.getBalancer().reportSuccess(requireNonNull(server));
+    context.recorder().addCount(Counter.READER_REDIRECTS, context.loop().nanoTime(), 1);
+    connectToServer(replica, /* acceptsRedirect= */ false, /* failedServer= */ null);
+  }
+
+  @Override
   public void onPositionGone(String detail) {
     if (readers.mayBeDeleted(workflow)) {
       finishCatchUp(context.loop().nanoTime());
@@ -299,7 +311,14 @@ final class ReaderSession implements DeliveryListener {
   private void openConnection(@Nullable URI failedServer) {
     long nowNanos = context.loop().nanoTime();
     context.recorder().addCount(Counter.READER_CONNECTS, nowNanos, 1);
-    server = readers.getBalancer().selectServer(nowNanos, failedServer);
+    connectToServer(
+        readers.getBalancer().selectServer(nowNanos, failedServer),
+        context.steerReaders(),
+        failedServer);
+  }
+
+  private void connectToServer(URI url, boolean acceptsRedirect, @Nullable URI failedServer) {
+    server = url;
     connectionCaughtUp = false;
     recoveryOffset = Long.MAX_VALUE;
     tailOffsetAtConnect = context.history().getKnownTailOffset(workflow.getStream());
@@ -314,7 +333,9 @@ final class ReaderSession implements DeliveryListener {
                     fromStart,
                     resumeToken,
                     group.readBytesPerSecond(),
-                    failureCount),
+                    failureCount,
+                    acceptsRedirect,
+                    failedServer),
                 this);
   }
 

@@ -44,6 +44,10 @@ final class ServerBalancer {
     return server.equals(failedServer) ? advanceIndex() : server;
   }
 
+  boolean hasServer(URI server) {
+    return servers.contains(server);
+  }
+
   void reportFailure(URI server, long nowNanos) {
     nextProbeNanos.put(server, nowNanos + PROBE_INTERVAL_NANOS);
   }

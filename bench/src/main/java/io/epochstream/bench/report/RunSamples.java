@@ -54,7 +54,8 @@ public record RunSamples(
       int generatorProcesses,
       int generatorThreads,
       int hostCores,
-      String javaVersion) {}
+      String javaVersion,
+      boolean steerReaders) {}
 
   /** One reading, {@code atSeconds} after the start of the measured period. */
   public record ResourceSample(
@@ -117,6 +118,9 @@ public record RunSamples(
           "the parts ran with %s and %s threads, so their streams overlap",
           first.environment.generatorThreads,
           other.environment.generatorThreads);
+      checkArgument(
+          other.environment.steerReaders == first.environment.steerReaders,
+          "only some of the parts ran with --steer-readers");
     }
     List<String> actual =
         parts.stream()

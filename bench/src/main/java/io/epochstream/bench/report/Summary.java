@@ -72,6 +72,12 @@ public final class Summary {
         environment.serverCount(),
         formatNumber(report.serverCoresUsed()),
         environment.serverCoreLimit() == 0 ? "no limit" : "limit " + environment.serverCoreLimit());
+    if (environment.steerReaders()) {
+      addLine(
+          "--steer-readers: %d of %d reader connects were redirected",
+          report.measuredCounts().getOrDefault("readerRedirects", 0L),
+          report.measuredCounts().getOrDefault("readerConnects", 0L));
+    }
     if (environment.serverCoreLimit() == 0) {
       addLine(
           "whole machines: %s cores used on the servers' hosts, %s on the generator's",

@@ -48,7 +48,8 @@ final class GeneratorLayout {
                     runId,
                     indexes,
                     threadCount * part.count(),
-                    options.historyDirectory()))
+                    options.historyDirectory(),
+                    options.steerReaders()))
         .toList();
   }
 

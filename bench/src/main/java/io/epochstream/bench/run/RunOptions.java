@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount the generator threads on this machine, or 0 to derive them from the workload
  * @param part this machine's part of the load
  * @param startTime when the warm-up starts, or null for as early as possible
+ * @param steerReaders whether readers ask for a redirect to a replica, which saves forwarding on
+ *     more than three nodes. It is off by default, because browsers behind a load balancer cannot
+ *     follow it. Turn it on to model readers that reach every node. See journal/replica-tails.md
  */
 public record RunOptions(
     String target,
@@ -30,7 +33,8 @@ public record RunOptions(
     @Nullable Path historyDirectory,
     int threadCount,
     PartitionId part,
-    @Nullable Instant startTime) {
+    @Nullable Instant startTime,
+    boolean steerReaders) {
   /** Returns options whose data and history are in the subdirectory {@code name}. */
   public RunOptions withSubdirectory(String name) {
     return new RunOptions(
@@ -43,6 +47,7 @@ public record RunOptions(
         historyDirectory == null ? null : historyDirectory.resolve(name),
         threadCount,
         part,
-        startTime);
+        startTime,
+        steerReaders);
   }
 }

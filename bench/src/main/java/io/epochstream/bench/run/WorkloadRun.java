@@ -135,7 +135,8 @@ public final class WorkloadRun {
               plans.size(),
               threadCount,
               Runtime.getRuntime().availableProcessors(),
-              Runtime.version().toString());
+              Runtime.version().toString(),
+              options.steerReaders());
       return new RunSamples(
           RunSamples.FORMAT_VERSION,
           runId,

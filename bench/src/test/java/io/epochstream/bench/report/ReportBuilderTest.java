@@ -159,7 +159,7 @@ class ReportBuilderTest {
         "run",
         part,
         workload,
-        new RunSamples.Environment("epochstream", 3, 6, 1, 1, 8, "17"),
+        new RunSamples.Environment("epochstream", 3, 6, 1, 1, 8, "17", false),
         new GeneratorResult(recorder.getMeasurements(), violationCount, List.of(), 0, Map.of()),
         resources,
         List.of(),

@@ -59,7 +59,8 @@ class PeerTargetTest {
             null,
             2,
             PartitionId.WHOLE,
-            null);
+            null,
+            /* steerReaders= */ false);
     Report report =
         ReportBuilder.buildReport(new WorkloadRun(workload, options, line -> {}).collectSamples());
     assertThat(report.violations()).isEmpty();

@@ -29,7 +29,8 @@ class RateSeriesTest {
             null,
             1,
             PartitionId.WHOLE,
-            null);
+            null,
+            /* steerReaders= */ false);
     RateSeries series =
         new RateSeries(
             Path.of("src/test/resources/small-peers.toml"),

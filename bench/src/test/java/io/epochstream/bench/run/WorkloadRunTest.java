@@ -46,7 +46,8 @@ class WorkloadRunTest {
             history,
             2,
             PartitionId.WHOLE,
-            null);
+            null,
+            /* steerReaders= */ false);
 
     Report report =
         ReportBuilder.buildReport(new WorkloadRun(workload, options, line -> {}).collectSamples());
@@ -85,7 +86,8 @@ class WorkloadRunTest {
                 null,
                 1,
                 new PartitionId(index, 2),
-                startTime);
+                startTime,
+                /* steerReaders= */ false);
         runs.add(new FutureTask<>(new WorkloadRun(workload, options, line -> {})::collectSamples));
         new Thread(runs.get(index)).start();
       }

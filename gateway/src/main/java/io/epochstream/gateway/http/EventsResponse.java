@@ -70,6 +70,10 @@ final class EventsResponse {
     return streams;
   }
 
+  List<String> getStreams() {
+    return streams;
+  }
+
   void start(TailHub hub) {
     IncomingRequest request = exchange.getRequest();
     TextValues.checkNoLimit(request);

@@ -53,6 +53,7 @@ public final class HttpGateway {
   private final OutputBudget outputBudget;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
+  private final ReplicaRedirector redirector = new ReplicaRedirector();
   private Access.Policy accessPolicy = (exchange, access) -> null;
   private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
   private LongPredicate pauseCheck = receivedNanos -> false;
@@ -91,7 +92,10 @@ public final class HttpGateway {
     putRoute(
         HttpMethod.GET,
         "/v1/events",
-        exchange -> new EventsResponse(exchange, sseContext, encoder).start(hub));
+        exchange -> {
+          EventsResponse response = new EventsResponse(exchange, sseContext, encoder);
+          redirector.redirectOrServe(exchange, response.getStreams(), () -> response.start(hub));
+        });
 
     String streamPath = StreamHeaders.PATH_PREFIX;
     putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(hub, sseContext)::readStream);
@@ -132,6 +136,11 @@ public final class HttpGateway {
   /** Sets the {@link PauseDetector#mayPredatePause check} for requests of unknown age. */
   public void setPauseCheck(LongPredicate check) {
     pauseCheck = check;
+  }
+
+  /** Enables {@code redirect=replica}. Without a locator, this gateway serves every reader. */
+  public void setReplicaLocator(ReplicaLocator locator) {
+    redirector.setLocator(locator);
   }
 
   /** Counts refusals in {@code counts}, which several gateways may share. */

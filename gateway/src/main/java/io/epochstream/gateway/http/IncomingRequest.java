@@ -11,8 +11,10 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +110,19 @@ public final class IncomingRequest {
 
   String getRawPath() {
     return target.rawPath();
+  }
+
+  /** Returns the path and the query, without the parameters in {@code omittedNames}. */
+  String encodeTargetWithout(Set<String> omittedNames) {
+    QueryStringEncoder encoder = new QueryStringEncoder(getRawPath());
+    decodeTarget(target::parameters)
+        .forEach(
+            (name, values) -> {
+              if (!omittedNames.contains(name)) {
+                values.forEach(value -> encoder.addParam(name, value));
+              }
+            });
+    return encoder.toString();
   }
 
   int getBodySize() {

@@ -15,6 +15,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponse;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
 
   private final Shared shared;
   private final String stream;
+  private final boolean acceptsRedirect;
   private final long responseTimeoutNanos;
   private final long silenceTimeoutNanos;
   private final DeliveryListener listener;
@@ -72,6 +75,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
       Shared shared, Subscription subscription, long keepAliveMs, DeliveryListener listener) {
     this.shared = shared;
     stream = subscription.stream();
+    acceptsRedirect = subscription.acceptsRedirect();
     this.listener = listener;
     // A fixed timeout would keep an overloaded server busy with requests that are abandoned.
     responseTimeoutNanos =
@@ -166,6 +170,10 @@ final class SseConnection extends ChannelInboundHandlerAdapter
       reportDisconnect();
     } else if (status == 404 || status == 410) {
       closeAndNotify(() -> listener.onPositionGone("HTTP status " + status));
+    } else if (status == 307 && acceptsRedirect) {
+      URI location = URI.create(response.headers().get(HttpHeaderNames.LOCATION));
+      URI replica = URI.create(location.getScheme() + "://" + location.getRawAuthority());
+      closeAndNotify(() -> listener.onRedirect(replica));
     } else if (status != 200) {
       closeAndNotify(() -> listener.onProtocolError("unexpected HTTP status " + status));
     } else {

@@ -62,6 +62,17 @@ final class SseTransport implements ReaderTransport {
     return connection;
   }
 
+  private static String formatRedirectParameters(Subscription subscription) {
+    if (!subscription.acceptsRedirect()) {
+      return "";
+    }
+    URI failedServer = subscription.failedServer();
+    return failedServer == null
+        ? "&redirect=replica"
+        : "&redirect=replica&avoid="
+            + UrlEscapers.urlFormParameterEscaper().escape(failedServer.toString());
+  }
+
   private HttpRequest createRequest(URI server, Subscription subscription) {
     String path =
         "/v1/events?caughtUp=true&keepAliveMs="
@@ -69,7 +80,8 @@ final class SseTransport implements ReaderTransport {
             + "&stream="
             + UrlEscapers.urlFormParameterEscaper().escape(subscription.stream())
             + (subscription.provisional() ? "&view=provisional" : "")
-            + (subscription.fromStart() ? "" : "&offset=now");
+            + (subscription.fromStart() ? "" : "&offset=now")
+            + formatRedirectParameters(subscription);
     HttpRequest request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER);

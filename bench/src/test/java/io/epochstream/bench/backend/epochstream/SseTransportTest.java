@@ -31,6 +31,8 @@ import org.junit.jupiter.api.Test;
 
 class SseTransportTest {
   private static final String HEADERS = "HTTP/1.1 200 OK\r\n\r\n";
+  private static final String REDIRECT =
+      "HTTP/1.1 307 Temporary Redirect\r\nLocation: http://127.0.0.1:2/v1/events?stream=a\r\n\r\n";
   private static final String RECORDS_EVENT =
       """
       event: records
@@ -106,7 +108,31 @@ class SseTransportTest {
     assertThat(calls).isEmpty();
   }
 
+  @Test
+  void steeredReaderNamesItsFailedServerAndReportsTheRedirect() throws Exception {
+    connect(
+        60_000,
+        new Subscription("a", false, true, null, 0, 0, true, URI.create("http://127.0.0.1:1")));
+    assertThat(requestLines.get(0)).contains("&redirect=replica&avoid=http%3A%2F%2F127.0.0.1%3A1 ");
+    sendText(REDIRECT);
+    assertThat(calls.take()).isEqualTo("onRedirect[http://127.0.0.1:2]");
+  }
+
+  @Test
+  void unrequestedRedirectIsAProtocolError() throws Exception {
+    connect(60_000, 0);
+    assertThat(requestLines.get(0)).doesNotContain("redirect");
+    sendText(REDIRECT);
+    assertThat(calls.take()).startsWith("onProtocolError").contains("307");
+  }
+
   private void connect(long keepAliveMs, double readBytesPerSecond) throws IOException {
+    connect(
+        keepAliveMs,
+        new Subscription("a/b c", true, false, "first", readBytesPerSecond, 0, false, null));
+  }
+
+  private void connect(long keepAliveMs, Subscription subscription) throws IOException {
     DeliveryListener listener =
         Reflection.newProxy(
             DeliveryListener.class,
@@ -117,8 +143,6 @@ class SseTransportTest {
               "http://"
                   + HostAndPort.fromParts(
                       server.getInetAddress().getHostAddress(), server.getLocalPort()));
-      Subscription subscription =
-          new Subscription("a/b c", true, false, "first", readBytesPerSecond, 0);
       connection =
           CompletableFuture.supplyAsync(
                   () ->
