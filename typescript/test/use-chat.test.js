@@ -16,7 +16,11 @@ const MODEL = `
   import { MockLanguageModelV4 } from "ai/test";
 
   export const responses = [];
-  const tools = { search: tool({ inputSchema: jsonSchema({ type: "object" }), execute: () => "found" }) };
+  const inputSchema = jsonSchema({ type: "object" });
+  const tools = {
+    search: tool({ inputSchema, execute: () => "found" }),
+    pay: tool({ inputSchema, needsApproval: true, execute: () => "paid" }),
+  };
   const createStream = (signal) => new ReadableStream({
     start(controller) {
       signal.addEventListener("abort", () => controller.error(signal.reason));
@@ -24,6 +28,26 @@ const MODEL = `
     },
   });
   const model = new MockLanguageModelV4({ doStream: async ({ abortSignal }) => ({ stream: createStream(abortSignal) }) });`;
+
+/** A conversation in which the user has approved a tool call that precedes the latest reply. */
+const MESSAGES_WITH_EARLIER_APPROVAL = [
+  { id: "1", role: "user", parts: [{ type: "text", text: "Pay" }] },
+  {
+    id: "2",
+    role: "assistant",
+    parts: [
+      {
+        type: "tool-pay",
+        toolCallId: "payment",
+        input: {},
+        state: "approval-responded",
+        approval: { id: "approval", approved: true },
+      },
+    ],
+  },
+  { id: "3", role: "user", parts: [{ type: "text", text: "Capital?" }] },
+  { id: "4", role: "assistant", parts: [{ type: "text", text: "Canberra" }] },
+];
 
 function createPageScript(manualCode) {
   return `
@@ -34,18 +58,23 @@ function createPageScript(manualCode) {
     const client = new EpochStreamClient({ urls: "/" });
     ${manualCode}
     function Chat() {
-      const { messages, status, sendMessage } = useAgentChat("1", []);
+      const { messages, status, sendMessage, setMessages } = useAgentChat("1", []);
+      const sendApproval = () => {
+        setMessages(${JSON.stringify(MESSAGES_WITH_EARLIER_APPROVAL)});
+        sendMessage();
+      };
       const parts = messages.filter(({ role }) => role === "assistant").flatMap(({ parts }) => parts);
       const texts = parts.flatMap((part) => part.text ?? part.data ?? part.output ?? []);
       return createElement("div", {},
         createElement("output", {}, [status, ...texts].join("|")),
         createElement("button", { onClick: () => sendMessage({ text: "Capital?" }) }, "Send"),
+        createElement("button", { onClick: sendApproval }, "Approve"),
         createElement("button", { onClick: () => stopAnswer("1") }, "Stop"));
     }
     createRoot(document.body).render(createElement(Chat));`;
 }
 
-test("the manual's chat streams from Temporal to React through a failure, a shutdown, a reload and a stop", async (context) => {
+test("the manual's chat streams from Temporal to React through a failure, a shutdown, a reload, a stop and an approval", async (context) => {
   const server = await startTemporalServer(requireProgram(context, "temporal"));
   context.onTestFinished(server.stop);
   // Inside the package, so that the manual's imports resolve.
@@ -89,11 +118,11 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
   let handle;
   await page.route("**/api/chats/1/answer", async (route) => {
     if (route.request().method() === "POST") {
-      const { answerId, messages } = route.request().postDataJSON();
+      const { answerId, messages, continuedMessage } = route.request().postDataJSON();
       handle = await temporalClient.workflow.start("answerQuestion", {
         workflowId: answerId,
         taskQueue: "chat",
-        args: [messages],
+        args: [messages, continuedMessage],
       });
     } else if (route.request().method() === "DELETE") {
       await handle.signal("stop");
@@ -138,4 +167,13 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
   await waitForOutput("streaming|Searching|Looking|found|Canb");
   await page.getByText("Stop").click();
   await waitForOutput("ready|Searching|Looking|found|Canb");
+
+  await page.getByText("Approve").click();
+  await startResponse("Done");
+  // With unlimited attempts, a permanent error of the model would never reach the page.
+  const [activity] = (await handle.describe()).raw.pendingActivities;
+  expect(activity.maximumAttempts).toBeGreaterThan(0);
+  await expect.poll(() => page.locator("output").textContent()).toContain("Done");
+  await page.getByText("Stop").click();
+  await waitForOutput("ready|paid|Searching|Done|Canberra");
 });
