@@ -1,0 +1,146 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the
+code at the time of its writing, and [the manual](../README.md#documentation) describes it now. Bold text below marks the entries
+that a later one has replaced in whole or in part.
+
+*Saltgrove* is the reference [workload](../docs/workloads.md), an agent platform with 400,000 appends/s, 3 million streams and 150,000 readers.
+
+## Attempts, fences and time
+
+| Entry | Decision |
+| --- | --- |
+| [bounded-fence-state](bounded-fence-state.md) | Keep fences apart from outcomes, and retain eight outcomes per producer, so that a row has a constant size |
+| [speculative-state](speculative-state.md) | Check commands against an overlay that copies each producer on first access |
+| [delayed-copies](delayed-copies.md) | Name an incarnation in every transmission of a plain command. **Partly replaced** by [shard-time](shard-time.md), which fences a deleted name from its delete, not its close |
+| [abandoned-requests](abandoned-requests.md) | Bind an HTTP request to an incarnation, and drop it if its client has left or the node has paused |
+| [shard-time](shard-time.md) | Count deadlines in measured time, and log the wall clock separately |
+| [deadline-index](deadline-index.md) | Key the deadline index by shard and time, and divide it in the background after a split |
+| [json-record-check](json-record-check.md) | Validate JSON records at the leader, with a recognizer that does not allocate |
+
+## Replication and recovery
+
+| Entry | Decision |
+| --- | --- |
+| [consensus-core](consensus-core.md) | Replace MicroRaft with a built-in Raft core |
+| [recovery-rule](recovery-rule.md) | Make every restarting replica ask all members and copy the most up-to-date log. **Partly replaced** by [voter-suspension](voter-suspension.md), which does not wait for suspended voters |
+| [voter-suspension](voter-suspension.md) | Suspend a failed voter, so that the others can restart without it |
+| [failure-detection](failure-detection.md) | Send heartbeats per node, from a watchdog thread while the shard loop is late |
+| [failed-link](failed-link.md) | Transfer leadership to the third voter when the leader cannot reach a follower |
+| [partition-healing](partition-healing.md) | Replace a stalled connection when its node becomes leader |
+| [slow-rebuild](slow-rebuild.md) | Let the leader serve snapshots and retain the log for them, and show recovery in the status |
+
+## Placement and operations
+
+| Entry | Decision |
+| --- | --- |
+| [placement](placement.md) | Put each shard within six consecutive machines of a ring |
+| [metadata-distribution](metadata-distribution.md) | Send last-writer-wins records along a tree, and let clients request routes by region |
+| [splitting](splitting.md) | Keep the parent's id and lower half, and continue the child's log at the split entry |
+| [change-pacing](change-pacing.md) | Delay each move of a repair by a random time |
+| [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request |
+| [founding](founding.md) | Create a cluster only when every seed answers that it has none |
+| [status-probe](status-probe.md) | Ping the nodes for the status, instead of relying on the controller alone |
+| [damaged-directories](damaged-directories.md) | Stamp every segment with its owner, and quarantine damaged files |
+
+## Storage
+
+| Entry | Decision |
+| --- | --- |
+| [write-ahead-log](write-ahead-log.md) | Use one log per node, with a salted block per fsync and direct writes into recycled files |
+| [group-commit-pacing](group-commit-pacing.md) | Seal, send and sync all shards in rounds whose interval follows the load. **Partly replaced** by [event-loops](event-loops.md), which changes the interval |
+| [write-behind-batches](write-behind-batches.md) | Write all of a shard's applied changes as one batch |
+| [chunk-storage](chunk-storage.md) | Store records in flat segment files, with RocksDB as their index |
+| [compression](compression.md) | Compress blocks with Zstandard at level -1 when they are written, unless they shrink by less than a third |
+| [prefix-packing](prefix-packing.md) | Omit the prefix that a record shares with the previous one |
+| [restart-and-rebuild](restart-and-rebuild.md) | Resume a snapshot after a lost connection, and give bulk reads half of the read threads. **Partly replaced** by [reconnect-storm](reconnect-storm.md), which gives bulk reads their own threads |
+| [store-cpu](store-cpu.md) | Keep write batches open for 20 s, keep segment files open, and share the work of listings |
+
+## Readers
+
+| Entry | Decision |
+| --- | --- |
+| [tail-cursors](tail-cursors.md) | Keep a position for each reader instead of a queue, and read whatever the reader lacks |
+| [sse-write-coalescing](sse-write-coalescing.md) | Hold provisional events under load, so that several share a socket write. **Partly replaced** by [write-priorities](write-priorities.md), which changes the order of writes, and by [event-loops](event-loops.md), which changes the delay |
+| [read-path-sizes](read-path-sizes.md) | Let TypeScript attempts share requests, and put no limit on concurrent catch-up reads. **Partly replaced** by [reconnect-storm](reconnect-storm.md), which changes the read threads |
+| [reconnect-storm](reconnect-storm.md) | Run bulk reads on eight threads of their own, at a low priority |
+| [rolling-restart](rolling-restart.md) | End a stopping node's tails gradually |
+| [isolated-gateway](isolated-gateway.md) | Refuse new tails on an isolated node, and end the others after 2 to 4 s |
+| [cut-link](cut-link.md) | End a tail whose leader has not answered for 2 s |
+| [replica-tails](replica-tails.md) | Serve tails from the node's own replica, after a read index |
+| [cold-staged-reads](cold-staged-reads.md) | Read one attempt of an evicted stream without loading the stream |
+
+## Clients
+
+| Entry | Decision |
+| --- | --- |
+| [client-ordering](client-ordering.md) | Treat a refusal as final only once the stream's earlier commands have their results |
+| [client-batching](client-batching.md) | Let each node advise the clients' linger from its load. **Partly replaced** by [event-loops](event-loops.md), which changes how the linger is computed |
+| [merge-window](merge-window.md) | Merge an attempt's appends for up to 200 ms at high rates |
+| [worker-connections](worker-connections.md) | Connect to leaders directly, and use a relay only beyond 16 connections |
+| [typescript-client-timeouts](typescript-client-timeouts.md) | Leave a silent node after 1.5 s for a write and 2.1 s for a read |
+| [ai-sdk-withdrawals](ai-sdk-withdrawals.md) | Show uncommitted output in one step, which `reset-step` removes |
+
+## Workflow engines
+
+| Entry | Decision |
+| --- | --- |
+| [temporal-adapter](temporal-adapter.md) | Put the writer id in the completion's identity, and buffer the records of workflow code. **Partly replaced** by [temporal-task-binding](temporal-task-binding.md), which selects the buffer by event id, and by [temporal-stream-names](temporal-stream-names.md), which gives a child that outlives its root another stream |
+| [temporal-task-binding](temporal-task-binding.md) | Select a workflow task's records by event id, and let later attempts prove a failure |
+| [temporal-stream-names](temporal-stream-names.md) | Give the first execution the workflow id as its stream name, and add a run id for later ones |
+| [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it |
+| [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
+| [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows |
+
+## Overload and security
+
+| Entry | Decision |
+| --- | --- |
+| [overload-control](overload-control.md) | Limit the rate of new attempts when loops run late. **Partly replaced** by [full-disk](full-disk.md), which keeps writing beside one full disk |
+| [full-disk](full-disk.md) | Let a full follower skip appends, and move its replicas away one at a time |
+| [saturation](saturation.md) | Delay acknowledgements and provisional records on a saturated node, to keep commits fast |
+| [receive-budget](receive-budget.md) | Reserve memory for a whole request before reading it |
+| [response-memory](response-memory.md) | Bound unsent responses per loop, and close a stalled connection only while other reads wait |
+| [access-control](access-control.md) | Authenticate nodes with an HMAC challenge, and clients with signed tokens |
+| [token-audience](token-audience.md) | Derive the default audience from the cluster id |
+| [listing-cursors](listing-cursors.md) | End a page at a hash boundary, so that its cursor reveals no name |
+
+## Threads, CPU and heap
+
+| Entry | Decision |
+| --- | --- |
+| [node-threads](node-threads.md) | Run one shard loop and several I/O loops behind one port. **Partly replaced** by [thread-governor](thread-governor.md), which removes the idle scheduling class, and by [event-loops](event-loops.md), which uses one loop on one CPU |
+| [thread-governor](thread-governor.md) | Remove the idle scheduling class, which needed a privilege |
+| [cpu-reservation](cpu-reservation.md) | Give each I/O loop of a busy node its own CPU |
+| [write-priorities](write-priorities.md) | Write commits first, poll every 0.25 ms, and bypass Netty's pipeline. **Partly replaced** by [event-loops](event-loops.md), which changes the delays |
+| [shard-loop](shard-loop.md) | Address attempts by number, prefetch their state, and keep records in slabs. **Partly replaced** by [event-loops](event-loops.md), which changes the heap limit |
+| [saturated-node](saturated-node.md) | Pin the loops of a saturated node to different CPUs, and reuse write batches for checkpoints |
+| [garbage-collector](garbage-collector.md) | Use ZGC with compact object headers. **Replaced** by [event-loops](event-loops.md), which chooses Shenandoah |
+| [heap-size](heap-size.md) | Size the heap from the live data and the allocation rate. **Replaced** by [event-loops](event-loops.md), which uses a constant soft limit |
+| [jit-warm-up](jit-warm-up.md) | Lower the inlining limits, which halves the compiler's work |
+| [idle-cpu](idle-cpu.md) | Tick every 100 ms on an idle node |
+| [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah |
+
+## Testing
+
+| Entry | Decision |
+| --- | --- |
+| [history-checker](history-checker.md) | Use one simulated engine and one incremental checker, with records that verify themselves |
+| [simulation](simulation.md) | Simulate whole clusters under random subsets of faults, and plant bugs by patching bytecode |
+| [replication-testing](replication-testing.md) | Remove each Raft rule to check the tests, and script the cases that random faults miss |
+| [promise-audit](promise-audit.md) | Check the promises with an independent HTTP client and checker |
+| [library-assumptions](library-assumptions.md) | Compare each assumption about a library with its source |
+
+## Benchmarks and measured runs
+
+| Entry | Decision |
+| --- | --- |
+| [load-generator](load-generator.md) | Give each generator thread its own streams, and time every operation from its schedule |
+| [find-max](find-max.md) | Warm each trial's servers at half its rate |
+| [peer-targets](peer-targets.md) | Drive Valkey and Kafka with the same engine, schedule and checker |
+| [baseline](baseline.md) | Compare later versions with the tag `baseline` |
+| [separate-machines](separate-machines.md) | Test power losses on separate machines, and time elections apart from reader failover |
+| [full-scale-runs](full-scale-runs.md) | Run the full load on separate machines, and probe only the replicas of shards with late work |
+| [scale-out](scale-out.md) | Remove the costs that grew faster than the cluster, up to 1,000 machines |
+| [unusual-loads](unusual-loads.md) | Skip the outcomes of parallel tasks, and let a reader's pages grow with its backlog |
+| [soak](soak.md) | Measure memory growth by the live heap plus native memory |
