@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.ControllerReplica;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
@@ -8,11 +9,14 @@ import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationService;
+import io.epochstream.replication.StoredStateCheck;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
+import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
@@ -108,12 +112,14 @@ public final class Node {
   /** Opens the log, which is the last part of the data directory to get a new stamp. */
   private static WriteAheadLog openLog(
       NodeEnvironment environment, NodeSettings settings, NodeIdentity identity, ClusterMap map) {
+    Map<Integer, Long> appliedIndexes = new TreeMap<>();
+    ShardRow.readAll(environment.store())
+        .forEach(row -> appliedIndexes.put(row.route().id(), row.appliedIndex()));
     // Only an entry that peers have committed can reach the store before the log.
-    Map<Integer, Long> requiredIndexes = new TreeMap<>();
-    if (map.getNodes().size() == 1) {
-      ShardRow.readAll(environment.store())
-          .forEach(row -> requiredIndexes.put(row.route().id(), row.appliedIndex()));
-    }
+    Map<Integer, Long> requiredIndexes =
+        map.getNodes().size() == 1 ? new TreeMap<>(appliedIndexes) : Map.of();
+    appliedIndexes.put(
+        ClusterMap.CONTROLLER_GROUP_ID, ControllerReplica.readAppliedIndex(environment.store()));
     WriteAheadLog log =
         WriteAheadLog.open(
             environment.disk(),
@@ -123,6 +129,14 @@ public final class Node {
             environment.readExecutor(),
             settings.logSegmentBytes(),
             requiredIndexes);
+    if (map.getReplicationFactor() == 1) {
+      List<Integer> groupIds =
+          StoredStateCheck.listUnrecoverableGroupIds(log, identity.nodeId(), appliedIndexes);
+      if (!groupIds.isEmpty()) {
+        log.close();
+        throw new CorruptStorageException("store/ lacks the last checkpoint of shards " + groupIds);
+      }
+    }
     if (identity.previousStamp() != null) {
       identity.withPreviousStamp(null).initializeDisk(environment.disk(), map.listRecords());
     }

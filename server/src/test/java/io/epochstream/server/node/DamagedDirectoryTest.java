@@ -297,6 +297,30 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void onlyCopyWithoutItsStoreIsRefusedAndThenSalvagedFromItsLog() throws IOException {
+    List<Path> nodes = copyCluster(singleNode, "own");
+    Path node = nodes.get(0);
+    MoreFiles.deleteRecursively(node.resolve("store"));
+
+    // The second start finds the empty store that the first one has created.
+    for (int i = 0; i < 2; i++) {
+      assertThatThrownBy(() -> startNode(node).close())
+          .hasMessageContainingAll("store/ lacks", "cluster salvage");
+    }
+
+    salvageNode(node, List.of());
+    assertAllRecordsAreServed(nodes);
+  }
+
+  @Test
+  void deletedStoreIsCopiedFromPeers() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    MoreFiles.deleteRecursively(nodes.get(0).resolve("store"));
+
+    assertAllRecordsAreServed(nodes);
+  }
+
+  @Test
   void salvageReportsTheEntriesThatNoCopyHolds() throws IOException {
     List<Path> nodes =
         copyCluster(listNodeDirectories(originals.resolve("single/crashed"), 1), "own");

@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Until a child shard has had a leader, its parent's unsplit replicas are copies of its data. */
 class SplitDurabilityTest {
@@ -32,6 +34,26 @@ class SplitDurabilityTest {
   void loneReplicaForgetsTheSplitWithoutItsCommitIndex() throws Exception {
     PlantedBug.NO_DURABLE_SPLIT_COMMIT.runPlanted(
         () -> assertThat(LongStream.rangeClosed(1, 8)).anyMatch(seed -> !restartsWithChild(seed)));
+  }
+
+  /** The check for a missing store must accept a child whose state only the parent's log holds. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100, 1000, 10_000})
+  void onlyCopyStartsAfterAPowerLossThatFollowsASplit(int delayMillis) {
+    Predicate<SimulatedCluster> script =
+        cluster -> {
+          SimulatedNode node = getVoter(cluster, 0);
+          ScriptedClient client = new ScriptedClient(cluster);
+          LongStream.rangeClosed(1, RECORD_COUNT).forEach(client::commitRecord);
+          proposeSplit(cluster);
+          cluster.runFor(Duration.ofMillis(delayMillis));
+          node.cutPower();
+          node.start();
+          cluster.runFor(Duration.ofSeconds(5));
+          assertThat(client.readTailOffset()).isEqualTo(RECORD_COUNT);
+          return findStatus(node, CHILD_ID).filter(status -> status.leaderId() != 0).isPresent();
+        };
+    assertThat(runScript(delayMillis, /* replicaCount= */ 1, script)).isTrue();
   }
 
   @Test
@@ -112,6 +134,11 @@ class SplitDurabilityTest {
   }
 
   private static boolean runScript(long seed, Predicate<SimulatedCluster> script) {
+    return runScript(seed, /* replicaCount= */ 3, script);
+  }
+
+  private static boolean runScript(
+      long seed, int replicaCount, Predicate<SimulatedCluster> script) {
     NodeSettings node =
         new NodeSettings(
             ReplicaSettings.DEFAULT,
@@ -123,7 +150,8 @@ class SplitDurabilityTest {
             2 << 10);
     try (SimulatedCluster cluster =
         ClusterFixture.startCluster(
-            seed, new SimulationSettings(3, 1, 3, 1, 250_000, 2_000_000, node))) {
+            seed,
+            new SimulationSettings(replicaCount, 1, replicaCount, 1, 250_000, 2_000_000, node))) {
       cluster.runFor(Duration.ofSeconds(3));
       return script.test(cluster);
     }
