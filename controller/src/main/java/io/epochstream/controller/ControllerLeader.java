@@ -65,7 +65,7 @@ final class ControllerLeader {
 
   private final List<Runnable> proposedReplies = new ArrayList<>();
 
-  /** Null until {@link #loader} has finished. */
+  /** The placement planner, or null until {@link #loader} has finished. */
   private @Nullable Planner planner;
 
   private Cancellable timer;

@@ -21,7 +21,9 @@ public final class Attempt {
   final long startedAtMs;
   final long deadlineMs;
 
-  /** Computed while the writer id is in the CPU's cache, for the attempt's {@link Outcome}. */
+  /**
+   * Computed while the writer id is in the CPU's cache, for the attempt's {@link AttemptDecision}.
+   */
   final long writerHash;
 
   Phase phase = Phase.OPEN;
@@ -49,7 +51,7 @@ public final class Attempt {
     this.number = number;
     this.startedAtMs = startedAtMs;
     this.deadlineMs = deadlineMs;
-    writerHash = Outcome.hashWriter(writer);
+    writerHash = AttemptDecision.hashWriter(writer);
   }
 
   Attempt copy() {

@@ -129,7 +129,7 @@ final class AttemptOutcomes {
 
   private static Response answerLateCommit(
       AttemptId id, StreamState stream, ProducerState producer) {
-    Outcome outcome = findDecidingOutcome(id, stream, producer);
+    AttemptDecision outcome = findDecidingOutcome(id, stream, producer);
     if (outcome != null && isCommitOf(outcome, id)) {
       return new Response.Committed(outcome.offset(), outcome.recordCount());
     }
@@ -146,7 +146,7 @@ final class AttemptOutcomes {
 
   private static Response answerLateAbort(
       AttemptId id, StreamState stream, ProducerState producer) {
-    Outcome outcome = findDecidingOutcome(id, stream, producer);
+    AttemptDecision outcome = findDecidingOutcome(id, stream, producer);
     if (outcome != null && isCommitOf(outcome, id)) {
       return Refusals.refuseAttempt(
           ErrorCode.OUTCOME_CONFLICT,
@@ -163,9 +163,10 @@ final class AttemptOutcomes {
    * Returns the outcome of the epoch itself, or the commit of another attempt of its task, if
    * either is retained.
    */
-  private static @Nullable Outcome findDecidingOutcome(
+  private static @Nullable AttemptDecision findDecidingOutcome(
       AttemptId id, StreamState stream, ProducerState producer) {
-    for (Outcome outcome : Iterables.concat(producer.listOutcomes(), stream.header.finalOutcomes)) {
+    for (AttemptDecision outcome :
+        Iterables.concat(producer.listOutcomes(), stream.header.finalOutcomes)) {
       boolean isDeciding =
           outcome.isCommitted()
               ? outcome.epoch().isSameTask(id.epoch())
@@ -177,7 +178,7 @@ final class AttemptOutcomes {
     return null;
   }
 
-  private static boolean isCommitOf(Outcome outcome, AttemptId id) {
+  private static boolean isCommitOf(AttemptDecision outcome, AttemptId id) {
     return outcome.isCommitted()
         && outcome.epoch().equals(id.epoch())
         && outcome.hasWriter(id.writer());

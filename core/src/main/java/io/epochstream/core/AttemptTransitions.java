@@ -72,7 +72,7 @@ final class AttemptTransitions {
   }
 
   void withdrawAttempt(StreamState stream, ProducerState producer, Attempt attempt) {
-    removeAttempt(stream, producer, attempt, Outcome.WITHDRAWN);
+    removeAttempt(stream, producer, attempt, AttemptDecision.WITHDRAWN);
     effects.onAttemptWithdrawn(stream, attempt);
   }
 
@@ -104,7 +104,7 @@ final class AttemptTransitions {
     if (--header.undecidedAttemptCount == 0) {
       header.attemptDeadlineMs = StreamState.NO_DEADLINE;
     }
-    Outcome outcome = Outcome.of(attempt, offset);
+    AttemptDecision outcome = AttemptDecision.of(attempt, offset);
     producer.outcomeHistory = OutcomeHistory.addOutcome(producer.outcomeHistory, outcome);
     if (stream.isClosed()) {
       header.finalOutcomes = outcome.appendTo(header.finalOutcomes);

@@ -13,8 +13,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The last {@link Outcome#HISTORY_LENGTH} outcomes of a producer, as a byte array that is the same
- * in memory and in a row. Only a late outcome or a close decodes it.
+ * The last {@link AttemptDecision#HISTORY_LENGTH} outcomes of a producer, as a byte array that is
+ * the same in memory and in a row. Only a late outcome or a close decodes it.
  *
  * <p>A history that is not empty starts with the run, task and offset of its newest outcome, in a
  * fixed width. Entries follow from newest to oldest. Each starts with its length, and ends with the
@@ -34,7 +34,7 @@ final class OutcomeHistory {
    * Returns {@code history} with {@code outcome} as its newest element. Reuses the array if its
    * size is unchanged, as it is for most full histories, so that the collector has no new survivor.
    */
-  static byte[] addOutcome(byte[] history, Outcome outcome) {
+  static byte[] addOutcome(byte[] history, AttemptDecision outcome) {
     Epoch epoch = outcome.epoch();
     boolean isFirst = history.length == 0;
 
@@ -54,7 +54,7 @@ final class OutcomeHistory {
     output.setByte(HEADER_BYTES, output.writerIndex() - HEADER_BYTES);
 
     int end = HEADER_BYTES;
-    for (int count = 1; count < Outcome.HISTORY_LENGTH && end < history.length; count++) {
+    for (int count = 1; count < AttemptDecision.HISTORY_LENGTH && end < history.length; count++) {
       end += history[end];
     }
     if (!isFirst) {
@@ -71,7 +71,7 @@ final class OutcomeHistory {
   }
 
   /** Returns the outcomes in {@code history}, oldest first. */
-  static ImmutableList<Outcome> decodeOutcomes(byte[] history, String producer) {
+  static ImmutableList<AttemptDecision> decodeOutcomes(byte[] history, String producer) {
     if (history.length == 0) {
       return ImmutableList.of();
     }
@@ -79,16 +79,16 @@ final class OutcomeHistory {
     long run = input.readLong();
     long task = input.readLong();
     long offset = input.readLong();
-    ImmutableList.Builder<Outcome> outcomes = ImmutableList.builder();
+    ImmutableList.Builder<AttemptDecision> outcomes = ImmutableList.builder();
     while (input.isReadable()) {
       long writerHash = input.skipBytes(1).readLong();
       long attemptAndFlag = readVarLong(input);
       outcomes.add(
-          new Outcome(
+          new AttemptDecision(
               producer,
               new Epoch(run, task, attemptAndFlag / 2),
               writerHash,
-              attemptAndFlag % 2 == 0 ? Outcome.WITHDRAWN : offset,
+              attemptAndFlag % 2 == 0 ? AttemptDecision.WITHDRAWN : offset,
               readVarLong(input)));
       run += Fields.readZigZag(input);
       task += Fields.readZigZag(input);

@@ -149,7 +149,7 @@ public final class ProducerState {
   }
 
   /** Returns the recent outcomes, oldest first. */
-  ImmutableList<Outcome> listOutcomes() {
+  ImmutableList<AttemptDecision> listOutcomes() {
     return OutcomeHistory.decodeOutcomes(outcomeHistory, name);
   }
 

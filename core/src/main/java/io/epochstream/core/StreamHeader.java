@@ -58,7 +58,7 @@ final class StreamHeader {
   @Nullable Closure closure;
 
   /** The last outcomes of a closed stream, which outlive the producer rows. */
-  ImmutableList<Outcome> finalOutcomes = ImmutableList.of();
+  ImmutableList<AttemptDecision> finalOutcomes = ImmutableList.of();
 
   StreamHeader(long incarnation, StartThreshold startThreshold) {
     this.incarnation = incarnation;

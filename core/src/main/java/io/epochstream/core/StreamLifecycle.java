@@ -137,7 +137,7 @@ final class StreamLifecycle {
   void closeStream(
       StreamState stream,
       String reason,
-      ImmutableList<Outcome> recentOutcomes,
+      ImmutableList<AttemptDecision> recentOutcomes,
       @Nullable PlainProducer plainProducer) {
     transitions.withdrawAttempts(stream, attempt -> !attempt.isPrepared());
     stream.header.closure = new StreamHeader.Closure(reason, shard.getTimeMs(), plainProducer);

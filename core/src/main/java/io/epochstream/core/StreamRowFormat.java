@@ -138,26 +138,26 @@ final class StreamRowFormat {
         readString(input), readVarLong(input), ProducerRowFormat.readPlainPosition(input));
   }
 
-  private static void writeFinalOutcomes(ByteBuf output, List<Outcome> outcomes) {
+  private static void writeFinalOutcomes(ByteBuf output, List<AttemptDecision> outcomes) {
     writeVarLong(output, outcomes.size());
-    for (Outcome outcome : outcomes) {
+    for (AttemptDecision outcome : outcomes) {
       writeString(output, outcome.producer());
       Fields.writeEpoch(output, outcome.epoch());
       output.writeLong(outcome.writerHash());
-      writeVarLong(output, outcome.offset() - Outcome.WITHDRAWN);
+      writeVarLong(output, outcome.offset() - AttemptDecision.WITHDRAWN);
       writeVarLong(output, outcome.recordCount());
     }
   }
 
-  private static ImmutableList<Outcome> readFinalOutcomes(ByteBuf input) {
-    ImmutableList.Builder<Outcome> outcomes = ImmutableList.builder();
+  private static ImmutableList<AttemptDecision> readFinalOutcomes(ByteBuf input) {
+    ImmutableList.Builder<AttemptDecision> outcomes = ImmutableList.builder();
     for (int count = Fields.readLength(input); count > 0; count--) {
       outcomes.add(
-          new Outcome(
+          new AttemptDecision(
               readString(input),
               Fields.readEpoch(input),
               input.readLong(),
-              readVarLong(input) + Outcome.WITHDRAWN,
+              readVarLong(input) + AttemptDecision.WITHDRAWN,
               readVarLong(input)));
     }
     return outcomes.build();

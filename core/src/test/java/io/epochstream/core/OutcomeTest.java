@@ -82,7 +82,7 @@ class OutcomeTest {
   @Test
   void repeatedCommitReturnsItsOffsetsUntilTheOutcomeIsDropped() {
     replica.writeCommitted(FIRST, "a", "b");
-    for (int task = 2; task < 2 + Outcome.HISTORY_LENGTH; task++) {
+    for (int task = 2; task < 2 + AttemptDecision.HISTORY_LENGTH; task++) {
       assertThat(replica.commitAttempt(FIRST)).isEqualTo(new Response.Committed(0, 2));
       replica.writeCommitted(createId(1, task, 1), "later");
       replica.restart();
@@ -90,7 +90,7 @@ class OutcomeTest {
 
     assertRefused(replica.commitAttempt(FIRST), ErrorCode.ALREADY_RESOLVED);
     assertRefused(replica.abortAttempt(FIRST), ErrorCode.ALREADY_RESOLVED);
-    assertThat(replica.committed).hasSize(2 + Outcome.HISTORY_LENGTH);
+    assertThat(replica.committed).hasSize(2 + AttemptDecision.HISTORY_LENGTH);
   }
 
   @Test

@@ -97,7 +97,7 @@ final class Election {
   void handlePreVoteRequest(int peerId, VoteRequest request, boolean hasLeader) {
     if (hasLeader || request.term() <= log.getCurrentTerm()) {
       send(peerId, new VoteReply(log.getCurrentTerm(), true, false));
-    } else if (outranks(peerId, request.last())) {
+    } else if (hasElectionPriorityOver(peerId, request.last())) {
       // The peer may have refused this node earlier, when it still knew a leader.
       if (isPreCandidate()) {
         send(peerId, new VoteRequest(preVoteTerm, true, log.getLastPosition()));
@@ -132,7 +132,7 @@ final class Election {
     return !preVotes.isEmpty() && preVoteTerm == log.getCurrentTerm() + 1;
   }
 
-  private boolean outranks(int peerId, LogPosition peerLast) {
+  private boolean hasElectionPriorityOver(int peerId, LogPosition peerLast) {
     int logOrder = log.getLastPosition().compareTo(peerLast);
     if (logOrder != 0) {
       return logOrder > 0;

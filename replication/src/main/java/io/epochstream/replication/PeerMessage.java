@@ -67,7 +67,7 @@ sealed interface PeerMessage {
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 
-  /** A message of the {@link LeadershipBalancer}. It is only a hint, so it has no term. */
+  /** A message of the {@link LeadershipTransferScheduler}. It is only a hint, so it has no term. */
   sealed interface BalanceMessage extends PeerMessage {}
 
   /** The leader is saturated, and would hand the group over. */

@@ -13,13 +13,13 @@ import java.util.TreeSet;
  *
  * <p>Every election or commit that the replica took part in was started by another voter, or needed
  * one, and that voter remembers. So the replica asks <em>all</em> other voters. A majority is not
- * enough: the voter left out may be a candidate that holds the forgotten vote. The exception is a
- * voter with a committed suspension, which can neither lead nor complete a quorum.
+ * enough: the voter left out may be a candidate that holds the lost vote. The exception is a voter
+ * with a committed suspension, which can neither lead nor complete a quorum.
  *
  * <p>The members are those named by the most up-to-date log reported, so an old membership leads to
  * the current one. Learners, and voters whose removal has not committed, are asked as well: either
- * may be a candidate under a membership that this replica has forgotten. A learner is not awaited
- * while the group has an {@linkplain #hasEstablishedLeader established leader}.
+ * may be a candidate under a membership that this replica has lost. A learner is not awaited while
+ * the group has an {@linkplain #hasEstablishedLeader established leader}.
  *
  * @param localReply the answer that the recovering replica on node {@code localId} would give
  */
@@ -86,7 +86,7 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
    * Returns whether the local replica is a learner that needs no further answer, so that it can
    * replace a dead voter. If a majority of an odd number of voters knows of no promotion, none has
    * committed, and any two quorums of an uncommitted one share another voter. So nothing depends on
-   * what this replica has forgotten.
+   * what this replica has lost.
    */
   boolean isConfirmedLearner() {
     ProbeReply best = findBestReply();

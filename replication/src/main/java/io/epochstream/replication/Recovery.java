@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores what a replica may have forgotten, before it takes part in Raft.
+ * Restores the votes and entries that a replica may have lost, before it takes part in Raft.
  *
  * <p>A replica cannot tell that its disk is old or was replaced. So on every start it probes the
  * members that {@link ProbeReplies} requires, adopts the highest term with its vote spent, and
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * start needs no leader.
  *
  * <p>A running replica that has fallen behind the leader's retained log uses the same steps, but
- * has forgotten nothing and needs only one source.
+ * has lost no state and needs only one source.
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -54,7 +54,7 @@ final class Recovery {
   private final Runnable callback;
   private final Map<Integer, ProbeReply> replies = new TreeMap<>();
   private @Nullable StateTransfer transfer;
-  private boolean mayHaveForgotten;
+  private boolean mayHaveLostState;
   private boolean forced;
   private boolean lostMajorityReported;
   private long nonce;
@@ -78,20 +78,20 @@ final class Recovery {
    * Prepares a recovery that runs {@code callback} once the replica may join its group.
    *
    * @param seedNodeIds nodes to probe beside the voters in the local log
-   * @param mayHaveForgotten false if this replica has already recovered since the node started
+   * @param mayHaveLostState false if this replica has already recovered since the node started
    */
   Recovery(
       NodeContext node,
       ReplicaLog log,
       StateMachineDriver driver,
       List<Integer> seedNodeIds,
-      boolean mayHaveForgotten,
+      boolean mayHaveLostState,
       Runnable callback) {
     this.node = node;
     this.log = log;
     this.driver = driver;
     this.seedNodeIds = seedNodeIds;
-    this.mayHaveForgotten = mayHaveForgotten;
+    this.mayHaveLostState = mayHaveLostState;
     this.callback = callback;
     startNanos = node.loop().nanoTime();
     snapshotEndNanos = startNanos;
@@ -205,7 +205,7 @@ final class Recovery {
       return true;
     }
     boolean timedOut = elapsedNanos - roundStartNanos > OPTIONAL_REPLY_TIMEOUT_NANOS;
-    if (!mayHaveForgotten) {
+    if (!mayHaveLostState) {
       return timedOut || awaited.stream().noneMatch(node.transport()::isAlive);
     } else if (forced) {
       return timedOut;
@@ -236,7 +236,7 @@ final class Recovery {
       discardReplies();
       return;
     }
-    if (mayHaveForgotten) {
+    if (mayHaveLostState) {
       long term = received.getHighestTerm();
       log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
     }
@@ -278,8 +278,8 @@ final class Recovery {
         .orElse(0);
   }
 
-  private void finishTransfer(StateTransfer.Outcome outcome) {
-    if (outcome == StateTransfer.Outcome.COMPLETED) {
+  private void finishTransfer(StateTransfer.Result result) {
+    if (result == StateTransfer.Result.COMPLETED) {
       LOG.info(
           "Shard {} has recovered to index {} in {} ms; {} bytes of snapshot took {} ms",
           log.getGroupId(),
@@ -290,12 +290,12 @@ final class Recovery {
       callback.run();
       return;
     }
-    if (outcome == StateTransfer.Outcome.DIVERGED) {
+    if (result == StateTransfer.Result.DIVERGED) {
       LOG.warn(
           "Shard {} discards its replica: the group's log differs at or below applied index {}",
           log.getGroupId(),
           driver.getAppliedIndex());
-      mayHaveForgotten = true;
+      mayHaveLostState = true;
       driver.invalidateState();
       log.reset(LogPosition.ORIGIN, log.getConfiguration(), State.INSTALLING);
     }

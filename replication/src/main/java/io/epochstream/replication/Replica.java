@@ -378,8 +378,8 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         && !log.getMembership().contains(senderId);
   }
 
-  private void startRecovery(List<Integer> seedNodeIds, boolean mayHaveForgotten) {
-    recovery = new Recovery(node, log, driver, seedNodeIds, mayHaveForgotten, this::joinConsensus);
+  private void startRecovery(List<Integer> seedNodeIds, boolean mayHaveLostState) {
+    recovery = new Recovery(node, log, driver, seedNodeIds, mayHaveLostState, this::joinConsensus);
     recovery.sendProbes();
   }
 
@@ -455,7 +455,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
     if (leaderId != publishedLeader.nodeId()
         || (leaderId != 0 && log.getCurrentTerm() != publishedLeader.term())) {
-      // An unknown leader is reported in the old term, so that it never outranks the successor.
+      // An unknown leader is reported in the old term, so that it never supersedes the successor.
       publishedLeader =
           new ShardLeader(
               log.getGroupId(),

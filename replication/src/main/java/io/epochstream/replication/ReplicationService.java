@@ -40,7 +40,7 @@ public final class ReplicationService {
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
   private final LoopUtilization utilization = new LoopUtilization();
-  private final LeadershipBalancer balancer;
+  private final LeadershipTransferScheduler leadershipTransfers;
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
   private IntFunction<List<Integer>> publishedVoterSource = groupId -> List.of();
@@ -92,7 +92,7 @@ public final class ReplicationService {
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
-    balancer = new LeadershipBalancer(node, replicas, utilization);
+    leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization);
     tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::runTick);
   }
 
@@ -383,7 +383,7 @@ public final class ReplicationService {
     tickTimer = node.loop().schedule(intervalNanos, this::runTick);
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
       forEachReplica(Replica::runTick);
-      balancer.runTick();
+      leadershipTransfers.runTick();
       updateIsolation();
     }
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
@@ -412,7 +412,7 @@ public final class ReplicationService {
       if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
       } else if (replica != null && message instanceof PeerMessage.BalanceMessage hint) {
-        balancer.handleMessage(peerId, replica, hint);
+        leadershipTransfers.handleMessage(peerId, replica, hint);
       } else if (replica != null) {
         replica.handleMessage(peerId, message);
       } else if (message instanceof PeerMessage.TransferRequest request) {

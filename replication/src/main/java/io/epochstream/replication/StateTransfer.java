@@ -37,7 +37,7 @@ final class StateTransfer {
   private static final long SOURCE_FAILURE_TIMEOUT_NANOS = 1_000_000_000L;
 
   /** How a transfer ended. */
-  enum Outcome {
+  enum Result {
     COMPLETED,
     FAILED,
     /** The source's log contradicts entries that this replica has applied. */
@@ -49,7 +49,7 @@ final class StateTransfer {
   private final StateMachineDriver driver;
   private final int sourceId;
   private final LogPosition target;
-  private final Consumer<Outcome> callback;
+  private final Consumer<Result> callback;
   private final long nonce;
   private @Nullable TransferRequest request;
   private @Nullable PageDownload download;
@@ -67,7 +67,7 @@ final class StateTransfer {
       StateMachineDriver driver,
       int sourceId,
       LogPosition target,
-      Consumer<Outcome> callback) {
+      Consumer<Result> callback) {
     this.node = node;
     this.log = log;
     this.driver = driver;
@@ -102,7 +102,7 @@ final class StateTransfer {
       downloadNanos += FailureDetector.TICK_NANOS;
     }
     if (request != null && waitNanos > timeoutNanos) {
-      finish(Outcome.FAILED);
+      finish(Result.FAILED);
     }
   }
 
@@ -116,7 +116,7 @@ final class StateTransfer {
     }
     sourceMayHaveRestarted = true;
     if (download == null) {
-      finish(Outcome.FAILED);
+      finish(Result.FAILED);
     } else if (request != null) {
       sendRequest(request);
     }
@@ -141,13 +141,13 @@ final class StateTransfer {
       sourceMayHaveRestarted = false;
       requireNonNull(download).addPage(page.page());
     } else {
-      finish(Outcome.FAILED);
+      finish(Result.FAILED);
     }
   }
 
   private void fetchAfter(LogPosition previous) {
     if (log.getLastPosition().isAtLeast(target)) {
-      log.whenDurable(unlessFinished(() -> finish(Outcome.COMPLETED)));
+      log.whenDurable(unlessFinished(() -> finish(Result.COMPLETED)));
     } else {
       sendRequest(new FetchLog(nonce, previous));
     }
@@ -157,7 +157,7 @@ final class StateTransfer {
     if (reply instanceof LogBatch batch) {
       if (batch.entries().isEmpty()) {
         // A new leader truncated the source's log below the target.
-        finish(Outcome.FAILED);
+        finish(Result.FAILED);
       } else if (log.merge(batch.entries(), driver.getAppliedIndex())) {
         LogPosition matched = log.getPosition(previous.index() + batch.entries().size());
         adoptLastTerm();
@@ -165,12 +165,12 @@ final class StateTransfer {
         log.whenDurable(unlessFinished(() -> fetchAfter(matched)));
         driver.applyCommitted();
       } else {
-        finish(Outcome.DIVERGED);
+        finish(Result.DIVERGED);
       }
     } else if (reply instanceof LogMismatch mismatch) {
       LogPosition candidate = log.findPossibleMatch(mismatch.hint());
       if (candidate == null) {
-        finish(Outcome.DIVERGED);
+        finish(Result.DIVERGED);
       } else {
         fetchAfter(candidate);
       }
@@ -183,17 +183,17 @@ final class StateTransfer {
     LogPosition marker = received.marker();
     LogPosition committed = log.getPosition(log.getCommitIndex());
     if (marker.index() <= committed.index() && marker.term() > committed.term()) {
-      finish(Outcome.DIVERGED);
+      finish(Result.DIVERGED);
       return;
     }
     if (received.stateIndex() < driver.getMinStateIndex()) {
       // This replica cannot continue from that state. The source will apply more entries.
-      finish(Outcome.FAILED);
+      finish(Result.FAILED);
       return;
     }
     if (received.minStateIndex() > driver.getRangeIndex()
         && driver.applyLoggedSplit(received.split())) {
-      finish(Outcome.FAILED);
+      finish(Result.FAILED);
       return;
     }
     LOG.info(
@@ -208,7 +208,7 @@ final class StateTransfer {
             () -> {
               // The state machine may have applied a queued split during the fsync.
               if (received.stateIndex() < driver.getMinStateIndex()) {
-                finish(Outcome.FAILED);
+                finish(Result.FAILED);
                 return;
               }
               download =
@@ -237,7 +237,7 @@ final class StateTransfer {
     driver.start();
     driver.applyCommitted();
     if (sourceMayHaveRestarted) {
-      finish(Outcome.FAILED);
+      finish(Result.FAILED);
     } else {
       fetchAfter(log.getLastPosition());
     }
@@ -265,10 +265,10 @@ final class StateTransfer {
     };
   }
 
-  private void finish(Outcome outcome) {
+  private void finish(Result result) {
     if (!finished) {
       cancel();
-      callback.accept(outcome);
+      callback.accept(result);
     }
   }
 }

@@ -193,7 +193,7 @@ final class TransferSource {
     final long markerIndex = driver.getCheckpointableIndex();
     long lastUseNanos = node.loop().nanoTime();
 
-    /** Null while an operation owns the reader, and after the last page. */
+    /** The snapshot reader, or null while an operation owns it and after the last page. */
     @Nullable SnapshotReader idleReader;
 
     boolean exhausted;

@@ -25,7 +25,7 @@ public final class AttemptHandle {
   private boolean requiresJson;
   private @Nullable RecordBatch validatedJson;
 
-  /** Null unless the handle is bound. */
+  /** The attempt's stream, or null if the handle is not bound. */
   @Nullable CachedStream stream;
 
   /** No maintenance before this time can affect the attempt, because its deadlines only rise. */

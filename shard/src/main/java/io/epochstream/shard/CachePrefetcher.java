@@ -47,7 +47,7 @@ public final class CachePrefetcher {
 
   void addRequest(StreamCache cache, Request request, long hash, @Nullable AttemptHandle handle) {
     if (handle == null || request instanceof Command.Open) {
-      namedStreams.addStream(cache.guessStream(hash));
+      namedStreams.addStream(cache.getStreamBucketHead(hash));
     } else if (handleCount < BATCH_SIZE) {
       requests[handleCount] = request;
       handles[handleCount++] = handle;
@@ -82,12 +82,12 @@ public final class CachePrefetcher {
     int attemptCount = 0;
     for (Operation operation : operations) {
       if (operation instanceof AttemptOperation numbered) {
-        ActiveAttempt active = cache.guessAttempt(numbered.attemptNumber);
+        ActiveAttempt active = cache.getAttemptBucketHead(numbered.attemptNumber);
         if (active != null) {
           attempts[attemptCount++] = active;
         }
       } else {
-        namedStreams.addStream(cache.guessStream(((StreamOperation) operation).streamHash));
+        namedStreams.addStream(cache.getStreamBucketHead(((StreamOperation) operation).streamHash));
       }
     }
     long sum = loadAttempts(attemptCount) + namedStreams.loadStreams();

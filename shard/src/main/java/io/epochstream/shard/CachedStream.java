@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class CachedStream extends ChainedTable.Entry<CachedStream> {
   final String name;
 
-  /** Null until the stream's rows are loaded. */
+  /** The applied state, or null until the stream's rows are loaded. */
   @Nullable StreamState state;
 
   /**

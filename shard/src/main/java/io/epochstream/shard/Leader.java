@@ -51,8 +51,8 @@ final class Leader {
   private final List<Runnable> earlyRequests = new ArrayList<>();
 
   /**
-   * Runs commands on the speculative state. Null until the earlier terms are applied, and once a
-   * split is proposed.
+   * Runs commands on the speculative state. It is null until the earlier terms are applied, and
+   * once a split is proposed.
    */
   private @Nullable StreamStateMachine machine;
 

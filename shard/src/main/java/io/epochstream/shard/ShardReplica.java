@@ -44,7 +44,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   private @Nullable ReplicaGroup group;
   private @Nullable Leader leader;
 
-  /** Null while the replica leads, and while its state is not started. */
+  /** Serves a follower's reads. It is null while the replica leads or its state is not started. */
   private @Nullable FollowerReads followerReads;
 
   private @Nullable RangeListener rangeListener;

@@ -120,13 +120,13 @@ final class StreamCache {
     return stream;
   }
 
-  /** Returns the stream that most likely has {@code hash}, without reading it. */
-  @Nullable CachedStream guessStream(long hash) {
+  /** Returns the first stream in the bucket of {@code hash}, without reading it. */
+  @Nullable CachedStream getStreamBucketHead(long hash) {
     return streams.getBuckets()[streams.getIndex(hash)];
   }
 
-  /** Returns the attempt that most likely has {@code attemptNumber}, without reading it. */
-  @Nullable ActiveAttempt guessAttempt(long attemptNumber) {
+  /** Returns the first attempt in the bucket of {@code attemptNumber}, without reading it. */
+  @Nullable ActiveAttempt getAttemptBucketHead(long attemptNumber) {
     return attempts.getBuckets()[attempts.getIndex(attemptNumber)];
   }
 

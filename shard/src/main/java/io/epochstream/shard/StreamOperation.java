@@ -17,7 +17,7 @@ final class StreamOperation extends Operation {
   final String streamName;
   final long streamHash;
 
-  /** Null for maintenance. */
+  /** The command to execute, or null for a maintenance operation. */
   final @Nullable Command command;
 
   /** Set once the applier has pinned the stream. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * attempt is in one of them.
  */
 final class StreamSearch {
-  /** Null until the names are read. */
+  /** The streams to examine, or null until their names are read. */
   private @Nullable List<CachedStream> streams;
 
   private int operationCount;

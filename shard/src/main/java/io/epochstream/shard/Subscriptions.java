@@ -34,7 +34,7 @@ final class Subscriptions {
     @Nullable Subscription next;
     private @Nullable Subscription previous;
 
-    /** Null until the start. */
+    /** The subscribed stream, or null until the subscription starts. */
     private @Nullable TailedStream tailedStream;
 
     private boolean cancelled;

@@ -52,7 +52,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private boolean windowFull;
 
   private boolean skipsBackoff;
-  private boolean welcomed;
+  private boolean handshakeComplete;
   private @Nullable String closeReason;
 
   NodeConnection(
@@ -80,7 +80,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   boolean isReady() {
-    return welcomed && closeReason == null;
+    return handshakeComplete && closeReason == null;
   }
 
   void markUsed() {
@@ -274,7 +274,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   @Override
   public void onClose() {
     if (closeReason == null) {
-      closeReason = welcomed ? "connection lost" : "connection failed";
+      closeReason = handshakeComplete ? "connection lost" : "connection failed";
     }
     endpoint.recordFailure(closeReason, loop);
     if (skipsBackoff) {
@@ -297,7 +297,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   @Override
   public void onWelcome(String clusterId) {
     if (topology.acceptWelcome(clusterId)) {
-      welcomed = true;
+      handshakeComplete = true;
       endpoint.resetBackoff();
     } else {
       close("member of another cluster, " + clusterId);

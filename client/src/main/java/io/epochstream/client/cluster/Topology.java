@@ -66,7 +66,7 @@ final class Topology {
   /** The regions of the hash space whose routes were requested since the last tick. */
   private final BitSet requestedRegions = new BitSet(0);
 
-  /** Null until a node has welcomed this channel. */
+  /** The cluster's id, or null until a handshake with a node has completed. */
   private @Nullable String clusterId;
 
   private long tickCount;

@@ -106,9 +106,9 @@ public final class InitialPlacement {
   }
 
   private static void balanceLoad(Placement placement) {
-    LeaderBalancer leaderBalancer = new LeaderBalancer(placement);
+    PreferredLeaderBalancer preferredLeaderBalancer = new PreferredLeaderBalancer(placement);
     for (Balancer balancer :
-        List.of(new ReplicaBalancer(placement, leaderBalancer), leaderBalancer)) {
+        List.of(new ReplicaBalancer(placement, preferredLeaderBalancer), preferredLeaderBalancer)) {
       placement.nodes.values().forEach(balancer::enqueueNode);
       boolean hasWork = true;
       while (hasWork) {

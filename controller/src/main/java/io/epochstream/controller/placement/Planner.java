@@ -32,7 +32,7 @@ public final class Planner {
   private final PlannerSettings settings;
   private final long term;
   private final Placement placement;
-  private final LeaderBalancer leaderBalancer;
+  private final PreferredLeaderBalancer preferredLeaderBalancer;
   private final ReplicaBalancer replicaBalancer;
   private final Repairer repairer;
   private final Splitter splitter;
@@ -63,8 +63,8 @@ public final class Planner {
     this.term = term;
     this.nowNanos = nowNanos;
     placement = loader.getPlacement();
-    leaderBalancer = new LeaderBalancer(placement);
-    replicaBalancer = new ReplicaBalancer(placement, leaderBalancer);
+    preferredLeaderBalancer = new PreferredLeaderBalancer(placement);
+    replicaBalancer = new ReplicaBalancer(placement, preferredLeaderBalancer);
     repairer = new Repairer(placement, map, this::enqueueForBalance);
     splitter = new Splitter(placement, map, settings.shardsPerNode(), this::enqueueForBalance);
     lastNodeId = map.getNodes().stream().mapToInt(NodeRecord::id).max().orElse(0);
@@ -250,7 +250,7 @@ public final class Planner {
     if (massOutage) {
       return false;
     }
-    if (replicaBalancer.runStep() || leaderBalancer.runStep()) {
+    if (replicaBalancer.runStep() || preferredLeaderBalancer.runStep()) {
       return true;
     }
     if (!mayHaveSplits || !unplannedNodes.isEmpty()) {
@@ -308,7 +308,7 @@ public final class Planner {
 
   private void enqueueForBalance(PlacedNode node) {
     replicaBalancer.enqueueNode(node);
-    leaderBalancer.enqueueNode(node);
+    preferredLeaderBalancer.enqueueNode(node);
   }
 
   private void finishRemovals() {

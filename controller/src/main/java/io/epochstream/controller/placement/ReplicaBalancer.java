@@ -18,12 +18,12 @@ final class ReplicaBalancer extends Balancer {
 
   private final Placement placement;
   private final ReplicaSelector selector;
-  private final LeaderBalancer leaderBalancer;
+  private final PreferredLeaderBalancer preferredLeaderBalancer;
 
-  ReplicaBalancer(Placement placement, LeaderBalancer leaderBalancer) {
+  ReplicaBalancer(Placement placement, PreferredLeaderBalancer preferredLeaderBalancer) {
     super(placement.nodesByReplicaLoad);
     this.placement = placement;
-    this.leaderBalancer = leaderBalancer;
+    this.preferredLeaderBalancer = preferredLeaderBalancer;
     selector = new ReplicaSelector(placement);
   }
 
@@ -55,7 +55,7 @@ final class ReplicaBalancer extends Balancer {
   @Override
   void applyMove(PlacedShard shard, PlacedNode source, PlacedNode target) {
     placement.replaceVoter(shard, source, target);
-    shard.voters.forEach(leaderBalancer::enqueueNode);
+    shard.voters.forEach(preferredLeaderBalancer::enqueueNode);
   }
 
   @Override
@@ -97,7 +97,7 @@ final class ReplicaBalancer extends Balancer {
             && countZones(voters) >= countZones(shard.voters)) {
           placement.setVoters(shard, voters);
           voters.forEach(this::enqueueNode);
-          voters.forEach(leaderBalancer::enqueueNode);
+          voters.forEach(preferredLeaderBalancer::enqueueNode);
           return true;
         }
       }

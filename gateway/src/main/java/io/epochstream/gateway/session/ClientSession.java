@@ -60,7 +60,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private @Nullable RoutingTable pushedTable;
   private long frameReceivedNanos;
   private boolean frameUrgent;
-  private boolean welcomed;
+  private boolean handshakeComplete;
   private boolean closed;
 
   ClientSession(
@@ -217,7 +217,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onRouteRequest(int region) {
-    if (welcomed && !requestedRegions.get(region)) {
+    if (handshakeComplete && !requestedRegions.get(region)) {
       requestedRegions.set(region);
       group.fetchRoutes(
           region,
@@ -257,8 +257,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   /** Sends {@code leaders}, after the welcome and {@code table} if the client lacks those. */
   void pushRoutes(RoutingTable table, Collection<ShardLeader> leaders) {
-    if (!welcomed) {
-      welcomed = true;
+    if (!handshakeComplete) {
+      handshakeComplete = true;
       output.getUrgentEncoder().writeMessageLimit(WireProtocol.getMaxMessageBytes(group.limits));
       output.getUrgentEncoder().writeWelcome(table.clusterId());
     }

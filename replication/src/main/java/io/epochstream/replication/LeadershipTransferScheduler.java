@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>Two rules prevent oscillation: a saturated node requests nothing, and a node that has shed a
  * group backs off exponentially. See journal/leadership-balance.md. Owned by the shard loop.
  */
-final class LeadershipBalancer {
-  private static final Logger LOG = LoggerFactory.getLogger(LeadershipBalancer.class);
+final class LeadershipTransferScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransferScheduler.class);
 
   private static final int SATURATED_PERCENT = 85;
 
@@ -75,7 +75,7 @@ final class LeadershipBalancer {
   private long backoffNanos;
   private boolean requestedSinceShed = true;
 
-  LeadershipBalancer(
+  LeadershipTransferScheduler(
       NodeContext node, Map<Integer, Replica> replicas, LoopUtilization utilization) {
     this.node = node;
     this.replicas = replicas;

@@ -14,12 +14,13 @@ import java.util.List;
  * @param writerHash a fingerprint of the writer id, which keeps rows small whatever the id's length
  * @param offset the offset of the first record, or {@link #WITHDRAWN}
  */
-record Outcome(String producer, Epoch epoch, long writerHash, long offset, long recordCount) {
+record AttemptDecision(
+    String producer, Epoch epoch, long writerHash, long offset, long recordCount) {
   static final long WITHDRAWN = -1;
   static final int HISTORY_LENGTH = 8;
 
-  static Outcome of(Attempt attempt, long offset) {
-    return new Outcome(
+  static AttemptDecision of(Attempt attempt, long offset) {
+    return new AttemptDecision(
         attempt.getProducer(), attempt.getEpoch(), attempt.writerHash, offset, attempt.recordCount);
   }
 
@@ -38,10 +39,10 @@ record Outcome(String producer, Epoch epoch, long writerHash, long offset, long 
   /**
    * Returns the last {@link #HISTORY_LENGTH} elements of {@code history} followed by this outcome.
    */
-  ImmutableList<Outcome> appendTo(ImmutableList<Outcome> history) {
-    List<Outcome> retained =
+  ImmutableList<AttemptDecision> appendTo(ImmutableList<AttemptDecision> history) {
+    List<AttemptDecision> retained =
         history.subList(Math.max(0, history.size() + 1 - HISTORY_LENGTH), history.size());
-    return ImmutableList.<Outcome>builderWithExpectedSize(retained.size() + 1)
+    return ImmutableList.<AttemptDecision>builderWithExpectedSize(retained.size() + 1)
         .addAll(retained)
         .add(this)
         .build();

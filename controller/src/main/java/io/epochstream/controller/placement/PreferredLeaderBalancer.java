@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Chooses each shard's preferred leader among its voters, which copies no data. */
-final class LeaderBalancer extends Balancer {
+final class PreferredLeaderBalancer extends Balancer {
   private final Placement placement;
 
-  LeaderBalancer(Placement placement) {
+  PreferredLeaderBalancer(Placement placement) {
     super(placement.nodesByLeaderLoad);
     this.placement = placement;
   }
