@@ -8,7 +8,6 @@ import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +22,12 @@ public final class AttemptHandle {
   private @Nullable StreamState view;
   private @Nullable Attempt attempt;
   private boolean requiresJson;
-  private @Nullable RecordBatch validatedJson;
 
   /** The attempt's stream, or null if the handle is not bound. */
   @Nullable CachedStream stream;
 
   /** No maintenance before this time can affect the attempt, because its deadlines only rise. */
   long deadlineMs;
-
-  /**
-   * Spares the shard loop the JSON check of {@code records}, which has succeeded on another thread.
-   * Null ends that.
-   */
-  public void setValidatedJson(@Nullable RecordBatch records) {
-    validatedJson = records;
-  }
 
   /**
    * Remembers the attempt {@code attemptId} of {@code cachedStream}, or nothing if it is not
@@ -66,11 +56,11 @@ public final class AttemptHandle {
    * Returns whether {@code machine} staged all the records of {@code append}. Requires that {@link
    * #findStream} has just succeeded.
    */
-  @SuppressWarnings("ReferenceEquality")
-  boolean tryAppend(StreamStateMachine machine, Command.Append append, long nowMs) {
+  boolean tryAppend(
+      StreamStateMachine machine, Command.Append append, boolean isValidatedJson, long nowMs) {
     return nowMs < deadlineMs
         && (!requiresJson
-            || append.records() == validatedJson
+            || isValidatedJson
             || RecordValidator.validateJson(append.records()) == null)
         && machine.tryAppend(
             getView(),

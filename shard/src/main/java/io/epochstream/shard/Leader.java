@@ -134,7 +134,11 @@ final class Leader {
     proposer.commitEntry(index, encoded);
   }
 
-  void submit(Request request, @Nullable AttemptHandle handle, Consumer<Response> callback) {
+  void submit(
+      Request request,
+      @Nullable AttemptHandle handle,
+      boolean isValidatedJson,
+      Consumer<Response> callback) {
     Response refusal =
         admission.checkRequest(
             request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
@@ -145,7 +149,7 @@ final class Leader {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       earlyRequests.add(() -> dispatchRequest(request, reply.untrack()));
     } else if (request instanceof Command command) {
-      submitCommand(command, handle, callback);
+      submitCommand(command, handle, isValidatedJson, callback);
     } else {
       dispatchRequest(request, callback);
     }
@@ -190,7 +194,7 @@ final class Leader {
 
   private void dispatchRequest(Request request, Consumer<Response> callback) {
     if (request instanceof Command command) {
-      submitCommand(command, null, callback);
+      submitCommand(command, null, /* isValidatedJson= */ false, callback);
     } else if (request instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
       Reply reply = pendingRequests.trackRequest(read, null, callback);
       queryHandler.readColdAttempt(
@@ -214,11 +218,14 @@ final class Leader {
   }
 
   private void submitCommand(
-      Command command, @Nullable AttemptHandle handle, Consumer<Response> callback) {
+      Command command,
+      @Nullable AttemptHandle handle,
+      boolean isValidatedJson,
+      Consumer<Response> callback) {
     if (command instanceof Command.Append append) {
       context.counters.addCount(
           ShardCounters.Counter.RECEIVED_APPENDS, append.records().getRecordCount());
-      if (handle != null && tryAppend(append, handle, callback)) {
+      if (handle != null && tryAppend(append, handle, isValidatedJson, callback)) {
         return;
       }
     }
@@ -233,11 +240,15 @@ final class Leader {
 
   /** Proposes {@code append} without any lookup, if it continues the attempt of {@code handle}. */
   private boolean tryAppend(
-      Command.Append append, AttemptHandle handle, Consumer<Response> callback) {
+      Command.Append append,
+      AttemptHandle handle,
+      boolean isValidatedJson,
+      Consumer<Response> callback) {
     CachedStream stream = handle.findStream(append.attempt());
     if (stream == null
         || stream.blockedRequests != null
-        || !handle.tryAppend(requireNonNull(machine), append, proposer.getOperationTimeMs())) {
+        || !handle.tryAppend(
+            requireNonNull(machine), append, isValidatedJson, proposer.getOperationTimeMs())) {
       return false;
     }
     Operation operation =

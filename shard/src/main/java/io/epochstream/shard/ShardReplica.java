@@ -158,7 +158,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public void submit(Request request, Consumer<Response> callback) {
-    submit(request, request.getRoutingHash(), null, callback);
+    submit(request, request.getRoutingHash(), null, /* isValidatedJson= */ false, callback);
   }
 
   @Override
@@ -166,6 +166,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
       Request request,
       long routingHash,
       @Nullable AttemptHandle handle,
+      boolean isValidatedJson,
       Consumer<Response> callback) {
     if (leader == null || !getRoute().containsHash(routingHash)) {
       callback.accept(new Response.NotLeader(false));
@@ -174,6 +175,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
       leader.submit(
           request,
           handle,
+          isValidatedJson,
           response -> {
             if (response instanceof Response.Committed) {
               context.counters.getCommitLatency().recordNanos(context.loop.nanoTime() - startNanos);
@@ -181,7 +183,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
             callback.accept(response);
           });
     } else {
-      leader.submit(request, handle, callback);
+      leader.submit(request, handle, isValidatedJson, callback);
     }
   }
 

@@ -24,11 +24,14 @@ public interface ShardService {
    *
    * @param routingHash the value of {@link Request#getRoutingHash}
    * @param handle the handle that the caller keeps for the request's attempt, or null
+   * @param isValidatedJson whether the caller has verified that {@code request} appends only JSON
+   *     records, so that the shard loop may skip that check
    */
   default void submit(
       Request request,
       long routingHash,
       @Nullable AttemptHandle handle,
+      boolean isValidatedJson,
       Consumer<Response> callback) {
     submit(request, callback);
   }

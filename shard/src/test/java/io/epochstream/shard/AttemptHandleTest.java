@@ -118,7 +118,15 @@ class AttemptHandleTest {
 
   private List<Response> submitWithHandle(Command command) {
     List<Response> responses = new ArrayList<>();
-    shard.getLeader().replica.submit(command, command.getRoutingHash(), handle, responses::add);
+    shard
+        .getLeader()
+        .replica
+        .submit(
+            command,
+            command.getRoutingHash(),
+            handle,
+            /* isValidatedJson= */ false,
+            responses::add);
     return responses;
   }
 

@@ -103,6 +103,7 @@ class RandomizedShardTest {
             request,
             request.getRoutingHash(),
             handle,
+            /* isValidatedJson= */ false,
             response -> {
               responseCount++;
               if (response instanceof Response.Written written) {

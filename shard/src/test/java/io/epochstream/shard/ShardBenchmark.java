@@ -164,7 +164,12 @@ public final class ShardBenchmark {
     }
     prefetcher.loadRequestState();
     for (Call call : calls) {
-      leader.replica.submit(call.command(), call.routingHash(), call.handle(), callback);
+      leader.replica.submit(
+          call.command(),
+          call.routingHash(),
+          call.handle(),
+          /* isValidatedJson= */ false,
+          callback);
     }
   }
 

@@ -7,7 +7,6 @@ import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
@@ -125,16 +124,14 @@ final class SessionRequests {
   }
 
   /**
-   * Returns the records of a merged append if they are JSON. Clients merge for a node whose shard
-   * loop is saturated, so the I/O loop checks them, while they are in its CPU's cache.
+   * Returns whether {@code request} is a merged append of JSON records. Clients merge for a node
+   * whose shard loop is saturated, so the I/O loop checks them, while they are in its CPU's cache.
    */
-  private static @Nullable RecordBatch findMergedJson(Request request) {
+  private static boolean isMergedJsonAppend(Request request) {
     return request instanceof Command.Append append
-            && append.records().getRecordCount() > 1
-            && append.records().getSizeBytes() <= MAX_VALIDATED_BYTES
-            && RecordValidator.isJson(append.records())
-        ? append.records()
-        : null;
+        && append.records().getRecordCount() > 1
+        && append.records().getSizeBytes() <= MAX_VALIDATED_BYTES
+        && RecordValidator.isJson(append.records());
   }
 
   private void writeResponse(Call call, Response response) {
@@ -180,7 +177,7 @@ final class SessionRequests {
     private final Request request;
     private final long routingHash;
     private final @Nullable AttemptHandle shardHandle;
-    private final @Nullable RecordBatch validatedJson;
+    private final boolean isValidatedJson;
     private @Nullable Response response;
 
     // A copy, so that the shard loop reads no cache line that the I/O loop keeps writing.
@@ -199,7 +196,7 @@ final class SessionRequests {
       boolean bound = handle != WireProtocol.NO_HANDLE;
       routingHash = bound ? attempts.getRoutingHash(handle) : request.getRoutingHash();
       shardHandle = bound ? attempts.getShardHandle(handle) : null;
-      validatedJson = bound ? findMergedJson(request) : null;
+      isValidatedJson = bound && isMergedJsonAppend(request);
     }
 
     @Override
@@ -223,12 +220,8 @@ final class SessionRequests {
       ShardService replica = sessionGroup.directory.findReplica(routingHash);
       if (replica == null) {
         accept(ClientSession.NOT_LEADER);
-      } else if (shardHandle == null || validatedJson == null) {
-        replica.submit(request, routingHash, shardHandle, this);
       } else {
-        shardHandle.setValidatedJson(validatedJson);
-        replica.submit(request, routingHash, shardHandle, this);
-        shardHandle.setValidatedJson(null);
+        replica.submit(request, routingHash, shardHandle, isValidatedJson, this);
       }
     }
 
