@@ -45,7 +45,7 @@ final class EndedWorkflowScan {
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int MAX_WORKFLOW_FAILURES = 300;
   private static final int MAX_PENDING_WORKFLOWS = 10_000;
-  private static final int MAX_REMEMBERED_WORKFLOWS = 20_000;
+  private static final int MAX_CACHED_WORKFLOWS = 20_000;
 
   private final EventLoop loop;
   private final ScanRequests requests;
@@ -55,7 +55,7 @@ final class EndedWorkflowScan {
   private final BooleanSupplier stopCondition;
   private final Map<EndedWorkflow, CompletableFuture<?>> pendingWorkflows = new LinkedHashMap<>();
   private final Cache<EndedWorkflow, Boolean> finishedWorkflows =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_REMEMBERED_WORKFLOWS).build();
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_WORKFLOWS).build();
   private long watermarkMs;
   private long nextLogNanos;
 

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 final class EngineMonitor implements OutcomeSource {
   private final EventLoop loop;
   private final OutcomeSource source;
-  private boolean awaitsAnswer;
+  private boolean responsePending;
   private long firstUnansweredNanos;
 
   EngineMonitor(EventLoop loop, OutcomeSource source) {
@@ -28,20 +28,20 @@ final class EngineMonitor implements OutcomeSource {
   }
 
   <T> T callEngine(Supplier<T> call) {
-    setAwaitsAnswer(true);
+    setResponsePending(true);
     T answer = call.get();
-    setAwaitsAnswer(false);
+    setResponsePending(false);
     return answer;
   }
 
   synchronized long getSilenceNanos() {
-    return awaitsAnswer ? loop.nanoTime() - firstUnansweredNanos : 0;
+    return responsePending ? loop.nanoTime() - firstUnansweredNanos : 0;
   }
 
-  private synchronized void setAwaitsAnswer(boolean value) {
-    if (!awaitsAnswer) {
+  private synchronized void setResponsePending(boolean value) {
+    if (!responsePending) {
       firstUnansweredNanos = loop.nanoTime();
     }
-    awaitsAnswer = value;
+    responsePending = value;
   }
 }

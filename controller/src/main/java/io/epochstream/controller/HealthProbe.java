@@ -28,13 +28,13 @@ public final class HealthProbe {
   }
 
   /** Pings the members of the groups that may have no leader. A healthy cluster has none. */
-  public CompletableFuture<Map<Integer, ControlMessage>> pingSuspects() {
-    return pingNodes(streamSuspects());
+  public CompletableFuture<Map<Integer, ControlMessage>> pingLeaderlessGroups() {
+    return pingNodes(streamLeaderlessGroupMembers());
   }
 
   /** Pings the suspects, and as many other members as the limit allows. */
   public CompletableFuture<Map<Integer, ControlMessage>> pingMembers() {
-    return pingNodes(Stream.concat(streamSuspects(), context.map().streamMembers()));
+    return pingNodes(Stream.concat(streamLeaderlessGroupMembers(), context.map().streamMembers()));
   }
 
   static boolean isRecordedAsUp(ClusterMap map, int nodeId) {
@@ -42,7 +42,7 @@ public final class HealthProbe {
     return node != null && !node.down() && !node.recovering();
   }
 
-  private Stream<NodeRecord> streamSuspects() {
+  private Stream<NodeRecord> streamLeaderlessGroupMembers() {
     return context.map().getShards().stream()
         .filter(this::mayLackLeader)
         .flatMap(group -> group.membership().getMembers().stream())

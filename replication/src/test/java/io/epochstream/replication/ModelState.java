@@ -128,7 +128,7 @@ record ModelState(
     return new ModelState(replicas, committed, terms, remaining);
   }
 
-  ModelState spendBudget(Budget cost) {
+  ModelState consumeBudget(Budget cost) {
     return new ModelState(
         replicas,
         committed,

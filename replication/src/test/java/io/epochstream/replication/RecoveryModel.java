@@ -183,7 +183,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         ReplicaState candidate =
             new ReplicaState(local.term() + 1, true, local.log(), local.commitIndex(), role);
         consumer.accept(
-            "campaign", state.spendBudget(Budget.CAMPAIGN).withReplica(localId, candidate));
+            "campaign", state.consumeBudget(Budget.CAMPAIGN).withReplica(localId, candidate));
       }
     }
 
@@ -225,14 +225,15 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     private void proposeEntries() {
       if (state.remaining().proposalCount() > 0) {
         ReplicaState leader = appendEntry(local.log().configuration);
-        consumer.accept("propose", state.spendBudget(Budget.PROPOSAL).withReplica(localId, leader));
+        consumer.accept(
+            "propose", state.consumeBudget(Budget.PROPOSAL).withReplica(localId, leader));
       }
       if (state.remaining().changeCount() > 0
           && local.commitIndex() >= local.log().configurationIndex
           && local.log().prefixes.get(local.commitIndex()).last.term() == local.term()) {
         for (Configuration next : listNextConfigurations()) {
           consumer.accept(
-              "change", state.spendBudget(Budget.CHANGE).withReplica(localId, appendEntry(next)));
+              "change", state.consumeBudget(Budget.CHANGE).withReplica(localId, appendEntry(next)));
         }
       }
     }
@@ -346,7 +347,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     }
 
     private void restartAs(String action, ReplicaState replica) {
-      consumer.accept(action, state.spendBudget(Budget.RESTART).withReplica(localId, replica));
+      consumer.accept(action, state.consumeBudget(Budget.RESTART).withReplica(localId, replica));
     }
 
     private void probePeer(Recovering recovering, int peerId) {

@@ -51,7 +51,7 @@ final class LocalServers implements AutoCloseable {
   }
 
   /** Makes {@link #close} leave a temporary directory for inspection. */
-  void keepFiles() {
+  void retainFiles() {
     keepsFiles = true;
   }
 

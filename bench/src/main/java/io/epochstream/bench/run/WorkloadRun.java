@@ -85,12 +85,12 @@ public final class WorkloadRun {
     try {
       RunSamples samples = driveLoad(servers.deployment, servers.cpus, servers.createRunId());
       if (samples.result().violationCount() > 0 || !samples.failures().isEmpty()) {
-        servers.keepFiles();
+        servers.retainFiles();
       }
       return samples;
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (!(e instanceof OverloadDetector.OverloadException)) {
-        servers.keepFiles();
+        servers.retainFiles();
       }
       throw e;
     }

@@ -84,19 +84,19 @@ public final class JoinClient {
   }
 
   private void queryNodes(List<HostAndPort> addresses) {
-    SeedSurvey.querySeeds(
+    SeedQueryResult.querySeeds(
         loop,
         network,
         addresses,
-        survey -> {
-          SortedMap<String, List<HostAndPort>> clusters = survey.addressesByClusterId();
-          if (survey.permitsFounding() && clusterId.isEmpty()) {
+        queryResult -> {
+          SortedMap<String, List<HostAndPort>> clusters = queryResult.addressesByClusterId();
+          if (queryResult.permitsFounding() && clusterId.isEmpty()) {
             sendJoin(addresses, 0);
           } else if (clusters.isEmpty()) {
             scheduleRetry(
-                survey.permitsFounding()
+                queryResult.permitsFounding()
                     ? "no node in --join belongs to cluster " + clusterId
-                    : survey.describeUnreachableSeeds());
+                    : queryResult.describeUnreachableSeeds());
           } else if (clusters.size() > 1) {
             refuseJoin(
                 "--join names nodes of several clusters, " + clusters + "; keep those of one");

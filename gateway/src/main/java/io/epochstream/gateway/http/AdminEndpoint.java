@@ -173,7 +173,7 @@ final class AdminEndpoint {
       sendQuery(cursor == null ? new ScanCursor(hashes.lowerEndpoint(), "") : parseCursor(cursor));
     }
 
-    private void continueFrom(@Nullable ScanCursor next) {
+    private void continueScan(@Nullable ScanCursor next) {
       ScanCursor cursor = next != null && hashes.contains(next.hash()) ? next : null;
       if (cursor == null
           || items.size() >= limit
@@ -192,10 +192,10 @@ final class AdminEndpoint {
     private void addPage(Response response) {
       if (response instanceof Response.AttemptPage page) {
         items.addAll(JsonReplies.describeAttempts(page.attempts()));
-        continueFrom(page.next());
+        continueScan(page.next());
       } else if (response instanceof Response.StreamPage page) {
         page.streams().forEach(stream -> items.add(JsonReplies.describeStream(stream)));
-        continueFrom(page.next());
+        continueScan(page.next());
       } else {
         exchange.sendRefusal((Response.Refused) response);
       }

@@ -235,7 +235,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       return;
     }
     if (change instanceof StreamChange.Snapshot snapshot
-        && !output.hasRoomFor(ResponseSize.estimateBytes(snapshot))) {
+        && !output.hasCapacityFor(ResponseSize.estimateBytes(snapshot))) {
       onUnsubscribe(subscriptionId);
       endSubscription(subscriptionId, ResponseSize.BUFFERS_FULL);
       return;

@@ -43,12 +43,12 @@ final class SessionOutput extends FlushTarget {
 
   /** Returns {@code response}, or a retryable refusal if the connection has no room for it. */
   Response admitResponse(Response response) {
-    return hasRoomFor(ResponseSize.estimateBytes(response))
+    return hasCapacityFor(ResponseSize.estimateBytes(response))
         ? response
         : ResponseSize.getReplacement(response);
   }
 
-  boolean hasRoomFor(long messageBytes) {
+  boolean hasCapacityFor(long messageBytes) {
     return messageBytes <= ResponseSize.MAX_SMALL_BYTES
         || group.responseBudget.acceptsLargeResponse(connection);
   }

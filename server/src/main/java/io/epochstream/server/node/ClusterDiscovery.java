@@ -13,7 +13,7 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
-import io.epochstream.controller.network.SeedSurvey;
+import io.epochstream.controller.network.SeedQueryResult;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.Network;
@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 final class ClusterDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
 
-  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SEED_QUERY_INTERVAL = Duration.ofMillis(200);
 
   private final Disk disk;
   private final ServerOptions options;
@@ -189,16 +189,16 @@ final class ClusterDiscovery {
             describeNode(), request.nodeCount(), request.replicationFactor(), nodes::complete);
     port.setProgress(founder::describeProgress);
     serveControlRequests("", founder);
-    for (SeedSurvey survey = queryNodes(listOtherSeeds());
-        survey.addressesByClusterId().isEmpty();
-        survey = queryNodes(listOtherSeeds())) {
-      if (survey.permitsFounding() && nodes.isDone()) {
+    for (SeedQueryResult queryResult = queryNodes(listOtherSeeds());
+        queryResult.addressesByClusterId().isEmpty();
+        queryResult = queryNodes(listOtherSeeds())) {
+      if (queryResult.permitsFounding() && nodes.isDone()) {
         return nodes.join();
       }
       String seedProgress =
-          survey.permitsFounding() ? "" : "; " + survey.describeUnreachableSeeds();
+          queryResult.permitsFounding() ? "" : "; " + queryResult.describeUnreachableSeeds();
       port.setProgress(() -> founder.describeProgress() + seedProgress);
-      Uninterruptibles.sleepUninterruptibly(SURVEY_INTERVAL);
+      Uninterruptibles.sleepUninterruptibly(SEED_QUERY_INTERVAL);
     }
     return null;
   }
@@ -210,11 +210,14 @@ final class ClusterDiscovery {
             loop, connection -> new ControlSession(loop, connection, clusterId, handler, null)));
   }
 
-  private SeedSurvey queryNodes(List<HostAndPort> addresses) {
-    CompletableFuture<SeedSurvey> survey = new CompletableFuture<>();
+  private SeedQueryResult queryNodes(List<HostAndPort> addresses) {
+    CompletableFuture<SeedQueryResult> queryResult = new CompletableFuture<>();
     port.getLoop()
-        .execute(() -> SeedSurvey.querySeeds(port.getLoop(), network, addresses, survey::complete));
-    return survey.join();
+        .execute(
+            () ->
+                SeedQueryResult.querySeeds(
+                    port.getLoop(), network, addresses, queryResult::complete));
+    return queryResult.join();
   }
 
   private NodeInfo describeNode() {

@@ -127,7 +127,7 @@ public final class ControlPlane {
    */
   CompletableFuture<Integer> countUnavailableGroups() {
     return healthProbe
-        .pingSuspects()
+        .pingLeaderlessGroups()
         .thenApply(
             replies ->
                 replies.isEmpty()

@@ -93,7 +93,7 @@ final class QuarantineMonitor {
                 if (reply instanceof ControlMessage.Accepted) {
                   checkPeers(addresses);
                 } else {
-                  keepFiles(
+                  deferDeletion(
                       reply instanceof ControlMessage.Refused refused
                           ? refused.reason()
                           : address + " did not answer");
@@ -106,11 +106,11 @@ final class QuarantineMonitor {
               LOG.info(
                   "Deleted the damaged files, because all replicas have recovered from intact peers"));
     } else {
-      keepFiles("the replicas have not recovered yet");
+      deferDeletion("the replicas have not recovered yet");
     }
   }
 
-  private void keepFiles(String reason) {
+  private void deferDeletion(String reason) {
     if (checkCount++ % CHECKS_PER_LOG_LINE == 0) {
       LOG.error(
           "Keeping the damaged files in {}: {}. If no peer has a complete copy, stop the damaged nodes and run 'epochstream cluster salvage' on each",

@@ -15,15 +15,18 @@ import java.util.function.Consumer;
  * @param addressesByClusterId the nodes that belong to a cluster
  * @param unreachableAddresses the nodes that did not answer, and so may belong to one
  */
-public record SeedSurvey(
+public record SeedQueryResult(
     SortedMap<String, List<HostAndPort>> addressesByClusterId,
     List<HostAndPort> unreachableAddresses) {
   /** Asks all {@code addresses} at once, and passes the result to {@code callback} on the loop. */
   public static void querySeeds(
-      EventLoop loop, Network network, List<HostAndPort> addresses, Consumer<SeedSurvey> callback) {
-    SeedSurvey survey = new SeedSurvey(new TreeMap<>(), new ArrayList<>());
+      EventLoop loop,
+      Network network,
+      List<HostAndPort> addresses,
+      Consumer<SeedQueryResult> callback) {
+    SeedQueryResult queryResult = new SeedQueryResult(new TreeMap<>(), new ArrayList<>());
     if (addresses.isEmpty()) {
-      callback.accept(survey);
+      callback.accept(queryResult);
     }
     List<HostAndPort> pendingAddresses = new ArrayList<>(addresses);
     ControlClient client = new ControlClient(loop, network, "");
@@ -32,10 +35,10 @@ public record SeedSurvey(
           address,
           new ControlMessage.Identify(),
           reply -> {
-            survey.addReply(address, reply);
+            queryResult.addReply(address, reply);
             pendingAddresses.remove(address);
             if (pendingAddresses.isEmpty()) {
-              callback.accept(survey);
+              callback.accept(queryResult);
             }
           });
     }
