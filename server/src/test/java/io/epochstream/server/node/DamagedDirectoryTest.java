@@ -347,7 +347,8 @@ class DamagedDirectoryTest {
     MoreFiles.deleteRecursively(node.resolve("store"));
     truncateFile(node.resolve(LOG_FILE), formatRecord("own", 10));
 
-    assertThat(salvageNode(node, List.of())).anyMatch(line -> line.contains("are lost"));
+    assertThat(salvageNode(node, List.of()))
+        .anyMatch(line -> line.matches(".*beyond the indexes below, which are lost.*"));
   }
 
   @Test
