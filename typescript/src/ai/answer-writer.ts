@@ -32,7 +32,7 @@ export async function writeAnswer<Message extends UIMessage = UIMessage>(
       },
     })
     .getReader();
-  const closingChunks = new Map<string, UIMessageChunk>();
+  const closingChunks = createApprovalClosingChunks(options.originalMessages?.at(-1));
   let isStopped = false;
   try {
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
@@ -66,6 +66,23 @@ function throwIfFailed(part: TextStreamPart<ToolSet>, isStopRequested?: () => bo
       throw new Error(`the model's response is incomplete: its finishReason is ${finishReason}`);
     }
   }
+}
+
+/** Returns the chunks that would end the approved and denied calls of `message`. No chunk announces those. */
+function createApprovalClosingChunks(message: UIMessage | undefined): Map<string, UIMessageChunk> {
+  const closingChunks = new Map<string, UIMessageChunk>();
+  for (const part of message?.parts ?? []) {
+    if ("toolCallId" in part && part.state === "approval-responded") {
+      const { toolCallId } = part;
+      closingChunks.set(
+        `tool/${toolCallId}`,
+        part.approval.approved
+          ? { type: "tool-output-error", toolCallId, errorText: STOPPED_TOOL_TEXT }
+          : { type: "tool-output-denied", toolCallId },
+      );
+    }
+  }
+  return closingChunks;
 }
 
 /** Keeps in `closingChunks` the chunk that would end each unfinished part. */

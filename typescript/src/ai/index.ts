@@ -6,3 +6,4 @@ export {
   type StartRequest,
 } from "./chat-transport.js";
 export { isPreviewPart } from "./chunks.js";
+export { closeInterruptedToolCalls } from "./conversation.js";
