@@ -86,4 +86,5 @@ Three unprivileged nodes at `22d5ac1` divided their time like this:
 | 3 | 171 to 182 MB | 2.1 to 2.3% | 0.9 | 0.5 | 0.4 |
 | 5 | 160 to 164 MB | 1.9 to 2.1% | 0.7 | 0.5 | 0.3 |
 
+The second minute took 2.5 to 2.7% while the host was busier.
 ZGC's director alone takes 0.4 to 0.8, so 1% needs another collector as well as groups that stop ticking.
