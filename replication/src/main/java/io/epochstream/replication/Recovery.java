@@ -265,7 +265,10 @@ final class Recovery {
         && best.index() >= requiredIndex
         && getAwaitedNodeIds().isEmpty()
         && seedNodeIds.stream().noneMatch(getReplies()::isReplyMissing)) {
-      provenPosition = best;
+      // No peer may hold the end of the best log, if that is this replica's own.
+      boolean isInLog =
+          requiredIndex >= log.getBaseIndex() && requiredIndex <= log.getCommitIndex();
+      provenPosition = isInLog ? log.getPosition(requiredIndex) : best;
       provenCommitIndex = requiredIndex;
     }
   }

@@ -53,6 +53,27 @@ class SuspensionTest {
   }
 
   @Test
+  void leaderWithAnOldStoreTellsItsOnlyActivePeerWhatHasCommitted() {
+    TestNode leader = cluster.getNode(1);
+    TestNode.DiskImage oldDisk = leader.copyDisk();
+    cluster.getNode(3).crash();
+    cluster.runMillis(SUSPENSION_MILLIS);
+    cluster.waitUntil(
+        "an entry that the peer has not seen commit",
+        () -> cluster.getNode(2).getStatus(0).lastIndex() > leader.getStatus(0).commitIndex());
+    cluster.network.block(1, 2);
+    // The shutdown's checkpoint moves the marker above the peer's commit index.
+    cluster.runMillis(50);
+    shutDownNode(1);
+    leader.restoreDisk(new TestNode.DiskImage(leader.copyDisk().disk(), oldDisk.states()));
+    cluster.runMillis(5000);
+    cluster.network.heal();
+    cluster.restartNode(1);
+
+    cluster.awaitProgress();
+  }
+
+  @Test
   void bothSurvivorsRestartTogetherWithoutACheckpoint() {
     cluster = new TestCluster(1, 3, 1);
     cluster.settings = ReplicationSettings.DEFAULTS;
