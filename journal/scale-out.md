@@ -180,7 +180,8 @@ command but the start of its nodes.
 | One slow node | `c362454` |
 | Growth, shrinking and a rolling restart | `07f67ff`; the splits at `ff5fe6a` |
 | Many small machines | 100 machines at `447c118`, with their start at `8fdd98f`; 1,000 machines at `f41c25d` |
-| The controller's work, and an idle node | `22d5ac1` |
+| The controller's work | `22d5ac1` |
+| An idle node | `c67eed5c` and `3aa4b4d0` |
 
 ## Open
 
