@@ -76,3 +76,27 @@ memory after five idle minutes gets small pages again. Generational Shenandoah w
 
 The kernel takes about 47%: sends 26 to 29, receives 3, polls and wake-ups 6, and the log 3. No stage in Java exceeds 3%. Entries are still byte arrays,
 and each replica decodes them into objects. The flat state and pooled buffers of the skeleton remain unbuilt, so the prefetchers stay too.
+
+## Against release 0.1.0
+
+The first series alternated `6dd22e6` with the code of `7d2dbde`, before the store's changes, three times on an otherwise idle VM.
+
+| Workload | Figure | 0.1.0 | New |
+| --- | --- | --- | --- |
+| `widening/base.toml` | Server cores | 2.18, 1.66, 1.82 | 1.06, 1.03, 1.29 |
+| | Commit p99, ms | 10.4, 6.8, 7.7 | 12.4, 12.9, 13.4 |
+| `saltgrove.toml --scale 0.25 --duration 60` | µs per append | 48.3, 48.6, 48.0 | 43.4, 53.5, 47.7 |
+| | The generator's µs per append | 43.1, 44.7, 43.5 | 43.3, 54.5, 49.4 |
+| | Worst window, ms | 20, 26, 25 | 36, 32, 29 |
+| | Result | Passed, passed, failed | Passed, failed, failed |
+
+That is no gain on Saltgrove. A later profile showed one probable cause: the shard loops spent 0.98 cores in the kernel instead of 0.25, much of it
+below allocations. Few page faults are not cheap page faults, because this kind of VM must fetch each new huge page from its host, as
+[an earlier attempt](heap-size.md#huge-pages-ahead-of-the-heap) had found. With less allocation, the heap was still growing towards its soft limit after
+the warm-up. A collection every 30 s now ends the growth sooner. It also stopped an idle node from creeping past 256 MB.
+
+The series' ingest trials had too short a timeout. Only one finished, on the new code: 600,000 appends/s at 5.1 µs each, with a worst window of 135 ms.
+
+`saltgrove-faults.toml --scale 0.5 --machines 6` was started once for each version, on 28 CPUs of another VM. Both saturated their twelve cores during
+the warm-up, with windows of over 10 s, and were stopped. The new log of late requests showed opens that waited for seconds after `OVERLOADED`.
+The limit on new attempts may therefore be what once made a sixth of the appends wait for 16 s, since an attempt's records wait for its open.

@@ -33,3 +33,12 @@ led two of six shards. Its worst window was 246 ms, with no violation. One of th
 machine, so its rebuilt replicas were part of every majority during those faults.
 
 A reader only receives, so it gets no reset from a machine that lost power, and needs the timeout there too.
+
+## After suspensions, damage detection and replica tails
+
+Five servers with two cores and tokens carried `saltgrove.toml --scale 0.03` for 220 s, once. The faults were a power loss of one machine, a partition
+of one, a cut link between two, a power loss of all five, and a destroyed machine followed after 17 s by a power loss of another. The checker found no
+violation, every scheduled record committed, and no node mistook a power loss for damage.
+
+The power loss of all machines delayed commits by about 20 s, of which a node needed 6 to 10 s to listen. Beside the destroyed machine, the restarted node led a
+shard 8.5 s after its start. The other windows with a fault had 0.7 to 7.1 s, but they include the failed machine's own readers.
