@@ -194,3 +194,13 @@ in 788 s on 20 threads. They are the seeds that found the defects, so a new rang
 Seeds 100,001 to 204,000 all passed. They ran in blocks of 2,000 on successive commits from `aafb3c0` to `07f67ff`, so they are
 no sweep of one build. With 24 workflows forced on budgets of 4 to 8 KiB and slow disks, 1,500 seeds met the 15 s deadline
 at `8664b3f`. The slowest took 15.2 s including its read-back, so the margin is small.
+
+## Sweeps after suspensions and replica tails
+
+Seeds 400,001 to 404,000, 500,001 to 525,000 and about 52,000 from 600,001 gave no wrong answer. Three left a shard without a leader.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 519216 | A replica with the longest log and an old store announced a commit at a position that no peer held | It announces the position of the committed entry. `SuspensionTest` covers it |
+| 606662 | A removed node was added again, and deleted its replica for the earlier removal while it was promoted. A power loss then erased the new descriptor from all maps, and with one voter suspended the other two were no quorum | A leader confirms no removal of a node in its latest membership, and promotes only a learner that has the entry which added it. The seed passes, but there is no directed test |
+| 611038 | One disk was damaged just after a split that another voter had missed, so the child saw a majority without state | None. The child waits for `cluster recover`, which is safe but needless |

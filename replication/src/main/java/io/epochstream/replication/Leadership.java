@@ -283,7 +283,7 @@ final class Leadership {
         || !current.learners().containsAll(added)) {
       return ChangeResult.INVALID;
     } else if (!new Quorum(log.getConfiguration(), next, term).isMetBy(this::isResponsive)
-        || !added.stream().allMatch(nodeId -> getFollower(nodeId).isCaughtUp())) {
+        || !added.stream().allMatch(this::isPromotable)) {
       return ChangeResult.NOT_CAUGHT_UP;
     } else if (!target.voters().contains(node.nodeId())) {
       return transferToAny(target) ? ChangeResult.BUSY : ChangeResult.NOT_CAUGHT_UP;
@@ -293,6 +293,14 @@ final class Leadership {
         .forEach(this::addFollower);
     appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
     return ChangeResult.ACCEPTED;
+  }
+
+  /**
+   * Until a learner has the entry that added it, it may delete its replica for an earlier removal.
+   */
+  private boolean isPromotable(int learnerId) {
+    FollowerProgress learner = getFollower(learnerId);
+    return learner.isCaughtUp() && learner.getMatchIndex() >= log.getConfigurationIndex();
   }
 
   private boolean isConfigurationChangeable() {

@@ -24,7 +24,6 @@ import io.epochstream.controller.network.MetadataRelay;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.Membership;
 import io.epochstream.replication.Pressure;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Connection;
@@ -280,11 +279,14 @@ public final class ControlPlane {
     requireNonNull(replicas.findGroup(request.groupId()))
         .confirmLeadership(
             () -> {
-              Membership membership =
-                  requireNonNull(context.replication().getGroupStatus(request.groupId()))
-                      .membership();
+              GroupStatus confirmed =
+                  requireNonNull(context.replication().getGroupStatus(request.groupId()));
+              // followerLag also has the members whose addition has not committed yet.
+              boolean isMember =
+                  confirmed.membership().contains(request.nodeId())
+                      || confirmed.followerLag().containsKey(request.nodeId());
               callback.accept(
-                  membership.contains(request.nodeId())
+                  isMember
                       ? new Refused("node " + request.nodeId() + " is a member")
                       : new Accepted());
             });
