@@ -95,7 +95,11 @@ below allocations. Few page faults are not cheap page faults, because this kind 
 [an earlier attempt](heap-size.md#huge-pages-ahead-of-the-heap) had found. With less allocation, the heap was still growing towards its soft limit after
 the warm-up. A collection every 30 s now ends the growth sooner. It also stopped an idle node from creeping past 256 MB.
 
-The series' ingest trials had too short a timeout. Only one finished, on the new code: 600,000 appends/s at 5.1 µs each, with a worst window of 135 ms.
+A second series on `cf29cf1`, with that change and the store's, gave 45.1, 46.6 and 46.6 µs against 51.5, 49.7 and 51.0, or 0.91 times. The aim of 0.65 is far off.
+The larger gain was under faults, where the worst window at scale 0.15 fell from 2,179, 303 and 281 ms to 188, 202 and 152. The series does not separate
+the changes. Longer delays cost about 3 ms of commit p99 and 25 to 45 ms of provisional p99.
+
+The first series' ingest trials had too short a timeout. Only one finished, on the new code: 600,000 appends/s at 5.1 µs each, with a worst window of 135 ms.
 
 `saltgrove-faults.toml --scale 0.5 --machines 6` was started once for each version, on 28 CPUs of another VM. Both saturated their twelve cores during
 the warm-up, with windows of over 10 s, and were stopped. The new log of late requests showed opens that waited for seconds after `OVERLOADED`.
