@@ -21,6 +21,7 @@
     <module>protocol</module>
     <module>core</module>
     <module>storage</module>
+    <module>storage-fakes</module>
     <module>replication</module>
     <module>controller</module>
     <module>client</module>
@@ -89,6 +90,11 @@
       <dependency>
         <groupId>io.epochstream</groupId>
         <artifactId>epochstream-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-storage-fakes</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

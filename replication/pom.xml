@@ -19,5 +19,10 @@
       <groupId>io.epochstream</groupId>
       <artifactId>epochstream-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-storage-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -20,6 +20,10 @@
       <artifactId>epochstream-server</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-storage-fakes</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

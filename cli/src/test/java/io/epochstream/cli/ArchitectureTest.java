@@ -56,7 +56,10 @@ class ArchitectureTest {
         .content()
         .contains(":epochstream-server:")
         .doesNotContain(
-            ":epochstream-testkit:", ":epochstream-bench:", ":epochstream-test-support:");
+            ":epochstream-testkit:",
+            ":epochstream-bench:",
+            ":epochstream-test-support:",
+            ":epochstream-storage-fakes:");
   }
 
   @Test

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.ReplicaGroup;
-import io.epochstream.storage.MemoryKeyValueStore;
 import io.epochstream.storage.Table;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,7 +15,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.ReplicatedStateMachine;
-import io.epochstream.storage.MemoryKeyValueStore;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.epochstream.testkit.simulation;
 
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.storage.MemoryDisk;
+import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.testkit.simulation.runtime.Scheduler;
 import io.epochstream.testkit.simulation.runtime.SimulatedNetwork;
 import io.epochstream.testkit.simulation.runtime.SimulatedProcess;

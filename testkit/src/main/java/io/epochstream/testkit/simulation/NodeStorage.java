@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.storage.KeyValueStore;
-import io.epochstream.storage.MemoryDisk;
-import io.epochstream.storage.MemoryKeyValueStore;
 import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.fakes.MemoryDisk;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.WriteAheadLog;

@@ -12,7 +12,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.storage.MemoryDisk;
+import io.epochstream.storage.fakes.MemoryDisk;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

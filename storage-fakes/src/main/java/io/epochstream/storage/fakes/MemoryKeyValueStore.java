@@ -1,9 +1,12 @@
-package io.epochstream.storage;
+package io.epochstream.storage.fakes;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;

@@ -1,5 +1,7 @@
-package io.epochstream.storage;
+package io.epochstream.storage.fakes;
 
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
-package io.epochstream.storage;
+package io.epochstream.storage.fakes;
 
+import io.epochstream.storage.DiskFile;
 import java.io.EOFException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
