@@ -2,8 +2,13 @@ package io.epochstream.gateway.session;
 
 import java.util.concurrent.Semaphore;
 
-/** Bounds the memory of one I/O loop's unanswered requests. Owned by that loop. */
+/**
+ * Bounds the memory of one I/O loop's unanswered requests. A read does not count with its {@code
+ * maxBytes}: it holds no records while it is queued, and {@link ResponseBudget} bounds its result.
+ * Owned by the I/O loop.
+ */
 final class RequestBudget {
+  static final int REQUEST_OVERHEAD_BYTES = 256;
   private static final long MAX_COST_BYTES = 256L << 20;
   private static final int MAX_SMALL_PAYLOAD_BYTES = 16 << 10;
 
@@ -25,7 +30,7 @@ final class RequestBudget {
   }
 
   /** Accounts for a request, or returns false if its payload does not fit. */
-  boolean tryAcquireBytes(int requestCostBytes, int payloadBytes) {
+  boolean tryAcquireBytes(int payloadBytes) {
     boolean small = payloadBytes <= MAX_SMALL_PAYLOAD_BYTES;
     int permits =
         small ? countSharedBytes(smallPayloadBytes + payloadBytes, payloadBytes) : payloadBytes;
@@ -33,18 +38,18 @@ final class RequestBudget {
       return false;
     }
     smallPayloadBytes += small ? payloadBytes : 0;
-    costBytes += requestCostBytes;
+    costBytes += REQUEST_OVERHEAD_BYTES + payloadBytes;
     return true;
   }
 
-  void releaseBytes(int requestCostBytes, int payloadBytes) {
+  void releaseBytes(int payloadBytes) {
     boolean small = payloadBytes <= MAX_SMALL_PAYLOAD_BYTES;
     int permits = small ? countSharedBytes(smallPayloadBytes, payloadBytes) : payloadBytes;
     if (permits > 0) {
       sharedPayloadBytes.release(permits);
     }
     smallPayloadBytes -= small ? payloadBytes : 0;
-    costBytes -= requestCostBytes;
+    costBytes -= REQUEST_OVERHEAD_BYTES + payloadBytes;
   }
 
   /** Returns how many of the last {@code payloadBytes} of {@code totalBytes} exceed the reserve. */

@@ -27,8 +27,6 @@ final class SessionRequests {
   private static final int MAX_IN_FLIGHT_REQUESTS = 2 * WireProtocol.WINDOW_REQUESTS;
   private static final long MAX_IN_FLIGHT_BYTES = 2L * WireProtocol.WINDOW_BYTES;
 
-  private static final int REQUEST_OVERHEAD_BYTES = 256;
-
   /** Responses for this many bytes are not delayed, because they free the client's buffer. */
   private static final int MAX_DELAYED_BYTES = 256 << 10;
 
@@ -71,7 +69,7 @@ final class SessionRequests {
       long requestId, Request request, int handle, boolean relayed, long receivedNanos) {
     Call call = new Call(requestId, request, handle, receivedNanos);
     Response.Refused refusal = findRefusal(request, handle);
-    if (refusal == null && !group.budget.tryAcquireBytes(call.costBytes, call.payloadBytes)) {
+    if (refusal == null && !group.budget.tryAcquireBytes(call.payloadBytes)) {
       refusal =
           new Response.Refused(
               ErrorCode.OVERLOADED,
@@ -187,7 +185,7 @@ final class SessionRequests {
       this.requestId = requestId;
       this.request = request;
       this.receivedNanos = receivedNanos;
-      costBytes = WireProtocol.getCostBytes(request) + REQUEST_OVERHEAD_BYTES;
+      costBytes = WireProtocol.getCostBytes(request) + RequestBudget.REQUEST_OVERHEAD_BYTES;
       payloadBytes = WireProtocol.getPayloadBytes(request);
       endSequence =
           request instanceof Command.Append append
@@ -238,7 +236,7 @@ final class SessionRequests {
     private void finishRequest(Response result) {
       inFlightCount--;
       inFlightBytes -= costBytes;
-      group.budget.releaseBytes(costBytes, payloadBytes);
+      group.budget.releaseBytes(payloadBytes);
       if (!closed) {
         writeResponse(this, result);
       }

@@ -9,7 +9,9 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
@@ -127,6 +129,29 @@ class SessionGuardTest implements Connection {
 
     assertThat(cluster.requests).as("8 MiB of reserve and 1 MiB of budget").hasSize(9 * 64);
     assertThat(budget.availablePermits()).isEqualTo(1 << 20);
+  }
+
+  @Test
+  void queuedReadsDoNotCauseRefusalsOnOtherConnections() {
+    Query read = new Query.Read("history", 0, 0, 1 << 20);
+    Command append = ChannelFixture.createAppend(0);
+    for (int connection = 0; connection < 20; connection++) {
+      sendOnNewConnection(Collections.nCopies(32, read));
+    }
+    sendOnNewConnection(List.of(append));
+    cluster.runForMillis(100);
+
+    assertThat(cluster.requests).hasSize(20 * 32 + 1).contains(append);
+  }
+
+  private void sendOnNewConnection(List<Request> requests) {
+    ConnectionHandler handler = group.acceptConnection(this);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, handler::onFrame));
+    encoder.writeHello(new Hello("", 0));
+    for (int id = 0; id < requests.size(); id++) {
+      encoder.writeRequest(id, requests.get(id), 0, false);
+    }
+    encoder.flush();
   }
 
   @Test
