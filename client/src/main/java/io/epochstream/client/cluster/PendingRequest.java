@@ -29,6 +29,9 @@ final class PendingRequest {
 
   final BindingGuard guard;
 
+  /** The link of the {@link RequestQueue}. */
+  @Nullable PendingRequest nextInQueue;
+
   // The current transmission, which NodeConnection maintains.
   @Nullable NodeConnection connection;
   long id;
@@ -37,7 +40,7 @@ final class PendingRequest {
   /** Whether the request is among the {@link HeldAppends} of its connection, and has no id yet. */
   boolean held;
 
-  // The resend state, which RequestPipeline maintains.
+  // The resend state, which RequestPipeline and ResponseHandler maintain.
   long deadlineNanos;
   boolean maybeApplied;
   Response.@Nullable Refused heldRefusal;

@@ -2,24 +2,22 @@ package io.epochstream.client.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.Command.IncarnationCommand;
-import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unanswered commands of one stream in call order, or one query.
+ * Transmits the unanswered commands of one stream in call order, or one query. {@link
+ * ResponseHandler} and {@link RequestTimeouts} decide which requests fail or need a resend, and the
+ * {@link RequestQueue} decides when a refusal is final.
  *
- * <p>A leader may reject an {@code open} and accept the pipelined append behind it, which it then
- * refuses as {@code NOT_OPEN}. So a success is final at once, but a refusal is final only when
- * every earlier request has its final response. If one of those must be resent, the pipeline stops
- * sending, collects the outstanding responses, and resends in order everything that did not
- * succeed. That is safe because a refused request stores nothing.
+ * <p>If a request must be resent, the pipeline stops sending, collects the outstanding responses,
+ * and resends in order everything that did not succeed. That is safe because a refused request
+ * stores nothing.
  *
  * <p>Attempt commands go through the {@link RelaySelector relay} if that saves a connection. Any
  * other command, and any failure, moves the pipeline to the leader, where the unanswered requests
@@ -32,7 +30,7 @@ final class RequestPipeline {
   private final RequestTracker tracker;
   private final Object key;
   private final long hash;
-  private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>(4);
+  private final RequestQueue requests = new RequestQueue();
   private final ResendScheduler resendScheduler;
   private @Nullable NodeConnection target;
   private long startNanos;
@@ -44,12 +42,6 @@ final class RequestPipeline {
   private boolean relayed;
 
   private boolean resendNeeded;
-
-  /** The retryable refusal that ended a request, which may explain the refusals behind it. */
-  private Response.@Nullable Refused predecessorFailure;
-
-  /** The number of requests, from the head, that may inherit {@link #predecessorFailure}. */
-  private int successorCount;
 
   RequestPipeline(RequestTracker tracker, Object key, long hash) {
     this.tracker = tracker;
@@ -68,6 +60,14 @@ final class RequestPipeline {
 
   boolean isRelayed() {
     return relayed;
+  }
+
+  boolean isAwaitingPacer() {
+    return resendScheduler.isAwaitingWindow();
+  }
+
+  RequestQueue getRequests() {
+    return requests;
   }
 
   /** Queues {@code request}, and returns false if it was merged into the previous one. */
@@ -100,7 +100,7 @@ final class RequestPipeline {
       startNanos = pending.startNanos;
       chooseTarget(request);
     }
-    requests.add(pending);
+    requests.addRequest(pending);
     dispatchRequest(request, pending, last);
     return true;
   }
@@ -108,7 +108,7 @@ final class RequestPipeline {
   /** Sends a new request, unless it must wait for {@code previous}, a resend or the pacer. */
   private void dispatchRequest(
       Request request, PendingRequest pending, @Nullable PendingRequest previous) {
-    if (resendScheduler.isPaced() && !pending.dependsOn(requests.element())) {
+    if (resendScheduler.isPaced() && !pending.dependsOn(requests.getFirst())) {
       resendScheduler.stopPacing();
       updateRoute();
     } else if (previous == null
@@ -147,7 +147,8 @@ final class RequestPipeline {
         && tracker.topology.exceedsConnectionLimit(hash);
   }
 
-  private void leaveRelay() {
+  /** Abandons the transmissions to the relay, and resends the requests to the leader. */
+  void leaveRelay() {
     relayed = false;
     resendNeeded = true;
     requests.forEach(this::abandonTransmission);
@@ -155,28 +156,7 @@ final class RequestPipeline {
   }
 
   void onResponse(PendingRequest request, Response response) {
-    NodeConnection source = detachRequest(request);
-    long requiredIncarnation =
-        request.bound
-            ? IncarnationBinder.findRequiredIncarnation(response)
-            : IncarnationCommand.ANY;
-    if (relayed
-        && (response instanceof Response.Refused || response instanceof Response.NotLeader)) {
-      if (!(response instanceof Response.Refused refusal) || refusal.code().isRetryable()) {
-        tracker.relays.onRelayFailed();
-      }
-      request.maybeApplied = true;
-      leaveRelay();
-    } else if (response instanceof Response.NotLeader notLeader) {
-      tracker.topology.onNotLeader(hash, source);
-      retryRequest(request, notLeader.maybeApplied());
-    } else if (requiredIncarnation != IncarnationCommand.ANY) {
-      rebindRequest(request, requiredIncarnation);
-    } else if (response instanceof Response.Refused refusal) {
-      onRefusal(request, refusal);
-    } else {
-      onSuccess(request, response, source);
-    }
+    tracker.responses.handleResponse(request, response, detachRequest(request));
     removeFinishedRequests();
     if (resendNeeded) {
       updateRoute();
@@ -184,68 +164,33 @@ final class RequestPipeline {
     tracker.runCallbacks();
   }
 
-  private void onSuccess(PendingRequest request, Response response, NodeConnection source) {
-    if (request == requests.peekFirst()) {
+  void onRequestSucceeded(PendingRequest request) {
+    if (request == requests.getFirst()) {
       resendScheduler.resetFailureCount();
     }
-    if (!relayed && response instanceof Response.Appended) {
-      tracker.relays.offerLeader(source, request.startNanos);
-    } else if (response instanceof Response.Written written) {
-      tracker.binder.onWritten(written);
-    }
-    tracker.completeRequest(request, response);
   }
 
-  private void rebindRequest(PendingRequest request, long incarnation) {
-    Response.Refused refusal =
-        request.tryRebind(incarnation)
-            ? request.guard.findRefusal()
-            : new Response.Refused(
-                ErrorCode.STREAM_REPLACED,
-                "the stream was deleted while the request was unanswered");
-    if (refusal == null) {
-      resendNeeded = true;
-    } else {
-      failRequest(request, refusal);
-    }
-  }
-
-  private void onRefusal(PendingRequest request, Response.Refused refusal) {
-    if (refusal.code() == ErrorCode.UNAVAILABLE) {
-      retryRequest(request, /* maybeApplied= */ true);
-    } else if (refusal.code() == ErrorCode.OVERLOADED
-        && tracker.loop.nanoTime() - request.startNanos
-            < tracker.options.overloadTimeout().toNanos()) {
-      onOverloaded(request, refusal);
-    } else if (refusal.code().isRetryable()) {
-      failRequest(request, refusal);
-    } else {
-      request.heldRefusal =
-          request.maySucceedAfter(refusal) ? request.qualifyFailure(refusal) : refusal;
-    }
-  }
-
-  private void onOverloaded(PendingRequest request, Response.Refused refusal) {
-    request.lastOverload = refusal;
+  /** Slows the resends after the leader has refused {@code request} as {@code OVERLOADED}. */
+  void onOverloaded(PendingRequest request) {
     resendScheduler.onOverloaded();
-    if (request == requests.peekFirst() && request.isOpen()) {
+    if (request == requests.getFirst() && request.isOpen()) {
       OpenPacer targetPacer = requireNonNull(target).getOpenPacer();
       targetPacer.onOpenRefused();
       resendScheduler.onOpenRefused();
       if (!resendScheduler.isPaced()
-          && requests.stream().allMatch(other -> other.dependsOn(request))) {
+          && Iterables.all(requests, other -> other.dependsOn(request))) {
         startPacing(targetPacer);
       }
     }
-    retryRequest(request, /* maybeApplied= */ false);
   }
 
-  private void retryRequest(PendingRequest request, boolean maybeApplied) {
-    request.maybeApplied |= maybeApplied;
-    if (maybeApplied && !request.isIdempotent()) {
-      failUnanswered(request);
-      return;
-    }
+  /** Stops sending until {@link #updateRoute} has resent the unfinished requests. */
+  void requireResend() {
+    resendNeeded = true;
+  }
+
+  /** Requires a resend of {@code request}, and delays it unless a resend is already pending. */
+  void requireResendAfterBackoff(PendingRequest request) {
     if (!resendNeeded
         || ((resendScheduler.isPaced() || request.bound) && !resendScheduler.isBackingOff())) {
       resendNeeded = true;
@@ -319,40 +264,9 @@ final class RequestPipeline {
     }
   }
 
-  /** Applies the timeouts, and returns whether the oldest request is late. */
-  boolean checkProgress(long nowNanos) {
-    if (requests.isEmpty() || requests.element().held) {
-      return false;
-    }
-    long waitNanos = nowNanos - requests.element().startNanos;
-    tracker.delayLog.reportWait(
-        nowNanos,
-        waitNanos,
-        () -> requests.element().describeRequest(),
-        () -> describeWait() + "; " + tracker.topology.describeRoute(hash));
-    if (waitNanos < RoutingChannel.TICK_NANOS
-        || (resendScheduler.isAwaitingWindow()
-            && nowNanos - requests.element().deadlineNanos < 0)) {
-      return false;
-    }
-    if (!relayed) {
-      tracker.topology.searchLeader(hash, waitNanos);
-    } else if (waitNanos >= RelaySelector.TIMEOUT_NANOS) {
-      tracker.relays.onRelayFailed();
-      leaveRelay();
-    }
-    for (PendingRequest request : requests) {
-      if (request.finalResponse == null && nowNanos - request.deadlineNanos >= 0) {
-        failUnanswered(request);
-      }
-    }
-    removeFinishedRequests();
-    updateRoute();
-    return true;
-  }
-
-  private String describeWait() {
-    PendingRequest oldest = requests.element();
+  /** Explains, for a log line, what the oldest request waits for. */
+  String describeWait() {
+    PendingRequest oldest = requests.getFirst();
     if (oldest.connection != null) {
       return oldest.connection.describeWait(oldest);
     } else if (resendScheduler.isAwaitingWindow()) {
@@ -376,24 +290,12 @@ final class RequestPipeline {
     removeFinishedRequests();
   }
 
-  private void failUnanswered(PendingRequest request) {
-    long waitMs = TimeUnit.NANOSECONDS.toMillis(tracker.loop.nanoTime() - request.startNanos);
-    failRequest(
-        request,
-        request.lastOverload != null
-            ? request.lastOverload
-            : new Response.Refused(
-                ErrorCode.UNAVAILABLE,
-                "no result after " + waitMs + " ms; " + tracker.topology.describeRoute(hash)));
-  }
-
-  private void failRequest(PendingRequest request, Response.Refused refusal) {
+  void failRequest(PendingRequest request, Response.Refused refusal) {
     if (request.connection != null) {
       request.maybeApplied |= request.sent;
       detachRequest(request);
     }
-    predecessorFailure = refusal;
-    successorCount = requests.size();
+    requests.recordFailure(refusal);
     tracker.completeRequest(request, request.qualifyFailure(refusal));
   }
 
@@ -404,30 +306,14 @@ final class RequestPipeline {
     return connection;
   }
 
-  /** Removes finished requests from the head, where a held refusal becomes final. */
-  private void removeFinishedRequests() {
-    for (PendingRequest head = requests.peek(); head != null; head = requests.peek()) {
-      if (head.finalResponse == null) {
-        Response.Refused refusal = head.heldRefusal;
-        if (refusal == null) {
-          return;
-        }
-        boolean inherits = successorCount > 0 && dependsOnPredecessor(refusal.code());
-        tracker.completeRequest(
-            head, inherits ? head.qualifyFailure(requireNonNull(predecessorFailure)) : refusal);
-      }
-      requests.remove();
+  /** Removes the finished requests, and removes this pipeline from the tracker if none is left. */
+  void removeFinishedRequests() {
+    if (requests.removeFinishedRequests(tracker)) {
       resendScheduler.stopPacing();
-      successorCount = Math.max(0, successorCount - 1);
     }
-    resendScheduler.cancelBackoff();
-    tracker.removePipeline(key);
-  }
-
-  private static boolean dependsOnPredecessor(ErrorCode code) {
-    return switch (code) {
-      case NOT_OPEN, STREAM_NOT_FOUND, SEQUENCE_GAP, NOT_PREPARED -> true;
-      default -> false;
-    };
+    if (requests.isEmpty()) {
+      resendScheduler.cancelBackoff();
+      tracker.removePipeline(key);
+    }
   }
 }

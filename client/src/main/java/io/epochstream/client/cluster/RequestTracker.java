@@ -8,7 +8,6 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.WireProtocol;
-import io.epochstream.runtime.DelayLog;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -18,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Admits requests, assigns them to pipelines, and runs their callbacks. */
-final class RequestTracker {
+final class RequestTracker implements RequestQueue.Listener {
   /** Keeps a request within the transport's frame limit. Servers apply their own, lower limit. */
   private static final int MAX_PAYLOAD_BYTES = 60 << 20;
 
@@ -29,25 +28,16 @@ final class RequestTracker {
       new Response.Refused(
           ErrorCode.INVALID_REQUEST, "the stream name contains an unpaired surrogate");
 
-  // Many late pipelines are checked over several ticks, so that the checks do not add much to an
-  // overload.
-  private static final int MIN_CHECKS_PER_TICK = 128;
-  private static final int MAX_TICKS_PER_PASS = 10;
-
   final EventLoop loop;
   final Topology topology;
   final ChannelOptions options;
   final RelaySelector relays;
   final IncarnationBinder binder = new IncarnationBinder();
-  final DelayLog delayLog = new DelayLog();
+  final ResponseHandler responses = new ResponseHandler(this);
+  final RequestTimeouts timeouts;
 
   /** The non-empty pipelines, by stream name for commands and by a unique key for queries. */
   private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();
-
-  /** The pipelines that the current pass of {@link #checkProgress} has yet to visit. */
-  private final ArrayDeque<RequestPipeline> uncheckedPipelines = new ArrayDeque<>(0);
-
-  private int checksPerTick;
 
   /** Callbacks may send again, so they run only once the pipelines are consistent. */
   private final ArrayDeque<PendingRequest> completedRequests = new ArrayDeque<>(4);
@@ -59,6 +49,7 @@ final class RequestTracker {
     this.topology = topology;
     this.options = options;
     this.relays = new RelaySelector(loop);
+    this.timeouts = new RequestTimeouts(loop, topology, relays);
   }
 
   boolean isEmpty() {
@@ -121,7 +112,8 @@ final class RequestTracker {
   }
 
   /** Records the final response. The caller must later call {@link #runCallbacks}. */
-  void completeRequest(PendingRequest request, Response response) {
+  @Override
+  public void completeRequest(PendingRequest request, Response response) {
     request.finalResponse = response;
     pendingBytes -= request.getPayloadBytes() + REQUEST_OVERHEAD_BYTES;
     completedRequests.add(request);
@@ -136,7 +128,7 @@ final class RequestTracker {
   void removePipeline(Object key) {
     pipelines.remove(key);
     if (pipelines.isEmpty()) {
-      uncheckedPipelines.clear();
+      timeouts.cancelPass();
     }
   }
 
@@ -146,26 +138,9 @@ final class RequestTracker {
 
   /** Applies the timeouts, and returns whether any request is late. */
   boolean checkProgress(long nowNanos) {
-    int lateCount = 0;
-    if (uncheckedPipelines.isEmpty()) {
-      collectOldPipelines(nowNanos);
-      checksPerTick = Math.max(MIN_CHECKS_PER_TICK, pipelines.size() / MAX_TICKS_PER_PASS + 1);
-    }
-    while (lateCount < checksPerTick && !uncheckedPipelines.isEmpty()) {
-      lateCount += uncheckedPipelines.remove().checkProgress(nowNanos) ? 1 : 0;
-    }
+    boolean hasLateRequest = timeouts.checkPipelines(pipelines.values(), nowNanos);
     runCallbacks();
-    return lateCount > 0;
-  }
-
-  /** The map is in creation order, and a request is never older than its pipeline. */
-  private void collectOldPipelines(long nowNanos) {
-    for (RequestPipeline pipeline : pipelines.values()) {
-      if (nowNanos - pipeline.getStartNanos() < RoutingChannel.TICK_NANOS) {
-        return;
-      }
-      uncheckedPipelines.add(pipeline);
-    }
+    return hasLateRequest;
   }
 
   void failRequests(Response.Refused refusal) {

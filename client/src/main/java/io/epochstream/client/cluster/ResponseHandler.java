@@ -1,0 +1,97 @@
+package io.epochstream.client.cluster;
+
+import io.epochstream.protocol.Command.IncarnationCommand;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+
+/**
+ * Decides whether a node's response completes its request, fails it or requires a resend. One
+ * instance serves all pipelines of a channel.
+ */
+final class ResponseHandler {
+  private final RequestTracker tracker;
+
+  ResponseHandler(RequestTracker tracker) {
+    this.tracker = tracker;
+  }
+
+  /** Applies {@code response} to {@code request}, which is already detached from {@code source}. */
+  void handleResponse(PendingRequest request, Response response, NodeConnection source) {
+    RequestPipeline pipeline = request.pipeline;
+    long requiredIncarnation =
+        request.bound
+            ? IncarnationBinder.findRequiredIncarnation(response)
+            : IncarnationCommand.ANY;
+    if (pipeline.isRelayed()
+        && (response instanceof Response.Refused || response instanceof Response.NotLeader)) {
+      onRelayRefusal(request, response);
+    } else if (response instanceof Response.NotLeader notLeader) {
+      tracker.topology.onNotLeader(pipeline.getRoutingHash(), source);
+      retryRequest(request, notLeader.maybeApplied());
+    } else if (requiredIncarnation != IncarnationCommand.ANY) {
+      rebindRequest(request, requiredIncarnation);
+    } else if (response instanceof Response.Refused refusal) {
+      onRefusal(request, refusal);
+    } else {
+      onSuccess(request, response, source);
+    }
+  }
+
+  private void onSuccess(PendingRequest request, Response response, NodeConnection source) {
+    request.pipeline.onRequestSucceeded(request);
+    if (!request.pipeline.isRelayed() && response instanceof Response.Appended) {
+      tracker.relays.offerLeader(source, request.startNanos);
+    } else if (response instanceof Response.Written written) {
+      tracker.binder.onWritten(written);
+    }
+    tracker.completeRequest(request, response);
+  }
+
+  private void onRelayRefusal(PendingRequest request, Response response) {
+    if (!(response instanceof Response.Refused refusal) || refusal.code().isRetryable()) {
+      tracker.relays.onRelayFailed();
+    }
+    request.maybeApplied = true;
+    request.pipeline.leaveRelay();
+  }
+
+  private void rebindRequest(PendingRequest request, long incarnation) {
+    Response.Refused refusal =
+        request.tryRebind(incarnation)
+            ? request.guard.findRefusal()
+            : new Response.Refused(
+                ErrorCode.STREAM_REPLACED,
+                "the stream was deleted while the request was unanswered");
+    if (refusal == null) {
+      request.pipeline.requireResend();
+    } else {
+      request.pipeline.failRequest(request, refusal);
+    }
+  }
+
+  private void onRefusal(PendingRequest request, Response.Refused refusal) {
+    if (refusal.code() == ErrorCode.UNAVAILABLE) {
+      retryRequest(request, /* maybeApplied= */ true);
+    } else if (refusal.code() == ErrorCode.OVERLOADED
+        && tracker.loop.nanoTime() - request.startNanos
+            < tracker.options.overloadTimeout().toNanos()) {
+      request.lastOverload = refusal;
+      request.pipeline.onOverloaded(request);
+      retryRequest(request, /* maybeApplied= */ false);
+    } else if (refusal.code().isRetryable()) {
+      request.pipeline.failRequest(request, refusal);
+    } else {
+      request.heldRefusal =
+          request.maySucceedAfter(refusal) ? request.qualifyFailure(refusal) : refusal;
+    }
+  }
+
+  private void retryRequest(PendingRequest request, boolean maybeApplied) {
+    request.maybeApplied |= maybeApplied;
+    if (maybeApplied && !request.isIdempotent()) {
+      tracker.timeouts.failUnanswered(request);
+    } else {
+      request.pipeline.requireResendAfterBackoff(request);
+    }
+  }
+}

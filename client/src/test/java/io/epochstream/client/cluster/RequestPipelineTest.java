@@ -1,0 +1,122 @@
+package io.epochstream.client.cluster;
+
+import static io.epochstream.client.cluster.TestMessages.APPEND;
+import static io.epochstream.client.cluster.TestMessages.APPENDED;
+import static io.epochstream.client.cluster.TestMessages.COMMIT;
+import static io.epochstream.client.cluster.TestMessages.OPEN;
+import static io.epochstream.client.cluster.TestMessages.OPENED;
+import static io.epochstream.client.cluster.TestMessages.PLAIN_APPEND;
+import static io.epochstream.client.cluster.TestMessages.STREAM;
+import static io.epochstream.client.cluster.TestMessages.createOpen;
+import static io.epochstream.client.cluster.TestMessages.createRefusal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Command.IncarnationCommand;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RequestPipelineTest {
+  private final ScriptedShard shard =
+      new ScriptedShard(ChannelOptions.DEFAULT.withSoftConnectionLimit(1));
+
+  @Test
+  void collectsOutstandingResponsesBeforeResendingInOrder() {
+    shard.sendRequests(OPEN, APPEND);
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(createRefusal(ErrorCode.UNAVAILABLE));
+    shard.sendRequests(COMMIT);
+    shard.awaitBackoff();
+    assertThat(leader.getUnansweredRequests()).containsExactly(APPEND);
+
+    leader.sendResponses(createRefusal(ErrorCode.NOT_OPEN));
+    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN, APPEND, COMMIT);
+    assertThat(shard.results).isEmpty();
+  }
+
+  @Test
+  void resendsOnlyUnansweredRequestsToNewLeader() {
+    shard.sendRequests(OPEN, APPEND, COMMIT);
+    shard.getLeader().sendResponses(OPENED);
+    shard.electLeader(2);
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(APPEND, COMMIT);
+  }
+
+  @Test
+  void waitsForDeposedLeaderInsteadOfResendingNonIdempotentRequest() {
+    shard.sendRequests(PLAIN_APPEND, OPEN);
+    shard.electLeader(2);
+    shard.runMillis(499);
+    assertThat(shard.getLeader().getUnansweredRequests()).isEmpty();
+
+    shard.runMillis(1);
+    assertThat(shard.results)
+        .map(TestMessages::getErrorCode)
+        .containsExactly(ErrorCode.UNAVAILABLE);
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
+  }
+
+  @Test
+  void requestDoesNotOvertakeCommandThatMayBeRebound() {
+    IncarnationCommand delete = new Command.Delete(STREAM, IncarnationCommand.ANY);
+    shard.sendRequests(delete, OPEN);
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(new Response.NotCreated(7));
+    assertThat(leader.getUnansweredRequests()).containsExactly(delete.withIncarnation(7));
+
+    leader.sendResponses(new Response.Done());
+    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
+  }
+
+  @Test
+  void sendsOneOpenAtATimeWhileLeaderRefusesOpens() {
+    Command otherOpen = createOpen("other");
+    shard.sendRequests(OPEN);
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+    shard.sendRequests(APPEND, otherOpen);
+    shard.awaitBackoff();
+    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
+
+    leader.sendResponses(OPENED);
+    assertThat(leader.getUnansweredRequests()).containsExactlyInAnyOrder(APPEND, otherOpen);
+  }
+
+  @Test
+  void resendsToLeaderWhatRelayRefuses() {
+    sendOpenThroughRelay().sendResponses(createRefusal(ErrorCode.FENCED));
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
+    assertThat(shard.results).isEmpty();
+  }
+
+  @Test
+  void resendsToLeaderWhenRelayTimesOut() {
+    sendOpenThroughRelay();
+    shard.runMillis(Duration.ofNanos(RelaySelector.TIMEOUT_NANOS).toMillis());
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
+  }
+
+  @Test
+  void leavesRelayForCommandThatCannotBeRelayed() {
+    sendOpenThroughRelay();
+    shard.sendRequests(PLAIN_APPEND);
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN, PLAIN_APPEND);
+    assertThat(shard.getLeader().relayedRequestCount).isZero();
+  }
+
+  /** Returns node 1, which becomes the relay by acknowledging appends that arrive at a low rate. */
+  private ScriptedNode sendOpenThroughRelay() {
+    shard.runMillis(1000);
+    shard.sendRequests(APPEND);
+    ScriptedNode relay = shard.getLeader();
+    relay.sendResponses(APPENDED);
+    shard.results.clear();
+    shard.electLeader(2);
+    shard.sendRequests(OPEN);
+    assertThat(relay.relayedRequestCount).isEqualTo(1);
+    assertThat(shard.nodes).containsOnlyKeys(1);
+    return relay;
+  }
+}
