@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
       <artifactId>epochstream-storage-fakes</artifactId>
       <scope>test</scope>
     </dependency>

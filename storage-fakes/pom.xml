@@ -10,10 +10,6 @@
   <artifactId>epochstream-storage-fakes</artifactId>
   <description>A disk and a key-value store on the heap that model crashes, for tests and the simulation</description>
 
-  <properties>
-    <maven.deploy.skip>true</maven.deploy.skip>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.epochstream</groupId>

@@ -8,11 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>epochstream-test-support</artifactId>
-  <description>A manual event loop for the other modules' unit tests</description>
-
-  <properties>
-    <maven.deploy.skip>true</maven.deploy.skip>
-  </properties>
+  <description>A manual event loop, and the simulated clock, processes and network</description>
 
   <dependencies>
     <dependency>

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-test-support</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
       <artifactId>epochstream-storage-fakes</artifactId>
     </dependency>
     <dependency>

@@ -1,6 +1,6 @@
 package io.epochstream.replication;
 
-import static io.epochstream.replication.Scheduler.MILLISECOND;
+import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -116,9 +116,9 @@ class FailoverTest {
     TestCluster idle = new TestCluster(1, 3, 60);
     idle.proposing = false;
     idle.start().runMillis(3000);
-    idle.network.frameCount = 0;
+    idle.network.resetFrameCount();
     idle.runMillis(10_000);
-    long framesPerSecondAndDirection = idle.network.frameCount / 10 / 6;
+    long framesPerSecondAndDirection = idle.network.getFrameCount() / 10 / 6;
     assertThat(framesPerSecondAndDirection).isBetween(20L, 30L);
   }
 
@@ -126,13 +126,13 @@ class FailoverTest {
   void concurrentConfirmationsShareOneRoundTrip() {
     cluster.proposing = false;
     cluster.start().runMillis(500);
-    cluster.network.frameCount = 0;
+    cluster.network.resetFrameCount();
     for (int index = 0; index < 1000; index++) {
       cluster.getNode(1).stateMachines.get(0).confirmIfLeading();
     }
     cluster.runMillis(1);
     assertThat(checker.confirmationCount).isEqualTo(1000);
-    assertThat(cluster.network.frameCount).isBetween(4L, 10L);
+    assertThat(cluster.network.getFrameCount()).isBetween(4L, 10L);
   }
 
   @Test
@@ -155,7 +155,7 @@ class FailoverTest {
       for (TestNode node : cluster.nodes) {
         boolean longPause = node.id == 1 && round % 20 == 0;
         node.loop.pause(
-            (longPause ? 300 : 40 + cluster.scheduler.random.nextInt(60)) * MILLISECOND);
+            (longPause ? 300 : 40 + cluster.scheduler.getRandom().nextInt(60)) * MILLISECOND);
         cluster.runMillis(350);
       }
     }
@@ -168,7 +168,7 @@ class FailoverTest {
   @Test
   void watchdogKeepsABusyLeaderButNotABlockedOrPausedOne() {
     TestNode leader = cluster.start().getNode(1);
-    TestLoop watchdogLoop = new TestLoop(cluster.scheduler);
+    TestLoop watchdogLoop = new TestLoop(cluster.scheduler, leader.id);
     leader.service.startWatchdog(watchdogLoop, leader.createNetwork(watchdogLoop));
     int electionCount = checker.getElectionCount();
     for (int round = 0; round < 70; round++) {

@@ -1,6 +1,6 @@
 package io.epochstream.replication;
 
-import static io.epochstream.replication.Scheduler.MILLISECOND;
+import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -69,9 +69,9 @@ class IdleNodeTest {
   }
 
   private long countFrames(int durationMs) {
-    long startCount = cluster.network.frameCount;
+    long startCount = cluster.network.getFrameCount();
     cluster.runMillis(durationMs);
-    return cluster.network.frameCount - startCount;
+    return cluster.network.getFrameCount() - startCount;
   }
 
   private long measureFailoverMs() {

@@ -4,6 +4,7 @@ import static io.epochstream.replication.DigestStateMachine.CHILD_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus.Role;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -12,6 +12,7 @@ import io.epochstream.replication.PeerMessage.Unavailable;
 import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

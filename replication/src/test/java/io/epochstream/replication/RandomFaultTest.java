@@ -1,14 +1,14 @@
 package io.epochstream.replication;
 
-import static io.epochstream.replication.Scheduler.MILLISECOND;
+import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomFaultTest {
   private TestCluster cluster;
-  private Random random;
+  private SplittableRandom random;
   private boolean retainsWholeLog;
   private Duration suspensionDelay = ReplicationSettings.DEFAULTS.suspensionDelay();
   private int minoritySize;
@@ -109,8 +109,7 @@ class RandomFaultTest {
       targetVoters = random.ints(1, 6).distinct().limit(3).boxed().toList();
     }
     TestController.reconcile(cluster, 0, targetVoters);
-    cluster.scheduler.scheduleAt(
-        cluster.scheduler.getNowNanos() + 10 * MILLISECOND, this::moveVotersContinuously);
+    cluster.scheduler.schedule(10 * MILLISECOND, this::moveVotersContinuously);
   }
 
   private void startCluster(long seed, int voterCount, int groupCount) {
@@ -120,7 +119,7 @@ class RandomFaultTest {
     }
     cluster.settings = cluster.settings.withSuspensionDelay(suspensionDelay);
     minoritySize = voterCount / 2;
-    random = cluster.scheduler.random;
+    random = cluster.scheduler.getRandom();
     cluster.network.latencyNanos = 50_000L << random.nextInt(10);
     cluster.nodes.forEach(node -> node.syncNanos = 100_000L << random.nextInt(8));
     cluster.start();
@@ -130,7 +129,8 @@ class RandomFaultTest {
     for (int step = 0; step < 60; step++) {
       rolledBackNodes.removeIf(TestNode::isRecovered);
       injectFault(chooseNode());
-      cluster.scheduler.runFor(random.nextLong(MILLISECOND << random.nextInt(13)));
+      cluster.scheduler.runFor(
+          Duration.ofNanos(random.nextLong(MILLISECOND << random.nextInt(13))));
     }
     cluster.network.heal();
     startStoppedNodes();

@@ -1,6 +1,6 @@
 package io.epochstream.replication;
 
-import static io.epochstream.replication.Scheduler.MILLISECOND;
+import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 
 import com.google.common.math.Quantiles;
 import java.lang.management.ManagementFactory;
@@ -67,14 +67,14 @@ class ReplicationReport {
     cluster.start().runMillis(1000);
     List<Long> latencies = cluster.getChecker(0).commitLatenciesNanos;
     latencies.clear();
-    cluster.network.frameCount = 0;
+    cluster.network.resetFrameCount();
     cluster.runMillis(10_000);
     System.out.printf(
         Locale.ROOT,
         "| %s | %s | %.1f frames per entry |%n",
         scenario,
         formatPercentiles(latencies),
-        (double) cluster.network.frameCount / latencies.size());
+        (double) cluster.network.getFrameCount() / latencies.size());
   }
 
   private static void measureFailover(String scenario, Consumer<TestCluster> fault) {

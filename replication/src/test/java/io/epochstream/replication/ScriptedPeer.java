@@ -1,6 +1,5 @@
 package io.epochstream.replication;
 
-import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,16 +17,15 @@ final class ScriptedPeer implements PeerTransport.Listener {
   ScriptedPeer(TestCluster cluster, int nodeId) {
     this.cluster = cluster;
     TestNode node = cluster.getNode(nodeId);
-    loop = new TestLoop(cluster.scheduler);
+    loop = new TestLoop(cluster.scheduler, nodeId);
     node.loop = loop;
     transport =
         new PeerTransport(
             loop,
-            (address, unused, handler) ->
-                cluster.network.connect(nodeId, loop, cluster.getNode(1), handler),
+            node.createNetwork(loop),
             node.clusterId,
             nodeId,
-            peerId -> HostAndPort.fromParts("simulated", peerId),
+            TestNetwork::getAddress,
             cluster.settings.failureTimeout(),
             this);
     runTick();

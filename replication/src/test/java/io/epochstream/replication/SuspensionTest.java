@@ -1,9 +1,10 @@
 package io.epochstream.replication;
 
 import static io.epochstream.replication.DigestStateMachine.CHILD_GROUP_ID;
-import static io.epochstream.replication.Scheduler.MILLISECOND;
+import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -255,7 +256,7 @@ class SuspensionTest {
     long stepIndex = leader.getStatus(0).lastIndex() + stepCount;
     while (leader.getStatus(0).lastIndex() < stepIndex
         && !TestController.reconcile(cluster, 0, targetIds)) {
-      cluster.scheduler.runFor(MILLISECOND / 20);
+      cluster.scheduler.runFor(Duration.ofNanos(MILLISECOND / 20));
     }
     boolean replaced = leader.getStatus(0).lastIndex() < stepIndex;
     cluster.proposing = true;

@@ -1,7 +1,9 @@
 package io.epochstream.replication;
 
-import static io.epochstream.replication.Scheduler.MILLISECOND;
+import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 
+import io.epochstream.testsupport.simulation.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +91,7 @@ final class TestCluster {
   }
 
   void runMillis(long millis) {
-    scheduler.runFor(millis * MILLISECOND);
+    scheduler.runFor(Duration.ofMillis(millis));
   }
 
   /** Returns the simulated milliseconds until {@code condition} held. */
@@ -136,9 +138,8 @@ final class TestCluster {
   }
 
   private void generateLoad() {
-    scheduler.scheduleAt(
-        scheduler.getNowNanos() + scheduler.random.nextLong(2 * proposalIntervalNanos),
-        this::generateLoad);
+    scheduler.schedule(
+        scheduler.getRandom().nextLong(2 * proposalIntervalNanos), this::generateLoad);
     for (TestNode node : nodes) {
       if (proposing && node.running) {
         node.loop.execute(
@@ -148,7 +149,7 @@ final class TestCluster {
                     .forEach(
                         stateMachine -> {
                           stateMachine.proposeIfLeading(entryBytes);
-                          if (scheduler.random.nextInt(4) == 0) {
+                          if (scheduler.getRandom().nextInt(4) == 0) {
                             stateMachine.confirmIfLeading();
                           }
                         }));

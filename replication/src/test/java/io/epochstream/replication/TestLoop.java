@@ -1,54 +1,29 @@
 package io.epochstream.replication;
 
-import io.epochstream.runtime.Cancellable;
-import io.epochstream.runtime.EventLoop;
-import java.util.ArrayDeque;
-import java.util.random.RandomGenerator;
+import io.epochstream.testsupport.simulation.Scheduler;
+import io.epochstream.testsupport.simulation.SimulatedLoop;
+import io.epochstream.testsupport.simulation.SimulatedProcess;
 
-/** The event loop of one boot of a simulated node. It can be paused and terminated. */
-final class TestLoop implements EventLoop {
+/**
+ * A simulated loop without scheduling delays, whose wall clock and busy time a test sets. Each has
+ * its own process, so a test can pause a node's loop while that node's watchdog runs.
+ */
+final class TestLoop extends SimulatedLoop {
   long wallClockOffsetMs;
   long busyNanos;
   private final Scheduler scheduler;
-  private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private long resumeNanos;
-  private boolean terminated;
 
-  TestLoop(Scheduler scheduler) {
+  TestLoop(Scheduler scheduler, int nodeId) {
+    super(new SimulatedProcess(scheduler, TestNetwork.getHost(nodeId), 0), () -> 0);
     this.scheduler = scheduler;
   }
 
-  void terminate() {
-    terminated = true;
-  }
-
+  /** Pauses the loop for {@code durationNanos}, which replaces the rest of an earlier pause. */
   void pause(long durationNanos) {
     resumeNanos = nanoTime() + durationNanos;
-    schedule(durationNanos, () -> {});
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(0, task);
-  }
-
-  @Override
-  public Cancellable schedule(long delayNanos, Runnable task) {
-    boolean[] cancelled = {false};
-    scheduler.scheduleAt(
-        nanoTime() + delayNanos,
-        () -> {
-          readyTasks.add(
-              () -> {
-                if (!cancelled[0]) {
-                  task.run();
-                }
-              });
-          while (!terminated && nanoTime() >= resumeNanos && !readyTasks.isEmpty()) {
-            readyTasks.remove().run();
-          }
-        });
-    return () -> cancelled[0] = true;
+    getProcess().setPaused(true);
+    scheduler.schedule(durationNanos, () -> getProcess().setPaused(nanoTime() < resumeNanos));
   }
 
   @Override
@@ -57,17 +32,7 @@ final class TestLoop implements EventLoop {
   }
 
   @Override
-  public long nanoTime() {
-    return scheduler.getNowNanos();
-  }
-
-  @Override
   public long currentTimeMillis() {
     return nanoTime() / Scheduler.MILLISECOND + wallClockOffsetMs;
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return scheduler.random;
   }
 }

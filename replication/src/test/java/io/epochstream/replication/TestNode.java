@@ -1,6 +1,5 @@
 package io.epochstream.replication;
 
-import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.DigestStateMachine.State;
 import io.epochstream.runtime.BlockingExecutor;
@@ -41,7 +40,8 @@ final class TestNode {
 
   void boot() {
     running = true;
-    loop = new TestLoop(cluster.scheduler);
+    loop = new TestLoop(cluster.scheduler, id);
+    cluster.network.acceptPeers(loop, connection -> service.acceptPeer(connection));
     stateMachines.clear();
     leaders.clear();
     wal =
@@ -60,7 +60,7 @@ final class TestNode {
             this::flushStore,
             clusterId,
             id,
-            nodeId -> HostAndPort.fromParts("simulated", nodeId),
+            TestNetwork::getAddress,
             cluster.settings,
             leader -> {
               leaders.put(leader.shardId(), leader);
@@ -72,8 +72,7 @@ final class TestNode {
   }
 
   Network createNetwork(TestLoop owner) {
-    return (address, unused, handler) ->
-        cluster.network.connect(id, owner, cluster.getNode(address.getPort()), handler);
+    return cluster.network.createEndpoint(owner);
   }
 
   void startGroup(int groupId, List<Integer> voters, boolean create) {
@@ -98,7 +97,7 @@ final class TestNode {
   void crash() {
     if (running) {
       running = false;
-      loop.terminate();
+      loop.getProcess().kill();
       cluster.network.closeConnections(id);
       disk.crash(loop.getRandom());
       if (loop.getRandom().nextBoolean()) {

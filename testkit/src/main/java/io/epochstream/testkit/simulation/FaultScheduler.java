@@ -2,9 +2,9 @@ package io.epochstream.testkit.simulation;
 
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.storage.fakes.MemoryDisk;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
-import io.epochstream.testkit.simulation.runtime.SimulatedNetwork;
-import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import io.epochstream.testsupport.simulation.Scheduler;
+import io.epochstream.testsupport.simulation.SimulatedNetwork;
+import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

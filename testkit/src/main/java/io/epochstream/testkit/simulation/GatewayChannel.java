@@ -7,7 +7,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

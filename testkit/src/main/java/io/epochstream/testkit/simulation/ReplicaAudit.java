@@ -11,7 +11,7 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.WriteAheadLog;
-import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -5,7 +5,7 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
-import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
 
 /** A client machine with one event loop. Its monotonic clock is the scheduler's. */

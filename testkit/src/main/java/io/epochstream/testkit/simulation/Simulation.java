@@ -7,7 +7,7 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

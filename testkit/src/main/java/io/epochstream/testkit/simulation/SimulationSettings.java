@@ -6,7 +6,7 @@ import io.epochstream.core.ShardSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,7 @@
 package io.epochstream.testkit.simulation;
 
 import io.epochstream.controller.metadata.NodeRecord;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

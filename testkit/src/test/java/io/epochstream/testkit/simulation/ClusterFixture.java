@@ -4,7 +4,7 @@ import io.epochstream.controller.ControllerSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testsupport.simulation.Scheduler;
 
 /** Starts the simulated clusters of scripted tests, and partitions them. The caller closes them. */
 final class ClusterFixture {

@@ -20,7 +20,7 @@ import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
-import io.epochstream.testkit.simulation.runtime.SimulatedProcess;
+import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -8,7 +8,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
-import io.epochstream.testkit.simulation.runtime.Scheduler;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

@@ -1,8 +1,7 @@
-package io.epochstream.testkit.simulation.runtime;
+package io.epochstream.testsupport.simulation;
 
 import com.google.common.base.Throwables;
 import io.epochstream.runtime.BlockingExecutor;
-import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
 
 /** One run of one program: its event loops, blocking executors and clocks. */
 public final class SimulatedProcess {
@@ -37,15 +35,13 @@ public final class SimulatedProcess {
   }
 
   public EventLoop createLoop() {
-    return new Loop(
-        addThread(
-            () -> scheduler.getRandom().nextLong(1_000, MAX_WAKE_UP_NANOS + cpuDelayNanos), false));
+    return new SimulatedLoop(
+        this, () -> scheduler.getRandom().nextLong(1_000, MAX_WAKE_UP_NANOS + cpuDelayNanos));
   }
 
   /** Returns a loop with so little work that {@link #setCpuDelayNanos} does not delay it. */
   public EventLoop createIdleLoop() {
-    return new Loop(
-        addThread(() -> scheduler.getRandom().nextInt(1_000, MAX_WAKE_UP_NANOS), false));
+    return new SimulatedLoop(this, () -> scheduler.getRandom().nextInt(1_000, MAX_WAKE_UP_NANOS));
   }
 
   /** Returns an executor on which each operation takes up to {@code maxLatencyNanos}. */
@@ -109,6 +105,18 @@ public final class SimulatedProcess {
     this.clockOffsetMillis = clockOffsetMillis;
   }
 
+  long getMonotonicNanos() {
+    return nanoTimeOrigin + scheduler.getNowNanos();
+  }
+
+  long getWallClockMillis() {
+    return START_EPOCH_MILLIS + clockOffsetMillis + scheduler.getNowNanos() / Scheduler.MILLISECOND;
+  }
+
+  boolean isBusyTimeHidden() {
+    return busyTimeHidden;
+  }
+
   boolean isPaused() {
     return alive && paused;
   }
@@ -125,77 +133,9 @@ public final class SimulatedProcess {
     return alive && !paused && !(usesDisk && diskStalled);
   }
 
-  private SimulatedThread addThread(LongSupplier delayNanos, boolean blocking) {
+  SimulatedThread addThread(LongSupplier delayNanos, boolean blocking) {
     SimulatedThread thread = new SimulatedThread(this, delayNanos, blocking);
     threads.add(thread);
     return thread;
-  }
-
-  private final class Loop implements EventLoop {
-    private final SimulatedThread thread;
-    private final RandomGenerator random = scheduler.getRandom().split();
-
-    Loop(SimulatedThread thread) {
-      this.thread = thread;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      thread.execute(task);
-    }
-
-    @Override
-    public Cancellable schedule(long delayNanos, Runnable task) {
-      Timer timer = new Timer(task);
-      scheduler.schedule(
-          delayNanos,
-          () -> {
-            if (!timer.cancelled) {
-              thread.execute(timer);
-            }
-          });
-      return timer;
-    }
-
-    @Override
-    public long getBusyNanos() {
-      return busyTimeHidden ? 0 : thread.getBusyNanos();
-    }
-
-    @Override
-    public long nanoTime() {
-      return nanoTimeOrigin + scheduler.getNowNanos();
-    }
-
-    @Override
-    public long currentTimeMillis() {
-      return START_EPOCH_MILLIS + clockOffsetMillis + scheduler.getNowNanos() / 1_000_000;
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return random;
-    }
-  }
-
-  private static final class Timer implements Runnable, Cancellable {
-    private final Runnable task;
-    private boolean cancelled;
-
-    Timer(Runnable task) {
-      this.task = task;
-    }
-
-    @Override
-    public void run() {
-      if (!cancelled) {
-        task.run();
-      }
-    }
-
-    @Override
-    public void cancel() {
-      cancelled = true;
-    }
   }
 }

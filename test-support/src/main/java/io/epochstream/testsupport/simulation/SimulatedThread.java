@@ -1,4 +1,4 @@
-package io.epochstream.testkit.simulation.runtime;
+package io.epochstream.testsupport.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 

@@ -1,4 +1,4 @@
-package io.epochstream.testkit.simulation.runtime;
+package io.epochstream.testsupport.simulation;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +22,9 @@ final class SimulatedSocket implements Connection {
   private static final long MAX_RETRANSMISSION_NANOS = 120_000_000_000L;
 
   private static final long MAX_RESUME_DELAY_NANOS = 10_000_000;
+
+  /** The arrival time of a packet that its link holds. */
+  private static final long HELD = Long.MAX_VALUE;
 
   private final SimulatedNetwork network;
   private final SimulatedProcess process;
@@ -161,13 +164,30 @@ final class SimulatedSocket implements Connection {
 
   private void sendPacket(int byteCount, Runnable onArrival) {
     pendingBytes += byteCount;
-    packets.add(
-        new Packet(scheduler.getNowNanos() + network.drawDelayNanos(link), byteCount, onArrival));
+    if (link.holdsPackets) {
+      link.waitingSockets.add(this);
+    }
+    packets.add(new Packet(link.holdsPackets ? HELD : drawArrivalNanos(), byteCount, onArrival));
     scheduleDelivery(0);
   }
 
+  void releaseHeldPackets() {
+    for (int count = packets.size(); count > 0; count--) {
+      Packet packet = packets.remove();
+      packets.add(
+          packet.arrivalNanos == HELD
+              ? new Packet(drawArrivalNanos(), packet.byteCount, packet.onArrival)
+              : packet);
+    }
+    scheduleDelivery(0);
+  }
+
+  private long drawArrivalNanos() {
+    return scheduler.getNowNanos() + network.drawDelayNanos(link);
+  }
+
   private void scheduleDelivery(long minDelayNanos) {
-    if (!deliveryScheduled && !packets.isEmpty()) {
+    if (!deliveryScheduled && !packets.isEmpty() && packets.element().arrivalNanos != HELD) {
       deliveryScheduled = true;
       scheduler.schedule(
           Math.max(minDelayNanos, packets.element().arrivalNanos - scheduler.getNowNanos()),

@@ -1,4 +1,4 @@
-package io.epochstream.testkit.simulation.runtime;
+package io.epochstream.testsupport.simulation;
 
 import com.google.common.math.LongMath;
 import java.time.Duration;
@@ -9,6 +9,9 @@ import java.util.function.BooleanSupplier;
 
 /** The virtual clock, the event queue and the random source of one simulation. */
 public final class Scheduler {
+  /** One millisecond, in the nanoseconds that all delays are given in. */
+  public static final long MILLISECOND = 1_000_000;
+
   private static final long MAX_NEAR_DELAY_NANOS = 10_000_000;
 
   // Most events are near, and a queue of their own keeps them clear of the many pending timeouts.

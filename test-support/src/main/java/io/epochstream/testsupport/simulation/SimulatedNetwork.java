@@ -1,4 +1,4 @@
-package io.epochstream.testkit.simulation.runtime;
+package io.epochstream.testsupport.simulation;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
@@ -24,14 +24,23 @@ public final class SimulatedNetwork {
   private static final long CONNECT_TIMEOUT_NANOS = 3_000_000_000L;
 
   private final Scheduler scheduler;
-  private final long baseDelayNanos;
+  private final DelayDistribution delays;
   private final Table<String, String, Link> links = HashBasedTable.create();
   private final Table<String, Service, Listener> listeners = HashBasedTable.create();
   private final Set<String> poweredOffHosts = new HashSet<>();
   final Set<SimulatedSocket> openSockets = new LinkedHashSet<>();
 
+  /** Draws the one-way delay of a packet, on a link that adds up to {@code extraDelayNanos}. */
+  public interface DelayDistribution {
+    long drawDelayNanos(long extraDelayNanos);
+  }
+
   /** The conditions for packets from one host to another. */
   public static final class Link {
+    /** The sockets that have held packets, including closed ones. */
+    final Set<SimulatedSocket> waitingSockets = new LinkedHashSet<>();
+
+    boolean holdsPackets;
     private double lossProbability;
     private long extraDelayNanos;
     private long frameCount;
@@ -42,6 +51,14 @@ public final class SimulatedNetwork {
       byteCount += sizeBytes;
     }
 
+    /**
+     * Holds all later packets until {@link SimulatedNetwork#releaseHeldPackets}. This is a one-way
+     * partition that ends without a retransmission backoff.
+     */
+    public void holdPackets() {
+      holdsPackets = true;
+    }
+
     /** A {@code lossProbability} of 1 is a one-way partition. */
     public void setConditions(double lossProbability, long extraDelayNanos) {
       this.lossProbability = lossProbability;
@@ -49,7 +66,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** A host's open connections, and what it has sent since {@link #resetTraffic}. */
+  /** Open sockets, and what has been sent since {@link #resetTraffic}. */
   public record Traffic(long connectionCount, long frameCount, long byteCount) {}
 
   record Listener(
@@ -57,8 +74,15 @@ public final class SimulatedNetwork {
 
   /** Creates a network whose one-way delay is between one and two times {@code baseDelayNanos}. */
   public SimulatedNetwork(Scheduler scheduler, long baseDelayNanos) {
+    this(
+        scheduler,
+        extraDelayNanos ->
+            baseDelayNanos + scheduler.getRandom().nextLong(baseDelayNanos + extraDelayNanos));
+  }
+
+  public SimulatedNetwork(Scheduler scheduler, DelayDistribution delays) {
     this.scheduler = scheduler;
-    this.baseDelayNanos = baseDelayNanos;
+    this.delays = delays;
   }
 
   /** Returns the network as seen from {@code loop}, which belongs to {@code process}. */
@@ -86,10 +110,28 @@ public final class SimulatedNetwork {
     return links.row(sourceHost).computeIfAbsent(targetHost, unused -> new Link());
   }
 
+  /** Ends {@link Link#holdPackets} on all links. */
+  public void releaseHeldPackets() {
+    for (Link link : links.values()) {
+      link.holdsPackets = false;
+      link.waitingSockets.forEach(SimulatedSocket::releaseHeldPackets);
+      link.waitingSockets.clear();
+    }
+  }
+
   public Traffic getTraffic(String host) {
-    Collection<Link> outbound = links.row(host).values();
-    return new Traffic(
+    return sumTraffic(
         openSockets.stream().filter(socket -> socket.getLocalHost().equals(host)).count(),
+        links.row(host).values());
+  }
+
+  public Traffic getTotalTraffic() {
+    return sumTraffic(openSockets.size(), links.values());
+  }
+
+  private static Traffic sumTraffic(long socketCount, Collection<Link> outbound) {
+    return new Traffic(
+        socketCount,
         outbound.stream().mapToLong(link -> link.frameCount).sum(),
         outbound.stream().mapToLong(link -> link.byteCount).sum());
   }
@@ -132,7 +174,7 @@ public final class SimulatedNetwork {
   }
 
   long drawDelayNanos(Link link) {
-    return baseDelayNanos + scheduler.getRandom().nextLong(baseDelayNanos + link.extraDelayNanos);
+    return delays.drawDelayNanos(link.extraDelayNanos);
   }
 
   boolean drawPacketLoss(Link link, String targetHost) {

@@ -1,4 +1,4 @@
-package io.epochstream.testkit.simulation.runtime;
+package io.epochstream.testsupport.simulation;
 
 /** Unwinds the task during which a {@link SimulatedProcess} was killed. */
 public final class ProcessKilledException extends RuntimeException {
