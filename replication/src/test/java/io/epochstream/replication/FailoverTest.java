@@ -3,7 +3,10 @@ package io.epochstream.replication;
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** All durations are simulated time. */
 class FailoverTest {
@@ -22,9 +25,18 @@ class FailoverTest {
     assertThat(cluster.nodes).allMatch(node -> node.leaders.get(0).nodeId() == 1);
   }
 
-  @Test
-  void replacesASilentLeaderWhichStepsDown() {
-    cluster.start().runMillis(500);
+  static LongStream getTickPhasesMs() {
+    return LongStream.range(0, FailureDetector.TICK_NANOS / MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getTickPhasesMs")
+  void replacesASilentLeaderWhichStepsDown(long tickPhaseMs) {
+    cluster.start().runMillis(500 + tickPhaseMs);
+    // The timeout starts at the leader's last frame, so the leader sends one as the isolation
+    // starts.
+    cluster.getNode(1).stateMachines.get(0).confirmIfLeading();
+    cluster.runMillis(0);
     cluster.isolateNode(1);
     assertThat(awaitSuccessor()).isBetween(150L, 200L);
     cluster.waitUntil("step-down", () -> !cluster.isLeading(1, 0));
