@@ -48,3 +48,12 @@ pings. So the client never decides that a leader is dead. When a request is 50 t
 replicas, which push the election's result. With scripted elections and a simulated round trip of about 0.3 ms, requests and
 quiet subscriptions reach the new leader within 10 ms of its election, after a kill, a pause, a power loss, a partition
 and a step-down.
+
+## Splitting the pipeline
+
+`RequestPipeline` also ordered refusals, interpreted responses and applied timeouts. Those are now `RequestQueue`, `ResponseHandler` and
+`RequestTimeouts`. Most appends create a pipeline, so only the queue exists per pipeline, and it links its requests instead of allocating an array.
+
+Simulation seeds 1 to 60 had the same trace hashes before and after. A loop of appends to 200 streams on a scripted node allocated 576 bytes
+per append instead of 616. Four alternating runs on shared CPUs took 529, 345, 526 and 424 ns per append before, and 475, 466, 537 and 302 ns
+after, which shows no difference.

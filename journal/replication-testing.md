@@ -41,3 +41,25 @@ recovered again. The simulation missed it because its 64 KiB retention released 
 which restarted the probe. `RandomFaultTest` now also runs with the default retention and requires
 acknowledgements from every follower; 9 of its 300 simulations failed before the fix.
 After it, all 9,000 simulations of seeds 5,000 to 7,999 passed.
+
+## One simulator
+
+These tests had their own clock, event loop and network beside the test kit's. Both now use the classes in `test-support`. The tests keep
+their timing: loops have no scheduling delay, a packet takes 1 to 1.25 times the latency, and a partition ends without a retransmission
+backoff. The shared network adds faults that theirs lacked: a close can lose frames, a connect can time out, and a resumed process reads its
+sockets in any order. A seed therefore selects another interleaving than before. The test kit's trace hashes were unchanged in the 12 seeds compared.
+
+To check that the tests had not become weaker, four rules were removed again. Each cell gives the failed simulations out of 400, and then the
+failed scenario tests.
+
+| Removed rule | Own simulator | Shared simulator |
+| --- | --- | --- |
+| Probing all members | 27, 17 | 33, 15 |
+| Fsync before an acknowledgement | 6, 2 | 9, 1 |
+| Adopting the highest term | 0, 2 | 0, 1 |
+| Fsync before a vote | 0, 2 | 0, 1 |
+
+In the last three rows, the additional failure was `replacesASilentLeaderWhichStepsDown`, which was wrong. It also failed on the shared simulator
+without any removed rule. It required 150 to 200 ms from the leader's isolation to its successor, and got 149. The timeout starts at the leader's
+last frame, which can precede the isolation. Over 200 seeds and tick phases, 11 runs were below 150 ms on the old simulator, and 10 on the shared one.
+The leader now sends a frame as the isolation starts. That gives 153 to 178 ms on both, and the test checks the same limits in all 25 phases of the tick.
