@@ -172,6 +172,46 @@ In one run, a machine could reach only half of the others during the founding. S
 starting replica waits for all members. After the machine was replaced by an empty one, the cluster settled with no
 command but the start of its nodes.
 
+### The runs of release 0.1.0
+
+| | 100 machines | 1,000 machines |
+| --- | --- | --- |
+| From the first process start until all are ready | 35 s (10 sampled machines) | 90 s |
+| Offered load | 3,600 appends/s, 600 readers | 24,000 appends/s, 4,000 readers |
+| CPU of the node that leads the controller: idle, under load | Not examined | 0.03, 0.07 cores; the median node has 0.03, 0.06 |
+| The same during the repair, highest 5 s | Not examined | 0.30 cores |
+| Commit visibility p99 in the windows before the loss | 72 to 198 ms | 45 to 334 ms, median 69 |
+| The same in the window of the loss | 122 ms | 90 ms |
+| Worst window, during the repair | 352 ms | 565 ms |
+| From the loss until all replicas are rebuilt, with the delay | 33 s | 41 s |
+
+## The controller's work in the simulation
+
+`epochstream simulate-scale --machines N` runs production nodes, three per machine, in virtual time under checked load, with a
+repair delay of 5 s. Each cell gives the controller's requests / planning steps / committed records, and then the phase's virtual time.
+
+| Phase | 10 machines | 100 machines | 1,000 machines |
+| --- | --- | --- | --- |
+| Start | 0 / 121 / 0 | 0 / 1,201 / 0 | 0 / 12,001 / 0 |
+| Steady for 10 s | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Grow by 10% | 29 / 198 / 30, 14 s | 70 / 1,571 / 308, 18 s | 2,293 / 15,088 / 3,512, 22 s |
+| Lose a random 5%, at least one | 21 / 308 / 56, 22 s | 88 / 1,148 / 163, 22 s | 586 / 12,708 / 1,668, 28 s |
+| They return | 3 / 161 / 30, 16 s | 15 / 631 / 123, 16 s | 158 / 6,931 / 1,251, 20 s |
+
+At 1,000 machines, 42 of 6,604 shards lost their majority, and recovered when their machines returned. That run takes 23 minutes, with
+`JAVA_OPTS="-Xmx24g -XX:+UseParallelGC -XX:+UseCompactObjectHeaders"`.
+
+The simulation also reports the highest figures of any node, 70 s after the load has ended:
+
+| An idle node | 10 machines | 100 machines | 1,000 machines |
+| --- | --- | --- | --- |
+| Connections | 26 | 20 | 23 |
+| Frames sent per second | 142 | 134 | 155 |
+| Payload bytes sent per second | 3,458 | 3,446 | 3,999 |
+
+`ControllerProcessesTest` checks repair, splits for size and rate, and service without the controller on real processes.
+It needs `-Depochstream.largeTests=true`. On one 32-vCPU host, 100 node processes with 96 MB heaps settled in 31 s.
+
 ## Commits of the manual's figures
 
 | Section of [Scale](../docs/scale.md) | Commit |

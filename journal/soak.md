@@ -71,3 +71,17 @@ The 30-minute soak has not been repeated with this figure.
 Native memory used to be `RssAnon` less the committed heap, which gives 0 when most of that heap is untouched. It is now the
 anonymous memory of the mappings outside the heap's address range. A direct buffer of 64 MiB, allocated beside 200 MiB of
 arrays, raised it by 58 MiB with Shenandoah, and by 64 MiB with ZGC, G1, Parallel and Serial.
+
+## Results of the tests of bounded state
+
+| Case | Test | Measured |
+| --- | --- | --- |
+| One million attempts over 10,000 runs; the first epoch stays refused | `BoundedStateTest`, `BoundedMemoryTest` | Live heap of 15.3 MiB after a tenth, 16.4 at the end |
+| 100,000 child producers on one stream | The same | 14.0 and 15.6 MiB |
+| 1,000 readers stop reading during 1 GB, then get every record. Two nodes pause for 1 s meanwhile | `BoundedMemoryTest` | 41.6 MiB halfway, 42.7 at the end |
+| 200 stalled readers of 4 MiB records, one reader of 100 large streams, and 10,000 opens beside 1,024 prepared attempts | `ResponseMemoryTest` | Served with a heap of 384 MiB |
+| Three million idle streams, through a power loss and a rebuild | `widening/restart-3m.toml --duration 300` | The whole node's live heap and native memory are 68 to 91 B per stream. No violation |
+| Streams open and close for 30 minutes, with a retention of 30 s | `soak.toml` at scale 0.1 | Memory grew by 4.9% and disk by 1.0%, against limits of 15% |
+
+These tests ran on oversubscribed CPUs. The run with three million streams missed its latency limits there, and was invalid
+because its generator lagged.

@@ -42,3 +42,15 @@ those events gave 110 to 193 ms.
 `currentAttempt` restarts when a workflow is recovered, so the example's epoch includes `recoveryAttempts`. The source
 shows that `resumeWorkflow` sets that count to 0, so the epoch also includes the dequeue time. Both are read once, at the
 start of an execution: a zombie that read them at each step would get its successor's number and could fence it.
+
+## Commit latency by workload
+
+The table gives the time from an activity's Completed event until a committed reader has its records, as the range of
+three runs of `node test/temporal-latency.js` in `typescript/`. One worker, Temporal's development server and three nodes
+shared 18 AMD EPYC CPUs with other jobs, at a load average of 24 to 32.
+
+| Workload | Attempts | Calls to Temporal per attempt | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 40 workflows of serial activities | 1,000 | 1.12 to 1.16 | 14 to 26 ms | 35 to 186 ms |
+| One workflow with over 3,000 earlier events | 200 | 1.01 to 1.02 | 14 ms | 21 to 30 ms |
+| One workflow with 500 parallel activities | 500 | 0.72 to 0.85 | 16 to 36 ms | 110 to 193 ms |

@@ -81,3 +81,23 @@ warm-up on one running cluster, and `base` itself gave 26 ms. So these runs neit
 | `one-record-attempts-30k` | 72; 313 |
 
 In the first of these runs the backlog grew for 15 s, so a slow node may still fall further behind with many parallel steps.
+
+## The runs of release 0.1.0
+
+| File | Load | Server cores | Ordinary p99, ms | The load's own p99, ms |
+| --- | --- | --- | --- | --- |
+| `base` | None | 1.9 | 10 | |
+| `one-record-attempts-3k` | 3,000 attempts/s | 2.0 | 13 | Commit 15 |
+| `one-record-attempts-30k` | 30,000 attempts/s | 2.7 | 24 | Commit 34 |
+| `large-records-410kib` | Four 410 KiB records/s, data on tmpfs | 1.4 | 8; 9 on disk | Commit notice 20 |
+| `large-records-4mib` | Four 4 MiB records/s | 1.8 | 24; **37** on tmpfs | Commit notice 38 |
+| `long-attempt-100k` | 100,000 records per 10 s attempt | 1.7 | 12 | Commit notice 8; provisional 12 |
+| `long-attempt-1m` | 1,000,000 records per 10 s attempt | 1.7 | 21 | Commit notice 44; provisional 23 |
+| `withdrawal-100k` | A 100,000-record attempt fails | 1.8 | 17 in the worst window | Withdrawal 16 |
+| `withdrawal-1m` | A 1,000,000-record attempt fails | 1.9 | 23 in the worst window | Withdrawal 24 |
+| `parallel-steps-100` | 100 parallel steps on one stream | 2.0 | 11 | Commit 10 |
+| `parallel-steps-1000` | 1,000 parallel steps, on a shared machine | 2.3 | 20 | Commit 28, over all readers |
+| `many-readers-1k` | One stream of 40 records/s with 1,000 readers | 2.0 | 12 | Commit 99; provisional 59 |
+| `many-readers-10k` | The same with 10,000 readers | 2.8 | 10 | Commit 249; provisional 184 |
+
+With `cold-reads-*`, the catch-up p99 exceeded the transfer at 12.5 MB/s by 7 and 0 ms, on 2.0 and 2.1 server cores.
