@@ -65,3 +65,15 @@ CPU, but growth runs on the loops. In one run it took the kernel's share to 2.9 
 The VM apparently returns free huge pages to its host. On a cold start at 750,000 appends/s the threads took a core in total, covered a
 third of the heap, and the backlog reached 11.6 s instead of 8.2 s. The committed version skips ahead after an expensive page, and so
 did nothing here. It is untested on a machine whose free memory is cheap, where it could save most of the cost of growth.
+
+## Resident memory of release 0.1.0
+
+| State of a node | Heap and native memory |
+| --- | --- |
+| `soak.toml` at scale 0.1 | 0.7 GiB |
+| Loading three million streams | 4.7 GiB |
+| Five minutes later, at 5,000 appends/s | 0.9 to 1.2 GiB |
+| Idle, six minutes after a peak of 1.8 GiB | 210 to 220 MiB |
+
+These are `RssAnon` plus `RssShmem` of `/proc/PID/status`, on JDK 25. They were measured with release 0.1.0, which used ZGC and
+lowered the soft limit under light loads.

@@ -73,3 +73,18 @@ activity. Each version ran once, on shared CPUs. Requests were counted for 40 s,
 `saltgrove.toml` at scale 0.02 with 50 times its rates of lost outcomes and terminations has as many of both per second as the
 full load. Its slowest such outcome took 3.0 s. The run shared its CPUs and was invalid for latency. No run has tested a group
 at full scale, or measured what its additional listings cost the nodes.
+
+## The chosen intervals and weights
+
+| Source | Interval | Action | Weight |
+| --- | --- | --- | --- |
+| Prepared attempts that are idle for 2 s | 1 s | Commits or withdraws them | 32 |
+| The engine's list of ended workflows | 2 s; again every 10 s and 2 minutes for items that appear late | Closes their streams | 32 |
+| Open attempts with a reader that are idle for 2 s | 2 s | Withdraws those that can no longer complete | 4 |
+| Absent streams for which a reader has waited 2 s | 2 s | Creates and closes the stream if its workflow has ended | 4 |
+| Open streams with a reader that are idle for 10 s | 5 s | Closes those whose workflow has ended, in case the engine's list omits it | 4 |
+| All open attempts that are idle for 2 s | 10 s | Withdraws those that can no longer complete | 1 |
+| All open streams that are idle for a minute (the *sweep*) | 100 streams per second | Closes those whose workflow has ended | 1 |
+
+When the request rate is exhausted, the busy sources share it in proportion to their weights. Within a source, new items go first.
+An item is checked again after a quarter of its idle time, or after 15 s if that is sooner.
