@@ -69,13 +69,7 @@ final class StreamCommand {
               description = "The end marker's reason.")
           String reason)
       throws IOException, InterruptedException {
-    ClusterApi api = new ClusterApi(options);
-    long incarnation = precondition.resolveIncarnation(api, name);
-    printStream(
-        options,
-        api.postJson(
-            "/v1/streams/close",
-            Map.of("stream", name, "incarnation", incarnation, "reason", reason)));
+    changeStream(options, precondition, name, "close", "reason", reason);
   }
 
   @Command(name = "trim", description = "Drop the records below OFFSET.")
@@ -85,13 +79,7 @@ final class StreamCommand {
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "OFFSET") long offset)
       throws IOException, InterruptedException {
-    ClusterApi api = new ClusterApi(options);
-    long incarnation = precondition.resolveIncarnation(api, name);
-    printStream(
-        options,
-        api.postJson(
-            "/v1/streams/trim",
-            Map.of("stream", name, "incarnation", incarnation, "offset", offset)));
+    changeStream(options, precondition, name, "trim", "offset", offset);
   }
 
   @Command(name = "delete", description = "Delete a stream, including its prepared attempts.")
@@ -119,6 +107,24 @@ final class StreamCommand {
       }
     }
     options.printResult(Map.of("deleted", name), "deleted " + name);
+  }
+
+  /** Posts {@code operation} with one parameter, and prints the stream's new description. */
+  private static void changeStream(
+      ClientOptions options,
+      Precondition precondition,
+      String name,
+      String operation,
+      String parameterName,
+      Object parameterValue)
+      throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    long incarnation = precondition.resolveIncarnation(api, name);
+    printStream(
+        options,
+        api.postJson(
+            "/v1/streams/" + operation,
+            Map.of("stream", name, "incarnation", incarnation, parameterName, parameterValue)));
   }
 
   private static void printStream(ClientOptions options, JsonNode description) {
