@@ -124,7 +124,7 @@ class AttemptFaultsTest {
         .requireSuccess();
     completed.prepareRecords("a", "b");
     api.closeStream(stream);
-    AuditCluster.wipeDisk(cluster.findLeader(stream));
+    AuditCluster.eraseDisk(cluster.findLeader(stream));
     cluster.startDeadNodes();
 
     try (EventReader reader = EventReader.start(api, stream, "committed")) {

@@ -169,7 +169,7 @@ final class AuditCluster implements AutoCloseable {
   }
 
   /** Kills {@code node} and empties its data directory. */
-  static void wipeDisk(NodeProcess node) throws IOException {
+  static void eraseDisk(NodeProcess node) throws IOException {
     node.kill();
     MoreFiles.deleteDirectoryContents(
         node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -177,7 +177,7 @@ final class AuditCluster implements AutoCloseable {
 
   /** Kills {@code node} and restores the copy that {@link #backUpDisk} made. */
   static void rollBackDisk(NodeProcess node) throws IOException {
-    wipeDisk(node);
+    eraseDisk(node);
     Files.delete(node.getDataDirectory());
     Files.move(getBackupDirectory(node), node.getDataDirectory());
   }

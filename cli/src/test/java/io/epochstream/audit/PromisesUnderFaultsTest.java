@@ -37,8 +37,8 @@ class PromisesUnderFaultsTest {
   }
 
   @Test
-  void keepsEveryPromiseWhileNodesAreKilledPausedIsolatedWipedAndRolledBack(@TempDir Path directory)
-      throws Exception {
+  void keepsEveryPromiseWhileNodesAreKilledPausedIsolatedErasedAndRolledBack(
+      @TempDir Path directory) throws Exception {
     try (AuditCluster cluster =
         new AuditCluster(
             directory, REPLICA_COUNT, "--outage-log-bytes=0", "--checkpoint-bytes=65536")) {
@@ -61,7 +61,7 @@ class PromisesUnderFaultsTest {
       awaitProgress();
 
       for (NodeProcess node : selectMinority(cluster)) {
-        AuditCluster.wipeDisk(node);
+        AuditCluster.eraseDisk(node);
       }
       awaitProgress();
       cluster.startDeadNodes();

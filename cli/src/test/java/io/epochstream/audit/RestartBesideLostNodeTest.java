@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One of three node processes is lost for good, and no operator intervenes. */
+/** One of three node processes is lost permanently, and no operator intervenes. */
 class RestartBesideLostNodeTest {
   private static final int TASKS_PER_PHASE = 3;
 
@@ -22,7 +22,7 @@ class RestartBesideLostNodeTest {
       NodeProcess second = cluster.getNodes().get(2);
       cluster.backUpDisk(first);
       load.startHttpWorkflow("workflow");
-      AuditCluster.wipeDisk(cluster.getNodes().get(0));
+      AuditCluster.eraseDisk(cluster.getNodes().get(0));
       await().atMost(HttpApi.TIMEOUT).until(() -> hasSuspensionInEveryGroup(second));
       StreamLoad.awaitProgress(List.of(load), TASKS_PER_PHASE);
 

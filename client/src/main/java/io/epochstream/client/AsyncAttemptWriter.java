@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one attempt without blocking. Call every method on the client's event loop.
  *
- * <p>The first refused write fails the attempt for good: {@link #prepare} can then no longer
+ * <p>The first refused write fails the attempt permanently: {@link #prepare} can then no longer
  * succeed, so the worker cannot report a completion with missing output. A writer that is dropped
  * needs no cleanup.
  */
@@ -31,7 +31,10 @@ public final class AsyncAttemptWriter {
   private static final long MAX_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Covers the default limits of a stream, and ends the listing if attempts keep preparing. */
+  /**
+   * This many listings cover a stream's default limits. The bound applies if other attempts keep
+   * preparing.
+   */
   private static final int MAX_LISTING_COUNT = 70;
 
   private final AsyncClient client;

@@ -142,7 +142,8 @@ public final class AsyncClient implements AutoCloseable {
   public void close() {
     closed = true;
     List.copyOf(readers)
-        .forEach(reader -> reader.fail(new UnavailableException(RoutingChannel.CLOSED)));
+        .forEach(
+            reader -> reader.failSubscription(new UnavailableException(RoutingChannel.CLOSED)));
     channel.close();
   }
 }

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries an engine's decisions to the store, for writers and the resolver alike. Futures complete
- * on the event loop.
+ * Delivers an engine's outcomes to the cluster, for writers and the resolver alike. Futures
+ * complete on the event loop.
  */
 final class OutcomeDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(OutcomeDelivery.class);
@@ -56,7 +56,7 @@ final class OutcomeDelivery {
 
   /**
    * Commits or aborts {@code attempt} if the engine has decided it, and returns the engine's
-   * answer. The future fails if the engine or the store could not be reached.
+   * answer. The future fails if the engine or the cluster could not be reached.
    */
   CompletableFuture<Outcome> settleAttempt(AttemptInfo attempt) {
     return querySource(() -> source.getOutcome(attempt))
@@ -124,7 +124,7 @@ final class OutcomeDelivery {
     switch (refusal.getCode()) {
       case OUTCOME_CONFLICT, NOT_PREPARED ->
           LOG.error(
-              "The store refused outcome {} of {}: {}", outcome, attempt, refusal.getMessage());
+              "The cluster refused outcome {} of {}: {}", outcome, attempt, refusal.getMessage());
       case UNAUTHENTICATED, FORBIDDEN, INVALID_REQUEST -> throw refusal;
       default -> LOG.debug("{} is already decided: {}", attempt, refusal.getMessage());
     }

@@ -21,8 +21,8 @@ public interface OutcomeSource {
   Outcome getOutcome(AttemptInfo attempt);
 
   /**
-   * Returns the end marker's reason if the run chain that owns {@code stream} has ended for good. A
-   * run that continued as new has not ended its chain.
+   * Returns the end marker's reason if the run chain that owns {@code stream} has ended
+   * permanently. A run that continued as new has not ended its chain.
    *
    * @param reference the latest reference of the stream's owning producer, or empty
    */

@@ -76,7 +76,8 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     loop.execute(
         () -> {
           if (count <= 0) {
-            fail(new IllegalArgumentException("the requested count must be positive: " + count));
+            failSubscription(
+                new IllegalArgumentException("the requested count must be positive: " + count));
           } else {
             demand = LongMath.saturatedAdd(demand, count);
             deliverEvents();
@@ -86,7 +87,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   @Override
   public void cancel() {
-    loop.execute(this::terminate);
+    loop.execute(this::releaseResources);
   }
 
   @Override
@@ -144,13 +145,13 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
           () -> {
             target.onNext(event);
             if (event instanceof TailEvent.End) {
-              terminate();
+              releaseResources();
               target.onComplete();
             }
           });
     }
     if (failure != null && queuedEvents.isEmpty()) {
-      fail(EpochStreamException.fromRefusal(failure));
+      failSubscription(EpochStreamException.fromRefusal(failure));
     } else if (queuedEvents.isEmpty()) {
       requireNonNull(cursor).resume();
     } else {
@@ -158,10 +159,10 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     }
   }
 
-  void fail(RuntimeException error) {
+  void failSubscription(RuntimeException error) {
     Flow.Subscriber<? super TailEvent> target = subscriber;
     if (target != null) {
-      terminate();
+      releaseResources();
       signalSubscriber(() -> target.onError(error));
     }
   }
@@ -172,11 +173,11 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
       signal.run();
     } catch (RuntimeException e) {
       LOG.error("A Flow.Subscriber threw an exception, so its subscription is cancelled", e);
-      terminate();
+      releaseResources();
     }
   }
 
-  private void terminate() {
+  private void releaseResources() {
     subscriber = null;
     ttlRenewer.cancel();
     queuedEvents.clear();

@@ -29,7 +29,7 @@ public final class StreamReader implements Iterator<TailEvent>, AutoCloseable {
 
   private static final Signal COMPLETE = new Signal(null, null);
 
-  /** Bounded by the outstanding demand. */
+  /** The subscription's outstanding demand bounds this queue. */
   private final BlockingQueue<Signal> signals = new LinkedBlockingQueue<>();
 
   private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();

@@ -14,8 +14,9 @@ import java.util.Objects;
  *
  * <p>A transmission that the channel has abandoned can still reach a leader, arbitrarily late. If
  * it matched any incarnation, it could create a deleted stream again, or change the next stream of
- * that name. So every transmission names one: the last one seen, or one that no stream has. If that
- * is wrong, the leader changes nothing and returns the right one for the resend.
+ * that name. So every transmission names an incarnation: the last one seen, or one that no stream
+ * has. If that incarnation is wrong, the leader changes nothing and returns the right one for the
+ * resend.
  */
 final class IncarnationBinder {
   private static final int MAX_CACHED_STREAMS = 16_384;

@@ -19,7 +19,10 @@ final class LivenessMonitor {
   private final EventLoop loop;
   private final NodeConnection connection;
 
-  /** Counts ticks and not time, so that a pause of this process is not blamed on the node. */
+  /**
+   * Counts ticks and not time, so that a pause of this process does not count as the node's
+   * silence.
+   */
   private int silentTicks;
 
   private boolean silenceProbed;
@@ -88,10 +91,10 @@ final class LivenessMonitor {
 
   /**
    * Replaces the connection unless its node, which is known to lead, answers soon. If the node has
-   * restarted after a power loss, the ping draws a reset. After a partition, either direction may
-   * be in TCP's retransmission backoff for as long as the partition lasted, and only a new
-   * connection is prompt. One that has worked recently is kept, so that a busy leader does not lose
-   * its clients.
+   * restarted after a power loss, the ping causes a TCP reset. After a partition, either direction
+   * may be in TCP's retransmission backoff for as long as the partition lasted, and only a new
+   * connection is prompt. A connection that has worked recently is kept, so that a busy leader does
+   * not lose its clients.
    */
   void verifyPath() {
     if (replacementTicks == 0 && loop.nanoTime() - verifiedNanos > STALE_AFTER_NANOS) {

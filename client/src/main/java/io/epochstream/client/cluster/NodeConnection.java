@@ -136,7 +136,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     }
   }
 
-  /** Forgets {@code request}: it is not sent if still queued, and its response is ignored. */
+  /**
+   * Removes {@code request}, which is then not sent if still queued, and its response is ignored.
+   */
   void removeRequest(PendingRequest request) {
     if (request.held) {
       request.held = false;

@@ -57,7 +57,8 @@ final class RelaySelector {
   }
 
   /**
-   * Offers a leader that has acknowledged an append. A prompt one is neither paused nor isolated.
+   * Offers a leader that has acknowledged an append. A leader that answers promptly is neither
+   * paused nor isolated.
    */
   void offerLeader(NodeConnection leader, long appendStartNanos) {
     if ((relay == null || replacementDue)

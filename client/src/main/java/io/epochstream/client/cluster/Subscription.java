@@ -26,7 +26,7 @@ final class Subscription implements Cancellable {
   private long waitingSinceNanos;
 
   /** The part of the current wait that preceded this subscription, and is not logged. */
-  private long creditedWaitNanos;
+  private long earlierWaitNanos;
 
   Subscription(
       SubscriptionTracker tracker,
@@ -41,7 +41,7 @@ final class Subscription implements Cancellable {
     this.subscriber = subscriber;
     this.changeCallback = subscriber::onChange;
     this.waitingSinceNanos = tracker.loop.nanoTime() - waitNanos;
-    this.creditedWaitNanos = waitNanos;
+    this.earlierWaitNanos = waitNanos;
   }
 
   /** Subscribes at the current leader, unless already subscribed there. Runs no callback. */
@@ -75,7 +75,7 @@ final class Subscription implements Cancellable {
   void onChange(StreamChange change) {
     if (!established) {
       established = true;
-      creditedWaitNanos = 0;
+      earlierWaitNanos = 0;
       tracker.setWaiting(this, false);
     }
     RoutingChannel.invokeCallback(tracker.loop, changeCallback, change);
@@ -84,7 +84,7 @@ final class Subscription implements Cancellable {
   /** Handles the server's end of the subscription. The next tick or route change resubscribes. */
   void onEnd(Response cause) {
     if (cause instanceof Response.Refused refusal && !refusal.code().isRetryable()) {
-      fail(refusal);
+      failSubscription(refusal);
       return;
     }
     if (cause instanceof Response.NotLeader) {
@@ -96,13 +96,13 @@ final class Subscription implements Cancellable {
   /** Applies the timeouts to a subscription that awaits its snapshot. */
   void checkProgress(long nowNanos) {
     long waitNanos = nowNanos - waitingSinceNanos;
-    reportWait(nowNanos, waitNanos - creditedWaitNanos);
+    reportWait(nowNanos, waitNanos - earlierWaitNanos);
     if (waitNanos >= tracker.snapshotTimeoutNanos
         || (waitNanos >= tracker.timeoutNanos
             && !tracker.topology.hasResponsiveLeader(hash, tracker.timeoutNanos / 2))) {
       failAfterWait(waitNanos);
     } else {
-      tracker.topology.searchLeader(hash, waitNanos - creditedWaitNanos);
+      tracker.topology.searchLeader(hash, waitNanos - earlierWaitNanos);
       updateRoute();
     }
   }
@@ -129,7 +129,7 @@ final class Subscription implements Cancellable {
   }
 
   private void failAfterWait(long waitNanos) {
-    fail(
+    failSubscription(
         new Response.Refused(
             ErrorCode.UNAVAILABLE,
             "no subscription after "
@@ -138,7 +138,7 @@ final class Subscription implements Cancellable {
                 + tracker.topology.describeRoute(hash)));
   }
 
-  void fail(Response.Refused refusal) {
+  void failSubscription(Response.Refused refusal) {
     leaveConnection();
     if (tracker.removeSubscription(this)) {
       RoutingChannel.invokeCallback(tracker.loop, subscriber::onFailure, refusal);

@@ -47,9 +47,9 @@ final class SubscriptionTracker {
     subscriptions.add(subscription);
     waitingSubscriptions.add(subscription);
     if (topology.isClosed()) {
-      loop.execute(() -> subscription.fail(RoutingChannel.CLOSED));
+      loop.execute(() -> subscription.failSubscription(RoutingChannel.CLOSED));
     } else if (!RequestTracker.isWellFormed(stream)) {
-      loop.execute(() -> subscription.fail(RequestTracker.MALFORMED_NAME));
+      loop.execute(() -> subscription.failSubscription(RequestTracker.MALFORMED_NAME));
     } else {
       subscription.updateRoute();
     }
@@ -88,6 +88,6 @@ final class SubscriptionTracker {
   }
 
   void failSubscriptions(Response.Refused refusal) {
-    List.copyOf(subscriptions).forEach(subscription -> subscription.fail(refusal));
+    List.copyOf(subscriptions).forEach(subscription -> subscription.failSubscription(refusal));
   }
 }

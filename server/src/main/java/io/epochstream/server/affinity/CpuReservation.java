@@ -30,7 +30,9 @@ public final class CpuReservation {
   private static final Pattern BACKGROUND_NAME =
       Pattern.compile("Shenandoah GC|ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-");
 
-  /** Such a thread still gets a tenth of a CPU beside a busy thread of any process. */
+  /**
+   * A thread with this nice value still gets a tenth of a CPU beside a busy thread of any process.
+   */
   private static final int BACKGROUND_NICE_VALUE = 10;
 
   /** These threads may also use a reserved CPU, whose idle time a burst of new readers needs. */
@@ -114,7 +116,7 @@ public final class CpuReservation {
         LinuxScheduler.raiseNiceValue(thread.id(), BACKGROUND_NICE_VALUE);
       } else if (previous != null && thread.name().startsWith(READER_NAME_PREFIX)) {
         readerIds.add(thread.id());
-        // Waiting for these is no sign of another process.
+        // A loop that waits for a reader thread does not compete with another process.
         loopWaitCores -= (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;
       } else if (previous != null && thread.name().startsWith(LOOP_NAME_PREFIX)) {
         loopIds.add(thread.id());

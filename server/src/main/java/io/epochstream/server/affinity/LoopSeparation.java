@@ -11,7 +11,10 @@ import java.util.Set;
  * whatever its priority, and leaves the loops to share another. See journal/saturated-node.md.
  */
 final class LoopSeparation {
-  /** Both exceed a half, so two nodes that share their CPUs never choose the same one. */
+  /**
+   * The start and end shares exceed 0.5, so two nodes that share their CPUs never choose the same
+   * CPU.
+   */
   private static final double START_NODE_SHARE = 0.65;
 
   private static final double END_NODE_SHARE = 0.55;

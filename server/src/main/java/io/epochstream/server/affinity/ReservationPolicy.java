@@ -11,7 +11,10 @@ final class ReservationPolicy {
   /** A reservation for loops that use this share of their CPUs wastes little. */
   private static final double MIN_LOOP_SHARE = 0.65;
 
-  /** Less busy loops get one only if the other threads use at most this share of the other CPUs. */
+  /**
+   * Less busy loops get a reservation only if the other threads use at most this share of the other
+   * CPUs.
+   */
   private static final double MAX_OTHER_SHARE = 0.75;
 
   /** A reservation continues until a share is this far beyond its limit. */

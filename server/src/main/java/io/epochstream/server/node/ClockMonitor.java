@@ -84,7 +84,7 @@ public final class ClockMonitor {
 
   private void compareClocks() {
     if (map.getReplicationFactor() <= REFERENCE_COUNT || replication.getGroupStatuses().isEmpty()) {
-      // The node's groups connect it to too few machines.
+      // This node shares groups with too few machines, so it connects to others for their clocks.
       listReferenceNodeIds().forEach(replication::retainPeer);
     }
     List<Long> clocksMs = listClocksMs(loop.currentTimeMillis());

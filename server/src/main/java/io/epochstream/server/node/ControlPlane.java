@@ -93,7 +93,7 @@ public final class ControlPlane {
     quarantineMonitor = new QuarantineMonitor(context, quarantine, executor, this::isReady);
   }
 
-  /** Takes over an inbound control connection. */
+  /** Returns the handler for an inbound control connection. */
   public ConnectionHandler acceptConnection(Connection connection) {
     return new ControlSession(context.loop(), connection, clusterId, this::handleRequest, relay);
   }

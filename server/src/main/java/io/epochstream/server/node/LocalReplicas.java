@@ -146,7 +146,7 @@ final class LocalReplicas {
               }
             });
     if (shard != null) {
-      // Its queue may still hold a split, which must not start a child of a deleted group.
+      // The shard's queue may hold a split, which must not start a child of a deleted group.
       shard.close();
     }
   }

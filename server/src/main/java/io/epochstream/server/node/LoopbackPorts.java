@@ -17,7 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * and ends with this process.
  */
 public final class LoopbackPorts {
-  // Below the ephemeral range, so that no outgoing connection takes a reserved port.
+  // These ports are below the ephemeral range, so no outgoing connection takes a reserved port.
   private static final int MIN_PORT = 12_000;
   private static final int MAX_PORT = 32_000;
 

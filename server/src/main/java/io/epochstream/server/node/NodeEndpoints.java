@@ -29,7 +29,7 @@ final class NodeEndpoints {
     this.shardLoop = shardLoop;
   }
 
-  record NodeStatus(
+  record LocalNodeStatus(
       int nodeId, boolean ready, long receivedAppendCount, List<GroupStatus> replicas) {}
 
   /** Reads {@code /proc} and the data directory, which blocks, off the event loops. */
@@ -68,7 +68,7 @@ final class NodeEndpoints {
         gateway,
         "/v1/node",
         () ->
-            new NodeStatus(
+            new LocalNodeStatus(
                 node.getDirectory().getLocalNodeId(),
                 node.isReady(),
                 node.getShardContext()

@@ -66,7 +66,7 @@ final class NodePort implements AutoCloseable {
     }
     if (service == null) {
       return new Endpoint(
-          loop, socket -> StartupHttpHandler.install(socket.pipeline(), progress.get()));
+          loop, socket -> StartupHttpHandler.installHandler(socket.pipeline(), progress.get()));
     }
     Endpoint founding = foundingEndpoint;
     return service == Service.CONTROL && founding != null

@@ -41,7 +41,7 @@ public final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int READ_THREAD_COUNT = 4;
 
-  /** They wait for the disk for most of a read. */
+  /** A node has several bulk read threads, because each mostly waits for the disk. */
   private static final int BULK_READ_THREAD_COUNT = 8;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
@@ -236,7 +236,7 @@ public final class NodeServer implements AutoCloseable {
                 case CONTROL -> controlEndpoint;
               };
             });
-    // Registered again, so that it closes before the workers do.
+    // The port is registered again, so that it closes before the workers do.
     resources.register(port::close);
   }
 

@@ -83,7 +83,7 @@ final class Quarantine {
         path.resolve(
             String.format(Locale.ROOT, "%s%04d%s", kind.getPrefix(), number, INCOMPLETE_SUFFIX));
     new FileDisk(entry).replaceFile("reason.txt", (reason + "\n").getBytes(UTF_8));
-    // The identity names the stamps that the files may have, which a later start forgets.
+    // The identity names the stamps that the files may have, and a later start drops them.
     Files.copy(
         dataDirectory.resolve(NodeIdentity.FILE_NAME), entry.resolve(NodeIdentity.FILE_NAME));
     return completeEntry(entry);

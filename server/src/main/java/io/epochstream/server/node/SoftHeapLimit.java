@@ -5,8 +5,9 @@ import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 
 /**
- * Tells the collector how much heap to use. By itself it fills the maximum heap, which is a quarter
- * of the machine's memory. The rest of that remains for allocation during a slow collection.
+ * Tells the collector how much heap to use. Without this limit, the collector fills the maximum
+ * heap, which is a quarter of the machine's memory. The heap above the limit remains for allocation
+ * during a slow collection.
  */
 final class SoftHeapLimit {
   private static final String OPTION_NAME = "SoftMaxHeapSize";

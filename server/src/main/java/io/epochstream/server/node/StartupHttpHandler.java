@@ -12,7 +12,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.regex.Pattern;
 
 /**
- * Answers {@code /healthz} for a node that does not serve yet. Other requests are to be retried.
+ * Answers {@code /healthz} for a node that does not serve yet. Other requests get a response that
+ * tells the client to retry.
  */
 final class StartupHttpHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Pattern HEALTH_REQUEST = Pattern.compile("GET /healthz[ ?]");
@@ -25,7 +26,7 @@ final class StartupHttpHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private StartupHttpHandler() {}
 
-  static void install(ChannelPipeline pipeline, String progress) {
+  static void installHandler(ChannelPipeline pipeline, String progress) {
     pipeline.addLast(
         new StartupHttpHandler(), new UnavailableResponder(progress.replaceAll("[^ -~]", " ")));
   }

@@ -8,7 +8,8 @@ import java.util.concurrent.Semaphore;
 /** Bounds a node's HTTP and client connections, and the memory of their requests. Thread-safe. */
 public final class ConnectionLimits {
   /**
-   * A small part of the heap, because a request is copied several times on its way to the store.
+   * The budget is a small part of the heap, because a request is copied several times on its way to
+   * the store.
    */
   private static final long RECEIVE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -16,7 +17,10 @@ public final class ConnectionLimits {
   private final Semaphore connectionPermits;
   private final ReceiveBudget frameBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
 
-  /** Separate, because a body stays reserved while its request travels in a frame. */
+  /**
+   * HTTP bodies have their own budget, because a body stays reserved while its request travels in a
+   * frame.
+   */
   private final ReceiveBudget bodyBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
 
   ConnectionLimits(int maxConnections) {

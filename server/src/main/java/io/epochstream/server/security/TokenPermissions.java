@@ -41,7 +41,8 @@ final class TokenPermissions implements Permissions {
 
   /**
    * Returns permissions that expire once the local clock or the cluster's has reached the expiry.
-   * The local one is {@code lagMs} behind. While that is unknown, a valid token is to be retried.
+   * The local clock is {@code lagMs} behind. While the lag is unknown, a valid token gets a
+   * retryable refusal.
    */
   TokenPermissions withClockLag(OptionalLong lagMs) {
     if (expiresAtMs == Long.MIN_VALUE) {

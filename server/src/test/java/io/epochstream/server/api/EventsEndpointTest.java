@@ -165,7 +165,7 @@ class EventsEndpointTest {
   }
 
   @Test
-  void stalledReaderResumesWithoutLossAndDelaysNobody() {
+  void stalledReaderResumesWithoutLossAndDelaysNoOtherReader() {
     String target = "/v1/events?stream=stalled";
     api.send("PUT", "/v1/stream/stalled", "", JSON).expectStatus(201);
     List<String> records =

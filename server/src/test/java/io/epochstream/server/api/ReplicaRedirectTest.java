@@ -141,7 +141,7 @@ class ReplicaRedirectTest {
   @Test
   @Order(Integer.MAX_VALUE)
   @Timeout(60)
-  void stoppedNodeCeasesToBeATarget() throws InterruptedException {
+  void stoppedNodeIsNoLongerATarget() throws InterruptedException {
     cluster.stopNode(cluster.getUrls().indexOf(replicaUrls.get(0)));
     waitUntilRedirectsReach(replicaUrls.subList(1, 3));
   }
