@@ -65,7 +65,8 @@ that a later one has replaced in whole or in part.
 | [read-path-sizes](read-path-sizes.md) | Let TypeScript attempts share requests, and put no limit on concurrent catch-up reads. **Partly replaced** by [reconnect-storm](reconnect-storm.md), which changes the read threads |
 | [reconnect-storm](reconnect-storm.md) | Run bulk reads on eight threads of their own, at a low priority |
 | [rolling-restart](rolling-restart.md) | End a stopping node's tails gradually |
-| [isolated-gateway](isolated-gateway.md) | Refuse new tails on an isolated node, and end the others after 2 to 4 s |
+| [isolated-gateway](isolated-gateway.md) | Refuse new tails on an isolated node, and end the others gradually. **Partly replaced** by [reader-failover](reader-failover.md), which shortens that |
+| [reader-failover](reader-failover.md) | Send frequent keep-alives only after provisional events, and hedge a reader's request |
 | [cut-link](cut-link.md) | End a tail whose leader has not answered for 2 s |
 | [replica-tails](replica-tails.md) | Serve tails from the node's own replica, after a read index |
 | [cold-staged-reads](cold-staged-reads.md) | Read one attempt of an evicted stream without loading the stream |
@@ -78,7 +79,7 @@ that a later one has replaced in whole or in part.
 | [client-batching](client-batching.md) | Let each node advise the clients' linger from its load. **Partly replaced** by [event-loops](event-loops.md), which changes how the linger is computed |
 | [merge-window](merge-window.md) | Merge an attempt's appends for up to 200 ms at high rates |
 | [worker-connections](worker-connections.md) | Connect to leaders directly, and use a relay only beyond 16 connections |
-| [typescript-client-timeouts](typescript-client-timeouts.md) | Leave a silent node after 1.5 s for a write and 2.1 s for a read |
+| [typescript-client-timeouts](typescript-client-timeouts.md) | Leave a silent node after 1.5 s for a write and 2.1 s for a read. **Partly replaced** by [reader-failover](reader-failover.md), which has the reader's timeouts |
 | [ai-sdk-withdrawals](ai-sdk-withdrawals.md) | Show uncommitted output in one step, which `reset-step` removes |
 
 ## Workflow engines

@@ -16,6 +16,8 @@ export interface ClientOptions {
 export interface Target {
   url: string;
   token: string | undefined;
+  /** The original `url`, if a hedge has replaced it. */
+  slowerUrl?: string;
 }
 
 /**
@@ -56,8 +58,14 @@ export class NodePool {
     return { url: this.#urls[0]!, token };
   }
 
+  /** Returns the URL that follows the current one, if there are several. */
+  getNextUrl(): string | undefined {
+    return this.#urls[1];
+  }
+
   /** Records a node's answer, which proves that `urls` is right. */
-  handleSuccess(): void {
+  handleSuccess(target: Target): void {
+    this.#skipSlowerNode(target);
     this.#hasReachedNode = true;
   }
 
@@ -85,11 +93,23 @@ export class NodePool {
     if (!error.isRetryable && !isMisrouted) {
       throw error;
     }
+    this.#skipSlowerNode(target);
     // Concurrent failures of one node must rotate the list only once.
     if (this.#urls[0] === target?.url) {
       this.#urls.push(this.#urls.shift()!);
     }
     return error;
+  }
+
+  /** Moves on from a node whose request had no result before its hedge did. */
+  #skipSlowerNode(target: Target | undefined): void {
+    if (target?.slowerUrl === undefined) {
+      return;
+    }
+    if (this.#urls[0] === target.slowerUrl) {
+      this.#urls.push(this.#urls.shift()!);
+    }
+    delete target.slowerUrl;
   }
 
   /** Sends an idempotent write, and resends it after transient failures for `writeTimeoutMs`. */
@@ -130,7 +150,7 @@ export class NodePool {
         }
         const text = await response.text();
         this.#lastLatencyMs = performance.now() - startMs;
-        this.handleSuccess();
+        this.handleSuccess(target);
         return { headers: response.headers, text };
       } catch (cause) {
         error = this.handleFailure(target, cause, error);

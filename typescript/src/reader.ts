@@ -1,8 +1,15 @@
 import { createUnavailableError, EpochStreamError, type Problem, readResponseError } from "./error.js";
 import { type EventFields, EventParser } from "./event-parser.js";
 import type { StreamEvent } from "./events.js";
+import { fetchHedged, type HedgedRequest } from "./hedged-fetch.js";
 import { type NumberParser, parseJson } from "./json.js";
 import { createHeaders, createQuery, type NodePool, type Target, waitForBackoff } from "./node-pool.js";
+import {
+  createTimeouts,
+  getResponseTimeoutMs,
+  MAX_HEDGED_FAILURE_COUNT,
+  type ReaderTimeouts,
+} from "./reader-timeouts.js";
 
 export interface ReadOptions {
   /** Default: `committed`. */
@@ -15,7 +22,10 @@ export interface ReadOptions {
   lastEventId?: string;
   /** Adds a `caught-up` event for each stream on each connection. */
   caughtUp?: boolean;
-  /** The time without any byte after which the reader reconnects. At least 300; default: 2,100. */
+  /**
+   * The time without any byte after which the reader reconnects. At least 300. Default: 2,750, and 1,200
+   * to 2,200 directly after a provisional event.
+   */
   idleTimeoutMs?: number;
   /** Converts a number whose digits a double would change. Default: a `bigint` for an integer, else a double. */
   parseNumber?: NumberParser;
@@ -25,23 +35,16 @@ export interface ReadOptions {
   onRetry?: (error: EpochStreamError) => void;
 }
 
-/** Leaves 900 ms to catch up through another node within 3 s of a failure. */
-const DEFAULT_IDLE_TIMEOUT_MS = 2_100;
-const KEEP_ALIVES_PER_TIMEOUT = 1.5;
-/** The wait for a response doubles up to this, which a slow network or an overloaded node may need. */
-const MAX_RESPONSE_TIMEOUT_MS = 16_000;
-const MAX_KEEP_ALIVE_MS = 300_000;
 const READ_GRACE_MS = 50;
-const MIN_IDLE_TIMEOUT_MS = 300;
-const MAX_IDLE_TIMEOUT_MS = 900_000;
 
 export async function* readEvents<T>(
   pool: NodePool,
   streams: readonly string[],
   options: ReadOptions,
 ): AsyncGenerator<StreamEvent<T>, void> {
-  const { idleTimeoutMs = DEFAULT_IDLE_TIMEOUT_MS, signal } = options;
-  const query = createEventsQuery(streams, options, idleTimeoutMs);
+  const { signal } = options;
+  const timeouts = createTimeouts(options.idleTimeoutMs);
+  const query = createEventsQuery(streams, options, timeouts);
   const openStreams = new Set(streams);
   let error: EpochStreamError | undefined;
   let failureCount = 0;
@@ -53,10 +56,15 @@ export async function* readEvents<T>(
       target = await pool.getTarget(signal);
       signal?.throwIfAborted();
       const headers = createHeaders(target, { Accept: "text/event-stream" });
-      const responseTimeoutMs = getResponseTimeoutMs(idleTimeoutMs, failureCount, target.url === failedUrl);
-      const url = `${target.url}/v1/events?${query}`;
+      const responseTimeoutMs = getResponseTimeoutMs(
+        timeouts.idleTimeoutMs,
+        failureCount,
+        target.url === failedUrl,
+      );
+      const hedgeUrl = failureCount <= MAX_HEDGED_FAILURE_COUNT ? pool.getNextUrl() : undefined;
+      const request = { target, hedgeUrl, path: `/v1/events?${query}`, headers };
       let lastEventType: string | undefined;
-      for await (const fields of fetchEvents(url, headers, { responseTimeoutMs, idleTimeoutMs }, signal)) {
+      for await (const fields of fetchEvents(request, { ...timeouts, responseTimeoutMs }, signal)) {
         signal?.throwIfAborted();
         if (fields === "no-content") {
           return;
@@ -64,7 +72,7 @@ export async function* readEvents<T>(
         if (fields.event === "failure") {
           throw new EpochStreamError(JSON.parse(fields.data!) as Problem);
         }
-        pool.handleSuccess();
+        pool.handleSuccess(target);
         error = undefined;
         lastEventType = fields.event;
         if (fields.id !== undefined) {
@@ -97,36 +105,24 @@ export async function* readEvents<T>(
   }
 }
 
-/** The first retry of the same URL is brief, because a proxy may route it to the same silent node. */
-function getResponseTimeoutMs(idleTimeoutMs: number, failureCount: number, isSameUrl: boolean): number {
-  const doublingCount = failureCount === 0 ? 0 : failureCount - (isSameUrl ? 3 : 1);
-  return Math.min(idleTimeoutMs * 2 ** doublingCount, Math.max(idleTimeoutMs, MAX_RESPONSE_TIMEOUT_MS));
-}
-
 function createEventsQuery(
   streams: readonly string[],
   options: ReadOptions,
-  idleTimeoutMs: number,
+  timeouts: ReaderTimeouts,
 ): URLSearchParams {
-  if (!(idleTimeoutMs >= MIN_IDLE_TIMEOUT_MS && idleTimeoutMs <= MAX_IDLE_TIMEOUT_MS)) {
-    throw new RangeError(
-      `idleTimeoutMs is ${idleTimeoutMs}, but must be from ${MIN_IDLE_TIMEOUT_MS} to ${MAX_IDLE_TIMEOUT_MS}`,
-    );
-  }
   const query = createQuery(options, ["view", "offset", "last", "lastEventId", "caughtUp"]);
   streams.forEach((stream) => query.append("stream", stream));
-  query.set(
-    "keepAliveMs",
-    String(Math.min(MAX_KEEP_ALIVE_MS, Math.floor(idleTimeoutMs / KEEP_ALIVES_PER_TIMEOUT))),
-  );
+  query.set("keepAliveMs", String(timeouts.keepAliveMs));
+  if (options.view === "provisional") {
+    query.set("activeKeepAliveMs", String(timeouts.activeKeepAliveMs));
+  }
   return query;
 }
 
 /** Yields the events of one response, or `no-content` for status 204, which means that all streams ended. */
 async function* fetchEvents(
-  url: string,
-  headers: Headers,
-  { responseTimeoutMs, idleTimeoutMs }: { responseTimeoutMs: number; idleTimeoutMs: number },
+  request: HedgedRequest,
+  { responseTimeoutMs, idleTimeoutMs, activeTimeoutMs }: ReaderTimeouts & { responseTimeoutMs: number },
   signal: AbortSignal | undefined,
 ): AsyncGenerator<EventFields | "no-content"> {
   const controller = new AbortController();
@@ -134,17 +130,16 @@ async function* fetchEvents(
   // The timer runs only during network waits, so a slow consumer does not cause a reconnect.
   const awaitWithTimeout = <Result>(promise: Promise<Result>, timeoutMs = idleTimeoutMs) => {
     const failRequest = () =>
-      controller.abort(createUnavailableError(`${new URL(url).origin} sent nothing for ${timeoutMs} ms`));
+      controller.abort(
+        createUnavailableError(`${new URL(request.target.url).origin} sent nothing for ${timeoutMs} ms`),
+      );
     // If this thread was blocked, the second timer lets it read the bytes that arrived meanwhile.
     let timer = setTimeout(() => (timer = setTimeout(failRequest, READ_GRACE_MS)), timeoutMs - READ_GRACE_MS);
     return promise.finally(() => clearTimeout(timer));
   };
   signal?.addEventListener("abort", abortRequest);
   try {
-    const response = await awaitWithTimeout(
-      fetch(url, { headers, signal: controller.signal }),
-      responseTimeoutMs,
-    );
+    const response = await awaitWithTimeout(fetchHedged(request, controller.signal), responseTimeoutMs);
     if (response.status === 204) {
       yield "no-content";
       return;
@@ -154,12 +149,16 @@ async function* fetchEvents(
     }
     const body = response.body!.getReader();
     const parser = new EventParser();
+    let timeoutMs = idleTimeoutMs;
     for (;;) {
-      const chunk = await awaitWithTimeout(body.read());
+      const chunk = await awaitWithTimeout(body.read(), timeoutMs);
       if (chunk.done) {
         return;
       }
-      yield* parser.parseChunk(chunk.value);
+      for (const fields of parser.parseChunk(chunk.value)) {
+        timeoutMs = fields.event === "provisional" ? activeTimeoutMs : idleTimeoutMs;
+        yield fields;
+      }
     }
   } finally {
     signal?.removeEventListener("abort", abortRequest);

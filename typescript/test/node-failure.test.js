@@ -32,7 +32,7 @@ test("a reader detects a paused node by its silence and moves to another", async
     process.kill(cluster.nodes[0].pid, "SIGCONT");
   }
   expect(await reader.finished).toEqual(["a", "b", "c"]);
-  expect(reader.retryErrors[0].message).toContain(`${urls[0]} sent nothing for 2100 ms`);
+  expect(reader.retryErrors[0].message).toMatch(new RegExp(`${urls[0]} sent nothing for [12]\\d{3} ms`));
 });
 
 test("attempts that share requests with zombies keep their own records while a node is paused", async () => {

@@ -1,7 +1,7 @@
 // The page's state is in the URL fragment (`#stream=a&stream=b&token=t`), which browsers never send.
 const REQUEST_TIMEOUT_MS = 10_000;
-const KEEP_ALIVE_MS = 1500;
-const IDLE_TIMEOUT_MS = 5000;
+const KEEP_ALIVE_MS = 2200;
+const IDLE_TIMEOUT_MS = 2750;
 
 function parseFragment() {
   return new URLSearchParams(location.hash.slice(1));

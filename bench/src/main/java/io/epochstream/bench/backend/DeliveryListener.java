@@ -23,7 +23,12 @@ public interface DeliveryListener {
   void onEnd(long offset);
 
   /** The connection failed, went silent or was closed by the server. A resume may succeed. */
-  void onDisconnect(long retryDelayNanos);
+  void onDisconnect();
+
+  /**
+   * The connection continues on {@code hedgeServer}, whose result came before the first server's.
+   */
+  void onHedgeSelected(URI hedgeServer);
 
   /** The server names {@code replica} as the one to connect to. The connection is closed. */
   void onRedirect(URI replica);

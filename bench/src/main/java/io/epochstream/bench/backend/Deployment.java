@@ -1,5 +1,6 @@
 package io.epochstream.bench.backend;
 
+import com.google.common.collect.Multimaps;
 import io.epochstream.bench.workload.TimedEvent;
 import java.io.IOException;
 import java.net.URI;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The running servers of a {@link Target}. Thread-safe. */
 public interface Deployment extends AutoCloseable {
   List<URI> getUrls();
+
+  /** Returns {@link #getUrls}, grouped by the machines that fail as a whole. */
+  default List<List<URI>> getUrlsByMachine() {
+    return List.copyOf(Multimaps.asMap(Multimaps.index(getUrls(), URI::getHost)).values());
+  }
 
   /** Returns the totals of all servers, or null if they are unknown. */
   @Nullable ServerUsage readUsage();

@@ -13,10 +13,11 @@ public interface ReaderTransport {
    *
    * @param resumeToken the position of an earlier connection, which overrides {@code fromStart}
    * @param readBytesPerSecond the read throttle, or 0 for none
-   * @param failureCount the connections in a row that have failed before they caught up
+   * @param failureCount the connections in a row that have failed since the last delivery
    * @param acceptsRedirect whether the server may redirect the reader to a replica of the stream
    * @param failedServer the server of the connection that has just failed, which no redirect may
    *     name
+   * @param hedgeServer a server that may also get the request if the response is late
    */
   record Subscription(
       String stream,
@@ -26,7 +27,8 @@ public interface ReaderTransport {
       double readBytesPerSecond,
       int failureCount,
       boolean acceptsRedirect,
-      @Nullable URI failedServer) {}
+      @Nullable URI failedServer,
+      @Nullable URI hedgeServer) {}
 
   /** One connection. Its listener gets no call after {@link #close} or {@link #leaveHalfOpen}. */
   interface ReaderConnection {

@@ -18,6 +18,7 @@ public record GeneratorPlan(
     Workload workload,
     String target,
     List<URI> urls,
+    List<List<URI>> urlsByMachine,
     Credentials credentials,
     String streamPrefix,
     List<Integer> partitionIndexes,

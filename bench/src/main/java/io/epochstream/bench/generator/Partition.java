@@ -125,7 +125,7 @@ final class Partition implements EngineListener {
             history,
             recorder,
             this::addReaderViolation);
-    readers = new Readers(workload, id, plan.urls(), producers, context, random.split());
+    readers = new Readers(workload, id, plan.urlsByMachine(), producers, context, random.split());
     producers.preloadStreams(
         Math.max(1, target.getPreloadStepsPerServer() * plan.urls().size() / partitionCount));
   }

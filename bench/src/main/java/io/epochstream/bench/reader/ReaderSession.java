@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.bench.backend.DeliveredRecords;
 import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.ReaderTimeouts;
 import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
 import io.epochstream.bench.backend.ReaderTransport.Subscription;
 import io.epochstream.bench.measure.Counter;
@@ -18,12 +19,14 @@ import io.epochstream.testkit.engine.AttemptSchedule;
 import io.epochstream.testkit.engine.Workflow;
 import io.epochstream.testkit.history.ReaderHistory;
 import java.net.URI;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One reader of one stream, across its connections. It passes every delivery to the checker, times
- * catch-up and failover, and resumes by itself when a connection fails. {@link ReaderSchedule}
+ * catch-up and failover, and resumes like the TypeScript reader when a connection fails. A session
+ * is one page in its own browser: it learns nothing from other readers. {@link ReaderSchedule}
  * decides when it connects and leaves.
  */
 final class ReaderSession implements DeliveryListener {
@@ -40,8 +43,11 @@ final class ReaderSession implements DeliveryListener {
   private final Runnable onEnded;
   private final ReaderHistory history;
   private final ReaderLatencies latencies;
+  private final List<URI> servers;
   private @Nullable ReaderConnection connection;
+  private int serverIndex;
   private @Nullable URI server;
+  private @Nullable URI failedServer;
   private @Nullable String resumeToken;
   private Cancellable retryTimer = () -> {};
   private boolean connectionCaughtUp;
@@ -74,6 +80,7 @@ final class ReaderSession implements DeliveryListener {
     this.fromStart = fromStart;
     this.onEnded = onEnded;
     context = readers.getContext();
+    servers = readers.drawServerOrder();
     nextOffset = fromStart ? 0 : ReaderHistory.FROM_TAIL;
     history =
         context.history().startReader(workflow.getStream(), group.isProvisional(), nextOffset);
@@ -107,7 +114,9 @@ final class ReaderSession implements DeliveryListener {
       catchUpStartNanos = NEVER;
     }
     history.onResume();
-    openConnection(null);
+    failureCount = 0;
+    failedServer = null;
+    openConnection();
   }
 
   /** Goes offline. Open samples count as infinite. */
@@ -228,7 +237,6 @@ final class ReaderSession implements DeliveryListener {
     nextOffset = Math.max(nextOffset, tailOffset);
     connectionCaughtUp = true;
     failureCount = 0;
-    readers.getBalancer().reportSuccess(requireNonNull(server));
     finishCatchUp(context.loop().nanoTime());
   }
 
@@ -246,27 +254,36 @@ final class ReaderSession implements DeliveryListener {
   }
 
   @Override
-  public void onDisconnect(long retryDelayNanos) {
+  public void onDisconnect() {
     long nowNanos = context.loop().nanoTime();
     resumeToken = requireNonNull(connection).getResumeToken();
     connection = null;
     recoveryOffset = Long.MAX_VALUE;
-    failureCount += connectionCaughtUp ? 0 : 1;
-    readers.getBalancer().reportFailure(requireNonNull(server), nowNanos);
+    failedServer = server;
+    if (servers.get(serverIndex).equals(server)) {
+      serverIndex = (serverIndex + 1) % servers.size();
+    }
+    double backoffMs = ReaderTimeouts.drawBackoffMs(failureCount++, context.loop().getRandom());
     context.recorder().addCount(Counter.READER_CONNECTION_FAILURES, nowNanos, 1);
-    retryTimer = context.scheduleAt(nowNanos + retryDelayNanos, () -> openConnection(server));
+    retryTimer =
+        context.scheduleAt(nowNanos + Timeline.millisToNanos(backoffMs), this::openConnection);
+  }
+
+  @Override
+  public void onHedgeSelected(URI hedgeServer) {
+    server = hedgeServer;
+    serverIndex = servers.indexOf(hedgeServer);
   }
 
   @Override
   public void onRedirect(URI replica) {
-    if (!readers.getBalancer().hasServer(replica)) {
+    if (!servers.contains(replica)) {
       onProtocolError(
           "redirected to " + replica + "; list every node's advertised address in --url");
       return;
     }
-    readers.getBalancer().reportSuccess(requireNonNull(server));
     context.recorder().addCount(Counter.READER_REDIRECTS, context.loop().nanoTime(), 1);
-    connectToServer(replica, /* acceptsRedirect= */ false, /* failedServer= */ null);
+    connectToServer(replica, /* acceptsRedirect= */ false, /* hedgeServer= */ null);
   }
 
   @Override
@@ -308,16 +325,15 @@ final class ReaderSession implements DeliveryListener {
     return group.readBytesPerSecond() > 0;
   }
 
-  private void openConnection(@Nullable URI failedServer) {
+  private void openConnection() {
     long nowNanos = context.loop().nanoTime();
     context.recorder().addCount(Counter.READER_CONNECTS, nowNanos, 1);
-    connectToServer(
-        readers.getBalancer().selectServer(nowNanos, failedServer),
-        context.steerReaders(),
-        failedServer);
+    boolean hedges = failureCount <= ReaderTimeouts.MAX_HEDGED_FAILURE_COUNT && servers.size() > 1;
+    URI hedgeServer = hedges ? servers.get((serverIndex + 1) % servers.size()) : null;
+    connectToServer(servers.get(serverIndex), context.steerReaders(), hedgeServer);
   }
 
-  private void connectToServer(URI url, boolean acceptsRedirect, @Nullable URI failedServer) {
+  private void connectToServer(URI url, boolean acceptsRedirect, @Nullable URI hedgeServer) {
     server = url;
     connectionCaughtUp = false;
     recoveryOffset = Long.MAX_VALUE;
@@ -335,7 +351,8 @@ final class ReaderSession implements DeliveryListener {
                     group.readBytesPerSecond(),
                     failureCount,
                     acceptsRedirect,
-                    failedServer),
+                    failureCount > 0 ? failedServer : null,
+                    hedgeServer),
                 this);
   }
 
@@ -368,6 +385,7 @@ final class ReaderSession implements DeliveryListener {
     long nowNanos = context.loop().nanoTime();
     context.recorder().addCount(Counter.RECORDS_DELIVERED, nowNanos, recordCount);
     catchUpBytes += payloadBytes;
+    failureCount = 0;
     return nowNanos;
   }
 

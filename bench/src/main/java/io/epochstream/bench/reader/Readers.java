@@ -39,7 +39,7 @@ public final class Readers {
   private static final int DISCONNECTS_PER_TASK = 16;
 
   private final ReaderContext context;
-  private final ServerBalancer balancer;
+  private final ServerOrders serverOrders;
   private final long retentionNanos;
   private final long deliveryTimeoutNanos;
   private final int maxHalfOpenCount;
@@ -57,13 +57,13 @@ public final class Readers {
   public Readers(
       Workload workload,
       PartitionId partition,
-      List<URI> servers,
+      List<List<URI>> urlsByMachine,
       Producers producers,
       ReaderContext context,
       SplittableRandom random) {
     this.context = context;
     hasProvisionalReaders = workload.readers().stream().anyMatch(ReaderGroup::isProvisional);
-    balancer = new ServerBalancer(servers, partition.index());
+    serverOrders = new ServerOrders(urlsByMachine, random.nextLong());
     retentionNanos = Timeline.secondsToNanos(workload.retentionSeconds());
     PassLimits limits = workload.limits();
     deliveryTimeoutNanos =
@@ -264,8 +264,8 @@ public final class Readers {
     return context;
   }
 
-  ServerBalancer getBalancer() {
-    return balancer;
+  List<URI> drawServerOrder() {
+    return serverOrders.drawOrder();
   }
 
   void addSession(ReaderSession session) {

@@ -77,6 +77,8 @@ public record Report(
       @Nullable Double commitVisibilityP99Ms,
       @Nullable Double appendAckP99Ms,
       @Nullable Double provisionalP99Ms,
+      @Nullable Double catchUpP99Ms,
+      @Nullable Double readerFailoverP99Ms,
       @Nullable Double generatorLagP99Ms,
       @Nullable Double serverCoresUsed,
       @Nullable Double serverMemoryBytes,

@@ -190,6 +190,8 @@ public final class ReportBuilder {
               visibility.getPercentileMs(99),
               getP99Ms(samples, Latency.APPEND_ACK),
               getP99Ms(samples, Latency.PROVISIONAL),
+              getP99Ms(samples, Latency.CATCH_UP),
+              getP99Ms(samples, Latency.READER_FAILOVER),
               getP99Ms(samples, Latency.GENERATOR_LAG),
               serverCpu.getRate(start, end),
               memory.getMean(start, end),

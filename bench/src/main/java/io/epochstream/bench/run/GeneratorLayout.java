@@ -2,6 +2,7 @@ package io.epochstream.bench.run;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.DescriptorLimit;
 import io.epochstream.bench.generator.GeneratorPlan;
 import io.epochstream.bench.reader.Readers;
@@ -30,7 +31,8 @@ final class GeneratorLayout {
   }
 
   static List<GeneratorPlan> createPlans(
-      Workload workload, RunOptions options, List<URI> urls, String runId) {
+      Workload workload, RunOptions options, Deployment deployment, String runId) {
+    List<URI> urls = deployment.getUrls();
     PartitionId part = options.part();
     GeneratorLayout layout =
         new GeneratorLayout(
@@ -44,6 +46,7 @@ final class GeneratorLayout {
                     workload,
                     options.target(),
                     urls,
+                    deployment.getUrlsByMachine(),
                     options.credentials(),
                     runId,
                     indexes,

@@ -98,8 +98,7 @@ public final class WorkloadRun {
 
   private RunSamples driveLoad(Deployment deployment, CpuAllocation cpus, String runId)
       throws IOException, InterruptedException {
-    List<GeneratorPlan> plans =
-        GeneratorLayout.createPlans(workload, options, deployment.getUrls(), runId);
+    List<GeneratorPlan> plans = GeneratorLayout.createPlans(workload, options, deployment, runId);
     int threadCount = plans.get(0).partitionCount() / options.part().count();
     try (GeneratorProcesses generators = new GeneratorProcesses();
         ServerTasks tasks = new ServerTasks(deployment, generators, progress)) {

@@ -24,12 +24,13 @@ final class IsolationGuard {
   private static final long NEW_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /**
-   * Established tails end between 2 s and 4 s of isolation. A shorter silence is usually a stall of
-   * the peers, during which no other node could serve the readers either.
+   * Established tails end between 1.2 s and 2.4 s of isolation, so that they have caught up
+   * elsewhere within 3 s. A shorter silence is usually a stall of the peers, during which no other
+   * node could serve the readers either.
    */
-  private static final int GRACE_POLL_COUNT = 40;
+  private static final int GRACE_POLL_COUNT = 24;
 
-  private static final int LAST_POLL_COUNT = 80;
+  private static final int LAST_POLL_COUNT = 48;
 
   static final Response.Refused STOPPING =
       new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down");

@@ -31,6 +31,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
   private static final byte[] KEEP_ALIVE = ": keep-alive\n\n".getBytes(UTF_8);
+  private static final long MAX_KEEP_ALIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final short CRLF = ('\r' << Byte.SIZE) | '\n';
 
   private enum State {
@@ -51,12 +52,18 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   private final @Nullable Socket socket;
 
   private final long keepAliveNanos;
+
+  /** The longest silence after a provisional event. The next record usually ends it for free. */
+  private final long activeKeepAliveNanos;
+
   private List<TailCursor> cursors = List.of();
   private Cancellable keepAliveTimer = () -> {};
   private State state = State.OPEN;
 
   private long lastFlushNanos;
   private long lastProvisionalNanos;
+  private long keepAliveCheckNanos;
+  private boolean endsWithProvisional;
   private boolean chunked;
   private boolean headersFlushed;
   private boolean writeInProgress;
@@ -77,11 +84,12 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
     this.socket = DirectSocket.findSocket(context.channel());
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
-    this.keepAliveNanos =
+    IncomingRequest request = exchange.getRequest();
+    long intervalMs = request.getIntegerParameter("keepAliveMs", defaultIntervalMs, 100, 300_000);
+    this.keepAliveNanos = TimeUnit.MILLISECONDS.toNanos(intervalMs);
+    this.activeKeepAliveNanos =
         TimeUnit.MILLISECONDS.toNanos(
-            exchange
-                .getRequest()
-                .getIntegerParameter("keepAliveMs", defaultIntervalMs, 100, 300_000));
+            request.getIntegerParameter("activeKeepAliveMs", intervalMs, 100, intervalMs));
   }
 
   /** Sends the headers, and from now on runs {@code pausedCursors} while the socket keeps up. */
@@ -102,6 +110,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   /** Appends {@code bytes}, which must never change. The caller then requests a flush. */
   void writeBytes(byte[] bytes) {
     output.addBytes(bytes);
+    endsWithProvisional = false;
   }
 
   void writeText(String text) {
@@ -121,6 +130,11 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     long delayNanos =
         shared.provisionalDelay.computeDelayNanos(nowNanos, nowNanos - lastProvisionalNanos, held);
     lastProvisionalNanos = nowNanos;
+    endsWithProvisional = true;
+    if (keepAliveCheckNanos - nowNanos > activeKeepAliveNanos) {
+      keepAliveTimer.cancel();
+      scheduleKeepAliveCheck(nowNanos + activeKeepAliveNanos);
+    }
     // A held event has used most of its latency limit, so it must not also wait behind a backlog.
     FlushPriority heldPriority =
         priority == FlushPriority.PROVISIONAL ? FlushPriority.ACKNOWLEDGEMENT : priority;
@@ -255,16 +269,28 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     return writeInProgress ? nowNanos - blockedSinceNanos : 0;
   }
 
+  /** A reader takes silence for a failure, so an overdue write passes the loop's backlog. */
   private void checkKeepAlive() {
     long nowNanos = loop.nanoTime();
-    if (lastFlushNanos + keepAliveNanos - nowNanos <= 2 * SseContext.KEEP_ALIVE_SLOT_NANOS) {
-      lastFlushNanos = nowNanos;
-      if (output.getSizeBytes() == 0) {
-        writeBytes(KEEP_ALIVE);
-        requestFlush(FlushPriority.PROVISIONAL);
-      }
+    long dueNanos = lastFlushNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos);
+    if (dueNanos - nowNanos > SseContext.KEEP_ALIVE_SLOT_NANOS) {
+      scheduleKeepAliveCheck(dueNanos);
+      return;
     }
-    keepAliveTimer =
-        shared.keepAliveTimers.scheduleAt(lastFlushNanos + keepAliveNanos, this::checkKeepAlive);
+    if (writeInProgress) {
+      scheduleKeepAliveCheck(nowNanos + activeKeepAliveNanos);
+      return;
+    }
+    boolean hasOutput = output.getSizeBytes() > 0;
+    if (!hasOutput) {
+      writeBytes(KEEP_ALIVE);
+    }
+    scheduleKeepAliveCheck(nowNanos + MAX_KEEP_ALIVE_DELAY_NANOS);
+    requestFlush(hasOutput ? FlushPriority.URGENT : FlushPriority.PROVISIONAL);
+  }
+
+  private void scheduleKeepAliveCheck(long deadlineNanos) {
+    keepAliveCheckNanos = deadlineNanos;
+    keepAliveTimer = shared.keepAliveTimers.scheduleAt(deadlineNanos, this::checkKeepAlive);
   }
 }

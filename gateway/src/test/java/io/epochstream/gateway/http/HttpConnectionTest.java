@@ -90,6 +90,7 @@ class HttpConnectionTest {
     "GET /v1/events, 400",
     "GET /v1/events?stream=s&view=live, 400",
     "GET /v1/events?stream=s&offset=5, 400",
+    "GET /v1/events?stream=s&keepAliveMs=500&activeKeepAliveMs=501, 400",
     "GET /v1/events?stream=s&lastEventId=~~, 400",
     "GET /v1/attempts?cursor=1.*, 400",
     "GET /v1/attempts?minIdleMs=-1, 400",
@@ -256,6 +257,22 @@ class HttpConnectionTest {
   }
 
   @Test
+  void activeKeepAliveAppliesOnlyDirectlyAfterAProvisionalEvent() {
+    ClusterChannel.Subscriber subscriber = openTail("&keepAliveMs=2000&activeKeepAliveMs=500");
+    advancePolls(20);
+    assertThat(stageRecords(subscriber, 1)).contains("provisional").doesNotContain("keep-alive");
+
+    advancePolls(8);
+    assertThat(readText()).isEmpty();
+    advancePolls(2);
+    assertThat(readText()).containsOnlyOnce(": keep-alive");
+    advancePolls(36);
+    assertThat(readText()).isEmpty();
+    advancePolls(4);
+    assertThat(readText()).containsOnlyOnce(": keep-alive");
+  }
+
+  @Test
   void isolationEndsATailWithoutAnEndMarker() {
     openTail().onFailure(NO_LEADER);
 
@@ -285,12 +302,12 @@ class HttpConnectionTest {
     advancePolls(20);
     for (boolean isolated : List.of(true, false, true, false)) {
       gateway.setIsolationCheck(() -> isolated);
-      advancePolls(39);
+      advancePolls(23);
     }
     assertThat(readText()).isEmpty();
 
     gateway.setIsolationCheck(() -> true);
-    advancePolls(45);
+    advancePolls(25);
     assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
   }
 
@@ -300,7 +317,7 @@ class HttpConnectionTest {
     ClusterChannel.Subscriber subscriber = openTail();
     advancePolls(20);
     gateway.setIsolationCheck(() -> true);
-    advancePolls(39);
+    advancePolls(23);
 
     subscriber.onFailure(NO_LEADER);
     assertThat(readText()).isEmpty();
@@ -534,7 +551,11 @@ class HttpConnectionTest {
   }
 
   private ClusterChannel.Subscriber openTail() {
-    sendText("GET /v1/events?stream=s&view=provisional HTTP/1.1\r\n\r\n");
+    return openTail("");
+  }
+
+  private ClusterChannel.Subscriber openTail(String parameters) {
+    sendText("GET /v1/events?stream=s&view=provisional" + parameters + " HTTP/1.1\r\n\r\n");
     ClusterChannel.Subscriber subscriber = cluster.subscribers.get(0);
     subscriber.onChange(new StreamChange.Snapshot(STREAM, List.of()));
     cluster.sendResponse(new Response.Described(STREAM));

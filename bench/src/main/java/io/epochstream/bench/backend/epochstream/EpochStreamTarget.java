@@ -2,7 +2,6 @@ package io.epochstream.bench.backend.epochstream;
 
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
-import com.google.common.primitives.Longs;
 import io.epochstream.bench.backend.CpuAllocation;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.backend.ReaderTransport;
@@ -23,9 +22,6 @@ import java.util.function.Supplier;
 
 /** Epochstream, with workers on the Java client's defaults and readers on server-sent events. */
 public final class EpochStreamTarget implements Target {
-  private static final long MIN_KEEP_ALIVE_MS = 500;
-  private static final long MAX_KEEP_ALIVE_MS = 15_000;
-
   private final Credentials credentials;
   private final Supplier<TransportSecurity> tls;
 
@@ -75,17 +71,9 @@ public final class EpochStreamTarget implements Target {
         ChannelOptions.DEFAULT.withToken(credentials.token()));
   }
 
-  /** Readers ask for keep-alives often enough to detect silence within the failover limit. */
   @Override
   public ReaderTransport createReaderTransport(
       NettyEventLoop loop, List<URI> urls, Workload workload) {
-    long failoverMs = Math.round(workload.limits().readerFailoverP99Ms());
-    return new SseTransport(
-        loop,
-        credentials.token(),
-        this::getSecurity,
-        failoverMs == 0
-            ? MAX_KEEP_ALIVE_MS
-            : Longs.constrainToRange(failoverMs / 2, MIN_KEEP_ALIVE_MS, MAX_KEEP_ALIVE_MS));
+    return new SseTransport(loop, credentials.token(), this::getSecurity);
   }
 }

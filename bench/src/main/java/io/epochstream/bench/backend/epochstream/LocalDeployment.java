@@ -93,6 +93,14 @@ final class LocalDeployment implements Deployment {
   }
 
   @Override
+  public List<List<URI>> getUrlsByMachine() {
+    return injector.getMachines().stream()
+        .map(machine -> injector.getNodesOf(List.of(machine)))
+        .map(nodes -> nodes.stream().map(NodeProcess::getUrl).toList())
+        .toList();
+  }
+
+  @Override
   public synchronized @Nullable ServerUsage readUsage() {
     if (measuresLiveHeap) {
       api.fetchUsage(getUrls(), NodeApi.LIVE_HEAP_USAGE_PATH, usage);

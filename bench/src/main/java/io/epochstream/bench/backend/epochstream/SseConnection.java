@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.ReaderTimeouts;
 import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.bench.backend.ReaderTransport.Subscription;
-import io.epochstream.bench.measure.Timeline;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.bootstrap.Bootstrap;
@@ -27,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,19 +39,18 @@ final class SseConnection extends ChannelInboundHandlerAdapter
    * Keeps thousands of timeouts out of the loop's timer heap, which every lingering append
    * traverses.
    */
-  static final long TIMER_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long TIMER_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
-  private static final double SILENT_KEEP_ALIVE_INTERVALS = 1.4;
-  private static final long DEFAULT_RETRY_MS = 250;
+  private static final long IDLE_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(ReaderTimeouts.IDLE_TIMEOUT_MS);
+  private static final long READ_GRACE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(ReaderTimeouts.READ_GRACE_MS);
 
   private static final Set<String> POSITION_GONE_CODES =
       Set.of("STREAM_NOT_FOUND", "STREAM_REPLACED", "OFFSET_TRIMMED");
   private static final byte[] DATA_PREFIX = "data: ".getBytes(UTF_8);
   private static final byte[] EVENT_PREFIX = "event: ".getBytes(UTF_8);
   private static final byte[] ID_PREFIX = "id: ".getBytes(UTF_8);
-  private static final byte[] RETRY_PREFIX = "retry: ".getBytes(UTF_8);
 
   /** What the connections of one event loop share. */
   record Shared(Bootstrap bootstrap, CoarseTimers timers, byte[] buffer, EventCache events) {}
@@ -57,13 +58,18 @@ final class SseConnection extends ChannelInboundHandlerAdapter
   private final Shared shared;
   private final String stream;
   private final boolean acceptsRedirect;
-  private final long responseTimeoutNanos;
-  private final long silenceTimeoutNanos;
+  private final boolean throttled;
+  private final long activeTimeoutNanos =
+      TimeUnit.MILLISECONDS.toNanos(
+          ReaderTimeouts.drawActiveTimeoutMs(ThreadLocalRandom.current()));
   private final DeliveryListener listener;
   private final Channel channel;
   private @Nullable BodyLineDecoder bodyDecoder;
   private long lastReadNanos;
-  private long retryMs = DEFAULT_RETRY_MS;
+  private long timeoutNanos;
+  private long checkNanos;
+  private Cancellable checkTimer = () -> {};
+  private Runnable resultHandler = () -> {};
 
   private boolean detached;
   private @Nullable String lastEventId;
@@ -72,15 +78,15 @@ final class SseConnection extends ChannelInboundHandlerAdapter
   private @Nullable EventParser blockData;
 
   SseConnection(
-      Shared shared, Subscription subscription, long keepAliveMs, DeliveryListener listener) {
+      Shared shared,
+      Subscription subscription,
+      long responseTimeoutNanos,
+      DeliveryListener listener) {
     this.shared = shared;
     stream = subscription.stream();
     acceptsRedirect = subscription.acceptsRedirect();
     this.listener = listener;
-    // A fixed timeout would keep an overloaded server busy with requests that are abandoned.
-    responseTimeoutNanos =
-        RESPONSE_TIMEOUT_NANOS << Math.min(MAX_TIMEOUT_DOUBLINGS, subscription.failureCount());
-    silenceTimeoutNanos = Timeline.millisToNanos(keepAliveMs * SILENT_KEEP_ALIVE_INTERVALS);
+    timeoutNanos = responseTimeoutNanos;
     lastEventId = subscription.resumeToken();
     blockId = lastEventId;
     ChannelFuture registration =
@@ -90,12 +96,13 @@ final class SseConnection extends ChannelInboundHandlerAdapter
     }
     channel = registration.channel();
     EphemeralPorts.useWholeRange(channel);
-    if (subscription.readBytesPerSecond() > 0) {
+    throttled = subscription.readBytesPerSecond() > 0;
+    if (throttled) {
       channel.pipeline().addFirst(new ReadThrottle(subscription.readBytesPerSecond()));
     }
     channel.pipeline().addLast(new HttpResponseDecoder(), this);
     lastReadNanos = System.nanoTime();
-    scheduleSilenceCheck(RESPONSE_TIMEOUT_NANOS);
+    scheduleSilenceCheck();
   }
 
   void sendRequest(InetSocketAddress address, TransportSecurity security, HttpRequest request) {
@@ -136,32 +143,67 @@ final class SseConnection extends ChannelInboundHandlerAdapter
   private void closeAndNotify(Runnable notification) {
     if (!detached) {
       close();
+      reportResult();
       notification.run();
     }
   }
 
+  /**
+   * Runs {@code handler} once, at the response or the failure, before the listener learns of it.
+   */
+  void setResultHandler(Runnable handler) {
+    resultHandler = handler;
+  }
+
+  private void reportResult() {
+    resultHandler.run();
+    resultHandler = () -> {};
+  }
+
   private void reportDisconnect() {
-    closeAndNotify(() -> listener.onDisconnect(TimeUnit.MILLISECONDS.toNanos(retryMs)));
+    closeAndNotify(listener::onDisconnect);
   }
 
   private void checkSilence() {
     if (detached) {
       return;
     }
-    if (!channel.config().isAutoRead()) {
-      lastReadNanos = System.nanoTime();
+    long nowNanos = System.nanoTime();
+    if (throttled && !channel.config().isAutoRead()) {
+      lastReadNanos = nowNanos;
     }
-    long timeoutNanos = bodyDecoder != null ? silenceTimeoutNanos : responseTimeoutNanos;
-    if (System.nanoTime() - lastReadNanos < timeoutNanos) {
-      scheduleSilenceCheck(timeoutNanos);
+    if (nowNanos - lastReadNanos < timeoutNanos - READ_GRACE_NANOS) {
+      scheduleSilenceCheck();
     } else {
-      reportDisconnect();
+      long silentSinceNanos = lastReadNanos;
+      scheduleCheck(nowNanos + READ_GRACE_NANOS, () -> finishGrace(silentSinceNanos));
     }
   }
 
-  private void scheduleSilenceCheck(long timeoutNanos) {
+  private void finishGrace(long silentSinceNanos) {
+    if (lastReadNanos == silentSinceNanos) {
+      reportDisconnect();
+    } else {
+      scheduleSilenceCheck();
+    }
+  }
+
+  private void scheduleSilenceCheck() {
+    scheduleCheck(lastReadNanos + timeoutNanos - READ_GRACE_NANOS, this::checkSilence);
+  }
+
+  private void scheduleCheck(long nanos, Runnable check) {
+    checkNanos = nanos;
     // A coarse timer runs up to one slot early.
-    shared.timers().scheduleAt(lastReadNanos + timeoutNanos + TIMER_SLOT_NANOS, this::checkSilence);
+    checkTimer = shared.timers().scheduleAt(nanos + TIMER_SLOT_NANOS, check);
+  }
+
+  private void setTimeout(long nanos) {
+    timeoutNanos = nanos;
+    if (checkNanos - lastReadNanos > nanos) {
+      checkTimer.cancel();
+      scheduleSilenceCheck();
+    }
   }
 
   private void handleStatus(HttpResponse response) {
@@ -176,7 +218,9 @@ final class SseConnection extends ChannelInboundHandlerAdapter
       closeAndNotify(() -> listener.onRedirect(replica));
     } else if (status != 200) {
       closeAndNotify(() -> listener.onProtocolError("unexpected HTTP status " + status));
-    } else {
+    } else if (!detached) {
+      reportResult();
+      setTimeout(IDLE_TIMEOUT_NANOS);
       bodyDecoder =
           new BodyLineDecoder(HttpUtil.isTransferEncodingChunked(response), shared.buffer(), this);
       // The removed decoder passes on the bytes after the header.
@@ -198,8 +242,6 @@ final class SseConnection extends ChannelInboundHandlerAdapter
       blockEventName = decodeText(bytes, start + EVENT_PREFIX.length, end);
     } else if (hasPrefix(bytes, start, end, ID_PREFIX)) {
       blockId = decodeText(bytes, start + ID_PREFIX.length, end);
-    } else if (hasPrefix(bytes, start, end, RETRY_PREFIX)) {
-      retryMs = Long.parseLong(decodeText(bytes, start + RETRY_PREFIX.length, end));
     }
   }
 
@@ -214,6 +256,7 @@ final class SseConnection extends ChannelInboundHandlerAdapter
 
   private void finishBlock() throws IOException {
     lastEventId = blockId;
+    setTimeout(blockEventName.equals("provisional") ? activeTimeoutNanos : IDLE_TIMEOUT_NANOS);
     if (blockData == null) {
       listener.onKeepAlive();
       return;

@@ -2,7 +2,9 @@ package io.epochstream.bench.backend.epochstream;
 
 import com.google.common.net.UrlEscapers;
 import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.ReaderTimeouts;
 import io.epochstream.bench.backend.ReaderTransport;
+import io.epochstream.bench.measure.Timeline;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyTransport;
@@ -24,22 +26,17 @@ import java.util.function.Function;
 /** Connects readers to {@code /v1/events}, with one TCP connection each. */
 final class SseTransport implements ReaderTransport {
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final String PROVISIONAL_PARAMETERS =
+      "&view=provisional&activeKeepAliveMs=" + ReaderTimeouts.ACTIVE_KEEP_ALIVE_MS;
 
   private final SseConnection.Shared shared;
   private final String token;
   private final Function<URI, TransportSecurity> securityByUrl;
-  private final long keepAliveMs;
   private final Map<URI, InetSocketAddress> addresses = new HashMap<>();
 
-  /** Creates a transport that asks servers for a comment after {@code keepAliveMs} without data. */
-  SseTransport(
-      NettyEventLoop loop,
-      String token,
-      Function<URI, TransportSecurity> securityByUrl,
-      long keepAliveMs) {
+  SseTransport(NettyEventLoop loop, String token, Function<URI, TransportSecurity> securityByUrl) {
     this.token = token;
     this.securityByUrl = securityByUrl;
-    this.keepAliveMs = keepAliveMs;
     shared =
         new SseConnection.Shared(
             new Bootstrap()
@@ -53,10 +50,28 @@ final class SseTransport implements ReaderTransport {
   @Override
   public ReaderConnection connect(
       URI server, Subscription subscription, DeliveryListener listener) {
+    SseConnection first = openConnection(server, subscription, listener);
+    URI hedgeServer = subscription.hedgeServer();
+    return hedgeServer == null
+        ? first
+        : new HedgedConnection(
+            shared.timers(),
+            first,
+            () -> openConnection(hedgeServer, subscription, listener),
+            () -> listener.onHedgeSelected(hedgeServer));
+  }
+
+  private SseConnection openConnection(
+      URI server, Subscription subscription, DeliveryListener listener) {
+    double responseTimeoutMs =
+        ReaderTimeouts.getResponseTimeoutMs(
+            subscription.failureCount(), server.equals(subscription.failedServer()));
     InetSocketAddress address =
         addresses.computeIfAbsent(
             server, url -> new InetSocketAddress(url.getHost(), url.getPort()));
-    SseConnection connection = new SseConnection(shared, subscription, keepAliveMs, listener);
+    SseConnection connection =
+        new SseConnection(
+            shared, subscription, Timeline.millisToNanos(responseTimeoutMs), listener);
     connection.sendRequest(
         address, securityByUrl.apply(server), createRequest(server, subscription));
     return connection;
@@ -76,10 +91,10 @@ final class SseTransport implements ReaderTransport {
   private HttpRequest createRequest(URI server, Subscription subscription) {
     String path =
         "/v1/events?caughtUp=true&keepAliveMs="
-            + keepAliveMs
+            + ReaderTimeouts.KEEP_ALIVE_MS
             + "&stream="
             + UrlEscapers.urlFormParameterEscaper().escape(subscription.stream())
-            + (subscription.provisional() ? "&view=provisional" : "")
+            + (subscription.provisional() ? PROVISIONAL_PARAMETERS : "")
             + (subscription.fromStart() ? "" : "&offset=now")
             + formatRedirectParameters(subscription);
     HttpRequest request =

@@ -49,10 +49,12 @@ class SseTransportTest {
 
   @Test
   void resumeTokenIsThatOfTheLastCompleteEvent() throws Exception {
-    connect(60_000, 0);
+    connect(0);
     assertThat(requestLines)
         .contains("Last-Event-ID: first")
-        .anyMatch(line -> line.contains("stream=a%2Fb+c&view=provisional&offset=now"));
+        .anyMatch(
+            line ->
+                line.contains("stream=a%2Fb+c&view=provisional&activeKeepAliveMs=600&offset=now"));
     for (byte value :
         (HEADERS + "retry: 7\n\n" + RECORDS_EVENT + "event: reset\nid: third\n").getBytes(UTF_8)) {
       socket.getOutputStream().write(value);
@@ -60,36 +62,34 @@ class SseTransportTest {
     socket.close();
     assertThat(List.of(calls.take(), calls.take(), calls.take()))
         .containsExactly(
-            "onKeepAlive[]",
-            "onRecords[3, p, [1, 2, 3], 2 records of 12 bytes]",
-            "onDisconnect[7000000]");
+            "onKeepAlive[]", "onRecords[3, p, [1, 2, 3], 2 records of 12 bytes]", "onDisconnect[]");
     assertThat(connection.getResumeToken()).isEqualTo("second");
   }
 
   @Test
   void silentConnectionIsReportedAsADisconnect() throws Exception {
-    connect(50, 0);
+    connect(0);
     sendText(HEADERS);
     assertThat(calls.take()).startsWith("onDisconnect");
   }
 
   @Test
   void failureWithoutAStreamIsADisconnect() throws Exception {
-    connect(60_000, 0);
+    connect(0);
     sendText(HEADERS + "event: failure\ndata: {\"stream\":null,\"code\":\"UNAVAILABLE\"}\n\n");
     assertThat(calls.take()).startsWith("onDisconnect");
   }
 
   @Test
   void eventOfAnotherStreamIsAProtocolError() throws Exception {
-    connect(60_000, 0);
+    connect(0);
     sendText(HEADERS + RECORDS_EVENT.replace("a/b c", "other"));
     assertThat(calls.take()).startsWith("onProtocolError").contains("other");
   }
 
   @Test
   void throttleDelaysAnEventByItsTransferTime() throws Exception {
-    connect(60_000, 300);
+    connect(300);
     long startNanos = System.nanoTime();
     sendText(HEADERS + RECORDS_EVENT);
     assertThat(calls.take()).startsWith("onRecords");
@@ -99,7 +99,7 @@ class SseTransportTest {
 
   @Test
   void halfOpenConnectionNeitherReadsNorCloses() throws Exception {
-    connect(60_000, 0);
+    connect(0);
     CompletableFuture.runAsync(connection::leaveHalfOpen, loop).join();
     sendText(HEADERS + RECORDS_EVENT);
     socket.setSoTimeout(200);
@@ -111,42 +111,51 @@ class SseTransportTest {
   @Test
   void steeredReaderNamesItsFailedServerAndReportsTheRedirect() throws Exception {
     connect(
-        60_000,
-        new Subscription("a", false, true, null, 0, 0, true, URI.create("http://127.0.0.1:1")));
+        new Subscription(
+            "a", false, true, null, 0, 0, true, URI.create("http://127.0.0.1:1"), null));
     assertThat(requestLines.get(0)).contains("&redirect=replica&avoid=http%3A%2F%2F127.0.0.1%3A1 ");
     sendText(REDIRECT);
     assertThat(calls.take()).isEqualTo("onRedirect[http://127.0.0.1:2]");
   }
 
   @Test
+  void lateResponseIsReplacedByThatOfTheHedgeServer() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      connect(new Subscription("a/b c", false, true, null, 0, 0, false, null, getUrl(server)));
+      try (Socket hedge = server.accept()) {
+        hedge.getOutputStream().write((HEADERS + RECORDS_EVENT).getBytes(UTF_8));
+        assertThat(calls.take()).isEqualTo("onHedgeSelected[" + getUrl(server) + "]");
+        assertThat(calls.take()).startsWith("onRecords");
+        assertThat(connection.getResumeToken()).isEqualTo("second");
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
   void unrequestedRedirectIsAProtocolError() throws Exception {
-    connect(60_000, 0);
+    connect(0);
     assertThat(requestLines.get(0)).doesNotContain("redirect");
     sendText(REDIRECT);
     assertThat(calls.take()).startsWith("onProtocolError").contains("307");
   }
 
-  private void connect(long keepAliveMs, double readBytesPerSecond) throws IOException {
+  private void connect(double readBytesPerSecond) throws IOException {
     connect(
-        keepAliveMs,
-        new Subscription("a/b c", true, false, "first", readBytesPerSecond, 0, false, null));
+        new Subscription("a/b c", true, false, "first", readBytesPerSecond, 0, false, null, null));
   }
 
-  private void connect(long keepAliveMs, Subscription subscription) throws IOException {
+  private void connect(Subscription subscription) throws IOException {
     DeliveryListener listener =
         Reflection.newProxy(
             DeliveryListener.class,
             (proxy, method, arguments) -> calls.add(method.getName() + formatArguments(arguments)));
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      URI url =
-          URI.create(
-              "http://"
-                  + HostAndPort.fromParts(
-                      server.getInetAddress().getHostAddress(), server.getLocalPort()));
+      URI url = getUrl(server);
       connection =
           CompletableFuture.supplyAsync(
                   () ->
-                      new SseTransport(loop, "", unused -> TransportSecurity.NONE, keepAliveMs)
+                      new SseTransport(loop, "", unused -> TransportSecurity.NONE)
                           .connect(url, subscription, listener),
                   loop)
               .join();
@@ -158,6 +167,11 @@ class SseTransportTest {
             .lines()
             .takeWhile(line -> !line.isEmpty())
             .toList();
+  }
+
+  private static URI getUrl(ServerSocket server) {
+    String host = server.getInetAddress().getHostAddress();
+    return URI.create("http://" + HostAndPort.fromParts(host, server.getLocalPort()));
   }
 
   private void sendText(String text) throws IOException {

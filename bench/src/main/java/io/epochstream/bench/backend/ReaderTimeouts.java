@@ -1,0 +1,44 @@
+package io.epochstream.bench.backend;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The defaults of the TypeScript reader. {@code ReaderTimeoutsTest} compares them with its source.
+ */
+public final class ReaderTimeouts {
+  public static final int KEEP_ALIVE_MS = 2_200;
+  public static final int IDLE_TIMEOUT_MS = 2_750;
+
+  /** This and {@link #drawActiveTimeoutMs} apply directly after a provisional event. */
+  public static final int ACTIVE_KEEP_ALIVE_MS = 600;
+
+  /** The last part of each timeout, in which a thread that was blocked reads its pending input. */
+  public static final int READ_GRACE_MS = 50;
+
+  public static final int HEDGE_DELAY_MS = 300;
+  public static final int MAX_HEDGED_FAILURE_COUNT = 1;
+
+  static final int MIN_ACTIVE_TIMEOUT_MS = 1_200;
+  static final int ACTIVE_TIMEOUT_JITTER_MS = 1_000;
+  static final int MAX_RESPONSE_TIMEOUT_MS = 16_000;
+  static final int MIN_BACKOFF_MS = 50;
+  static final int MAX_BACKOFF_MS = 2_000;
+
+  private ReaderTimeouts() {}
+
+  public static int drawActiveTimeoutMs(RandomGenerator random) {
+    return MIN_ACTIVE_TIMEOUT_MS + random.nextInt(ACTIVE_TIMEOUT_JITTER_MS);
+  }
+
+  /** Returns the wait for a response's headers after {@code failureCount} failures in a row. */
+  public static double getResponseTimeoutMs(int failureCount, boolean isSameServer) {
+    int doublingCount = failureCount == 0 ? 0 : failureCount - (isSameServer ? 3 : 1);
+    return Math.min(IDLE_TIMEOUT_MS * Math.pow(2, doublingCount), MAX_RESPONSE_TIMEOUT_MS);
+  }
+
+  /** Returns the delay after a failure that follows {@code failureCount} others in a row. */
+  public static double drawBackoffMs(int failureCount, RandomGenerator random) {
+    return Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * Math.pow(2, failureCount))
+        * random.nextDouble(0.5, 1);
+  }
+}
