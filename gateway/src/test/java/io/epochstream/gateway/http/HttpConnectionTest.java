@@ -3,72 +3,29 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.client.tail.TailPosition;
-import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.protocol.CommittedRecords;
-import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
-import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
-import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.netty.ReceiveBudget;
-import io.epochstream.shard.overload.SaturationMonitor;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Drives one connection with a manual clock and a scripted cluster. */
-class HttpConnectionTest {
-  private static final HttpSettings SETTINGS = HttpSettings.withLimits(Limits.DEFAULT);
-  private static final StreamInfo STREAM =
-      new StreamInfo("s", 1, "application/json", 0, 0, false, null, Expiry.NEVER, "", 0, 0);
-  private static final Response.Refused NO_LEADER =
-      new Response.Refused(ErrorCode.UNAVAILABLE, "no leader");
-  private static final Epoch EPOCH = new Epoch(0, 1, 1);
+/** Tests how a connection validates, limits and answers requests. */
+class HttpConnectionTest extends HttpConnectionFixture {
   private static final int UPLOAD_PREFIX_BYTES = ReceiveBudget.UNRESERVED_BYTES + 1;
-
-  private final EmbeddedChannel socket = new EmbeddedChannel();
-  private final ScriptedCluster cluster = new ScriptedCluster();
-  private final HttpGateway gateway =
-      new HttpGateway(
-          cluster,
-          new FlushScheduler(cluster),
-          new SaturationMonitor(List.of(), 0),
-          cluster,
-          cluster,
-          SETTINGS);
-  private long stagedCount;
-
-  @BeforeEach
-  void installHandlers() {
-    gateway.installHandlers(socket.pipeline());
-  }
-
-  @AfterEach
-  void closeSocket() {
-    socket.finishAndReleaseAll();
-  }
 
   @Test
   void pipelinedRequestsAreAnsweredInOrder() {
@@ -245,154 +202,6 @@ class HttpConnectionTest {
     assertThat(socket.isOpen()).isFalse();
   }
 
-  @Test
-  void quietTailGetsCommentsAndNoTimeout() {
-    openTail();
-    cluster.advanceTime(SETTINGS.requestTimeout());
-
-    assertThat(readText()).contains(": keep-alive\n\n");
-    assertThat(socket.isOpen()).isTrue();
-    socket.close();
-    assertThat(cluster.subscribers).isEmpty();
-  }
-
-  @Test
-  void activeKeepAliveAppliesOnlyDirectlyAfterAProvisionalEvent() {
-    ClusterChannel.Subscriber subscriber = openTail("&keepAliveMs=2000&activeKeepAliveMs=500");
-    advancePolls(20);
-    assertThat(stageRecords(subscriber, 1)).contains("provisional").doesNotContain("keep-alive");
-
-    advancePolls(8);
-    assertThat(readText()).isEmpty();
-    advancePolls(2);
-    assertThat(readText()).containsOnlyOnce(": keep-alive");
-    advancePolls(36);
-    assertThat(readText()).isEmpty();
-    advancePolls(4);
-    assertThat(readText()).containsOnlyOnce(": keep-alive");
-  }
-
-  @Test
-  void isolationEndsATailWithoutAnEndMarker() {
-    openTail().onFailure(NO_LEADER);
-
-    assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "/v1/events?stream=s",
-    "/v1/stream/s?offset=-1&live=sse",
-    "/v1/stream/s?offset=-1&live=long-poll"
-  })
-  void isolatedNodeRefusesNewAndStartingTails(String target) {
-    String request = "GET " + target + " HTTP/1.1\r\n\r\n";
-    assertThat(sendText(request)).isEmpty();
-    gateway.setIsolationCheck(() -> true);
-    advancePolls(1);
-
-    assertThat(readText()).startsWith("HTTP/1.1 503");
-    assertThat(sendText(request)).startsWith("HTTP/1.1 503");
-    assertThat(cluster.subscribers).isEmpty();
-  }
-
-  @Test
-  void establishedTailSurvivesOnlyAShortIsolation() {
-    openTail();
-    advancePolls(20);
-    for (boolean isolated : List.of(true, false, true, false)) {
-      gateway.setIsolationCheck(() -> isolated);
-      advancePolls(23);
-    }
-    assertThat(readText()).isEmpty();
-
-    gateway.setIsolationCheck(() -> true);
-    advancePolls(25);
-    assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void subscriptionTimeoutOnAnIsolatedNodeAwaitsTheGradualEnd(boolean staysIsolated) {
-    ClusterChannel.Subscriber subscriber = openTail();
-    advancePolls(20);
-    gateway.setIsolationCheck(() -> true);
-    advancePolls(23);
-
-    subscriber.onFailure(NO_LEADER);
-    assertThat(readText()).isEmpty();
-    gateway.setIsolationCheck(() -> staysIsolated);
-    advancePolls(2);
-
-    assertThat(readText()).containsOnlyOnce("event: failure").endsWith("0\r\n\r\n");
-  }
-
-  private void advancePolls(int count) {
-    for (int i = 0; i < count; i++) {
-      cluster.advanceTime(Duration.ofMillis(50));
-    }
-  }
-
-  @Test
-  void drainEndsTailsAtALimitedRateAndRefusesNewOnes() {
-    String request = "GET /v1/events?stream=s HTTP/1.1\r\n\r\n";
-    List<EmbeddedChannel> readers = Stream.generate(EmbeddedChannel::new).limit(80).toList();
-    for (EmbeddedChannel reader : readers) {
-      gateway.installHandlers(reader.pipeline());
-      reader.writeInbound(Unpooled.copiedBuffer(request, UTF_8));
-    }
-    AtomicBoolean drained = new AtomicBoolean();
-
-    gateway.drainTails(() -> drained.set(true));
-    assertThat(sendText(request)).startsWith("HTTP/1.1 503");
-    for (int expectedCount : List.of(35, 70, 80)) {
-      assertThat(readers)
-          .filteredOn(reader -> !reader.outboundMessages().isEmpty())
-          .hasSize(expectedCount);
-      assertThat(drained.get()).isEqualTo(expectedCount == 80);
-      advancePolls(1);
-    }
-    readers.forEach(EmbeddedChannel::finishAndReleaseAll);
-  }
-
-  @Test
-  void shutdownEndsATail() {
-    openTail();
-    gateway.close();
-
-    assertThat(readText()).contains("event: failure", "shutting down");
-    assertThat(socket.isOpen()).isFalse();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"text/event-stream, 200", "*/*, 503"})
-  void eventSourceGetsNoStatusThatStopsItsReconnects(String accept, int expectedStatus) {
-    sendText("GET /v1/events?stream=s HTTP/1.1\r\nAccept: " + accept + "\r\n\r\n");
-    cluster.sendResponse(NO_LEADER);
-
-    assertThat(readText())
-        .startsWith("HTTP/1.1 " + expectedStatus)
-        .contains("UNAVAILABLE")
-        .doesNotContain("\nid:");
-  }
-
-  /**
-   * By the SSE specification, a response's first event resets Last-Event-ID unless it has an id.
-   */
-  @Test
-  void failedResumeRepeatsTheReadersEventId() {
-    EventId id = new EventId(List.of("s"));
-    id.setEntry(0, new TailPosition(1, 7), false);
-    sendText(
-        "GET /v1/events?stream=s HTTP/1.1\r\nAccept: text/event-stream\r\nLast-Event-ID: "
-            + id.getText()
-            + "\r\n\r\n");
-
-    cluster.sendResponse(NO_LEADER);
-
-    assertThat(readText()).containsSubsequence("event: failure", "}\nid: " + id.getText() + "\n\n");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -421,18 +230,6 @@ class HttpConnectionTest {
   }
 
   @Test
-  void eventSourceReconnectsIfItsTokenCannotBeCheckedYet() {
-    gateway.setAccessPolicy(
-        (exchange, access) -> new Response.Refused(ErrorCode.UNAVAILABLE, "starting"));
-
-    assertThat(sendText("GET /v1/events?stream=a HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n"))
-        .startsWith("HTTP/1.1 200")
-        .endsWith("\r\n\r\nretry: 1000\n");
-    assertThat(sendText("GET /v1/events?stream=a HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
-    assertThat(cluster.callbacks).isEmpty();
-  }
-
-  @Test
   void accessPolicySeesEachStreamBeforeTheCluster() {
     List<Access> accesses = new ArrayList<>();
     gateway.addRoute(
@@ -456,125 +253,5 @@ class HttpConnectionTest {
             new Access(Access.Action.WRITE, "b"),
             new Access(Access.Action.ADMIN, null));
     assertThat(cluster.callbacks).isEmpty();
-  }
-
-  @Test
-  void provisionalEventsCoalesceOnlyUnderLoadAndNeverDelayACommit() {
-    ClusterChannel.Subscriber subscriber = openTail();
-    assertThat(stageRecords(subscriber, 1)).contains("event: provisional");
-
-    stageRecords(subscriber, 9999);
-    cluster.advanceTime(Duration.ofMillis(200));
-    assertThat(stageRecords(subscriber, 1)).as("after a long gap").contains("event: provisional");
-    assertThat(stageRecords(subscriber, 1)).isEmpty();
-    assertThat(stageRecords(subscriber, 1)).isEmpty();
-    cluster.advanceTime(Duration.ofNanos(DelayBudget.EVENT_HOLD_NANOS));
-    assertThat(readText()).contains("\"sequence\":10001", "\"sequence\":10002");
-
-    assertThat(stageRecords(subscriber, 1)).isEmpty();
-    subscriber.onChange(
-        new StreamChange.Committed("other", EPOCH, 0, 1, RecordBatch.ofStrings("1")));
-    assertThat(readText()).containsSubsequence("event: provisional", "event: records");
-
-    cluster.advanceTime(Duration.ofSeconds(1));
-    assertThat(stageRecords(subscriber, 1)).contains("event: provisional");
-  }
-
-  @Test
-  void commitOvertakesTheFanOutOfAnotherStream() {
-    List<String> writtenStreams = new ArrayList<>();
-    for (int i = 0; i <= 200; i++) {
-      String stream = i < 200 ? "popular" : "ordinary";
-      EmbeddedChannel reader =
-          new EmbeddedChannel(
-              new ChannelOutboundHandlerAdapter() {
-                @Override
-                public void flush(ChannelHandlerContext context) {
-                  writtenStreams.add(stream);
-                  context.flush();
-                }
-              });
-      gateway.installHandlers(reader.pipeline());
-      reader.writeInbound(
-          Unpooled.copiedBuffer("GET /v1/events?stream=" + stream + " HTTP/1.1\r\n\r\n", UTF_8));
-      cluster.sendResponse(new Response.Described(STREAM));
-    }
-    cluster.subscribers.forEach(
-        feed -> feed.onChange(new StreamChange.Snapshot(STREAM, List.of())));
-    cluster.runUntilIdle();
-    writtenStreams.clear();
-
-    cluster.subscribers.forEach(
-        feed ->
-            feed.onChange(
-                new StreamChange.Committed("workflow", EPOCH, 0, 1, RecordBatch.ofStrings("1"))));
-    cluster.runUntilIdle();
-
-    assertThat(writtenStreams).hasSize(201);
-    assertThat(writtenStreams.subList(0, 20)).contains("ordinary");
-  }
-
-  @Test
-  void blockedSocketHoldsOneChunkAndStillGetsTheEndOfItsResponse() {
-    ClusterChannel.Subscriber subscriber = openTail();
-    socket
-        .pipeline()
-        .addFirst(
-            new ChannelOutboundHandlerAdapter() {
-              @Override
-              public void flush(ChannelHandlerContext context) {}
-            });
-    String record = '"' + "z".repeat(1 << 20) + '"';
-    subscriber.onChange(
-        new StreamChange.Committed("workflow", EPOCH, 0, 1, RecordBatch.ofStrings(record)));
-    subscriber.onFailure(NO_LEADER);
-    assertThat(readText()).isEmpty();
-    assertThat(socket.bytesBeforeWritable()).isLessThan(SseContext.MAX_WRITE_BYTES);
-
-    socket.pipeline().removeFirst();
-    socket.flush();
-    String text = readText();
-    assertThat(text.chars().filter(character -> character == 'z').count()).isEqualTo(1 << 20);
-    assertThat(text.substring(1 << 20)).contains("event: failure").endsWith("\r\n0\r\n\r\n");
-    assertThat(sendText("GET /missing HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
-  }
-
-  /** Stages records one at a time, and returns what the last one caused to be written. */
-  private String stageRecords(ClusterChannel.Subscriber subscriber, int count) {
-    String text = "";
-    for (int i = 0; i < count; i++) {
-      subscriber.onChange(
-          new StreamChange.Staged("workflow", EPOCH, stagedCount++, RecordBatch.ofStrings("1")));
-      text = readText();
-    }
-    return text;
-  }
-
-  private ClusterChannel.Subscriber openTail() {
-    return openTail("");
-  }
-
-  private ClusterChannel.Subscriber openTail(String parameters) {
-    sendText("GET /v1/events?stream=s&view=provisional" + parameters + " HTTP/1.1\r\n\r\n");
-    ClusterChannel.Subscriber subscriber = cluster.subscribers.get(0);
-    subscriber.onChange(new StreamChange.Snapshot(STREAM, List.of()));
-    cluster.sendResponse(new Response.Described(STREAM));
-    assertThat(readText()).startsWith("HTTP/1.1 200");
-    return subscriber;
-  }
-
-  private String sendText(String text) {
-    socket.writeInbound(Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
-    return readText();
-  }
-
-  private String readText() {
-    cluster.runUntilIdle();
-    StringBuilder text = new StringBuilder();
-    for (ByteBuf bytes = socket.readOutbound(); bytes != null; bytes = socket.readOutbound()) {
-      text.append(bytes.toString(UTF_8));
-      bytes.release();
-    }
-    return text.toString();
   }
 }
