@@ -1,22 +1,36 @@
 // Workflows that mix Java and TypeScript. No resolver runs, so each language decides the other's attempts.
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { join } from "node:path";
-import { test } from "vitest";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { promisify } from "node:util";
+import { afterAll, beforeAll, test } from "vitest";
 import { write } from "../dist/temporal/index.js";
 import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 
-const CLASS_PATH = join(import.meta.dirname, "../../resolver/target/lib/*");
+const classDirectory = mkdtempSync(join(tmpdir(), "epochstream-java-worker-"));
+const classPath = [classDirectory, join(import.meta.dirname, "../../resolver/target/lib/*")].join(delimiter);
 const HALT_EXIT_CODE = 3;
+
+const getJdkProgram = (name) => (process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin", name) : name);
+
+beforeAll(async () => {
+  const sources = [
+    "support/JavaWorker.java",
+    "../../temporal/src/test/java/io/epochstream/temporal/TestInterceptors.java",
+  ];
+  const options = ["-proc:none", "-cp", classPath, "-d", classDirectory];
+  await promisify(execFile)(getJdkProgram("javac"), [...options, ...sources], { cwd: import.meta.dirname });
+});
+afterAll(() => rmSync(classDirectory, { recursive: true }));
 
 function startJavaWorker(context, { server, testId }, haltingResponse = "none") {
   const taskQueue = `${testId} java`;
-  const java = process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin/java") : "java";
-  const jvmOptions = ["-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", CLASS_PATH];
-  const source = join(import.meta.dirname, "support/JavaWorker.java");
+  const jvmOptions = ["-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", classPath];
   const child = spawn(
-    java,
-    [...jvmOptions, source, urls.join(), server.address, taskQueue, STREAM_PREFIX, haltingResponse],
+    getJdkProgram("java"),
+    [...jvmOptions, "JavaWorker", urls.join(), server.address, taskQueue, STREAM_PREFIX, haltingResponse],
     { stdio: ["ignore", "ignore", "inherit"] },
   );
   const exitCode = once(child, "exit").then(([code]) => code);

@@ -1,13 +1,7 @@
 import io.epochstream.temporal.EpochStream;
 import io.epochstream.temporal.EpochStreamPlugin;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
+import io.epochstream.temporal.TestInterceptors;
 import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
-import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.DynamicActivity;
 import io.temporal.client.WorkflowClient;
@@ -37,7 +31,7 @@ public final class JavaWorker {
         WorkflowServiceStubs.newServiceStubs(
             WorkflowServiceStubsOptions.newBuilder()
                 .setTarget(args[1])
-                .addGrpcClientInterceptor(new HaltingInterceptor(args[4]))
+                .addGrpcClientInterceptor(createHaltingInterceptor(args[4]))
                 .setPlugins(plugin)
                 .build());
     WorkerFactory factory = WorkerFactory.newInstance(WorkflowClient.newInstance(service));
@@ -73,26 +67,14 @@ public final class JavaWorker {
   }
 
   /** Halts the process before the plugin sees a response of the type {@code responseType}. */
-  private record HaltingInterceptor(String responseType) implements ClientInterceptor {
-    @Override
-    public <Q, R> ClientCall<Q, R> interceptCall(
-        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-      return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
-        @Override
-        public void start(Listener<R> listener, Metadata headers) {
-          super.start(
-              new SimpleForwardingClientCallListener<R>(listener) {
-                @Override
-                public void onMessage(R response) {
-                  if (response.getClass().getSimpleName().equals(responseType)) {
-                    Runtime.getRuntime().halt(3);
-                  }
-                  super.onMessage(response);
-                }
-              },
-              headers);
-        }
-      };
-    }
+  private static ClientInterceptor createHaltingInterceptor(String responseType) {
+    return TestInterceptors.rewriteResponses(
+        Object.class,
+        response -> {
+          if (response.getClass().getSimpleName().equals(responseType)) {
+            Runtime.getRuntime().halt(3);
+          }
+          return response;
+        });
   }
 }

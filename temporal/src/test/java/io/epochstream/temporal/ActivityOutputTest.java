@@ -11,20 +11,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
-import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedResponse;
 import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.converter.DataConverterException;
@@ -257,29 +248,7 @@ class ActivityOutputTest extends TemporalTestBase {
   @Test
   @ResourceLock(RESOLVER_LOCK)
   void activityWithAnUndecodableResultAndALostCommitPrecedesItsSuccessor() {
-    ClientInterceptor dropCompletionResponse =
-        new ClientInterceptor() {
-          @Override
-          public <Q, R> ClientCall<Q, R> interceptCall(
-              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
-              @Override
-              public void start(Listener<R> listener, Metadata headers) {
-                super.start(
-                    new SimpleForwardingClientCallListener<R>(listener) {
-                      @Override
-                      public void onMessage(R response) {
-                        if (!(response instanceof RespondActivityTaskCompletedResponse)) {
-                          super.onMessage(response);
-                        }
-                      }
-                    },
-                    headers);
-              }
-            };
-          }
-        };
-    replaceWorker(createPluginBuilder(), dropCompletionResponse);
+    replaceWorker(createPluginBuilder(), TestInterceptors.dropActivityCompletionResponses());
     worker.addScript("activity", () -> EpochStream.write("completed"));
 
     startWorkflow(

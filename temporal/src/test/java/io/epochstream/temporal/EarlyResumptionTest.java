@@ -4,12 +4,6 @@ import static io.epochstream.temporal.TestWorker.runActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall;
-import io.grpc.MethodDescriptor;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -100,7 +94,10 @@ class EarlyResumptionTest extends TemporalTestBase {
    */
   @Test
   void outputAppearsOnceIfItsStickyTaskTimesOut() {
-    replaceWorker(createPluginBuilder(), new StickyTimeoutInterceptor());
+    replaceWorker(
+        createPluginBuilder(),
+        TestInterceptors.rewriteRequests(
+            RespondWorkflowTaskCompletedRequest.class, this::replaceStickyQueue));
     worker.addScript("child", () -> Workflow.await(() -> false));
     worker.addScript("activity", () -> EpochStream.write("activity"));
     startWorkflow(
@@ -151,42 +148,29 @@ class EarlyResumptionTest extends TemporalTestBase {
    * Names a sticky queue that no worker polls, so that each task replays the history. The task
    * after the cancellation request also times out on that queue.
    */
-  private final class StickyTimeoutInterceptor implements ClientInterceptor {
-    @Override
-    public <Q, R> ClientCall<Q, R> interceptCall(
-        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-      return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
-        @Override
-        @SuppressWarnings("unchecked") // The copy has the type of the request.
-        public void sendMessage(Q request) {
-          if (request instanceof RespondWorkflowTaskCompletedRequest completion) {
-            var copy = completion.toBuilder();
-            var queue =
-                copy.getStickyAttributesBuilder()
-                    .getWorkerTaskQueueBuilder()
-                    .setName(UUID.randomUUID().toString());
-            if (completion.getCommandsList().stream()
-                .anyMatch(Command::hasRequestCancelExternalWorkflowExecutionCommandAttributes)) {
-              // Temporal bypasses a sticky queue that has had no recent poll.
-              var unused =
-                  worker
-                      .getClient()
-                      .getWorkflowServiceStubs()
-                      .blockingStub()
-                      .withDeadlineAfter(3, TimeUnit.SECONDS)
-                      .pollWorkflowTaskQueue(
-                          PollWorkflowTaskQueueRequest.newBuilder()
-                              .setNamespace(completion.getNamespace())
-                              .setIdentity("stopped worker")
-                              .setTaskQueue(queue)
-                              .build());
-            }
-            super.sendMessage((Q) copy.build());
-          } else {
-            super.sendMessage(request);
-          }
-        }
-      };
+  private RespondWorkflowTaskCompletedRequest replaceStickyQueue(
+      RespondWorkflowTaskCompletedRequest completion) {
+    var copy = completion.toBuilder();
+    var queue =
+        copy.getStickyAttributesBuilder()
+            .getWorkerTaskQueueBuilder()
+            .setName(UUID.randomUUID().toString());
+    if (completion.getCommandsList().stream()
+        .anyMatch(Command::hasRequestCancelExternalWorkflowExecutionCommandAttributes)) {
+      // Temporal bypasses a sticky queue that has had no recent poll.
+      var unused =
+          worker
+              .getClient()
+              .getWorkflowServiceStubs()
+              .blockingStub()
+              .withDeadlineAfter(3, TimeUnit.SECONDS)
+              .pollWorkflowTaskQueue(
+                  PollWorkflowTaskQueueRequest.newBuilder()
+                      .setNamespace(completion.getNamespace())
+                      .setIdentity("stopped worker")
+                      .setTaskQueue(queue)
+                      .build());
     }
+    return copy.build();
   }
 }

@@ -1,13 +1,6 @@
 package io.epochstream.temporal;
 
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall;
-import io.grpc.ForwardingClientCallListener;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.temporal.workflow.Workflow;
 import java.io.IOException;
@@ -40,10 +33,7 @@ final class FaultyWorker {
         EpochStreamPlugin.builder(arguments[1]).resolverOptions(TestWorker.IDLE_RESOLVER).build();
     TestWorker worker =
         new TestWorker(
-            arguments[0],
-            plugin,
-            arguments[2],
-            new FaultInterceptor(Fault.valueOf(arguments[4]), new AtomicBoolean()));
+            arguments[0], plugin, arguments[2], createInterceptors(Fault.valueOf(arguments[4])));
     addScripts(worker, TaskKind.valueOf(arguments[3]), "faulty");
     worker.start();
     // The test process closes stdin when it exits.
@@ -75,50 +65,36 @@ final class FaultyWorker {
     }
   }
 
-  private record FaultInterceptor(Fault fault, AtomicBoolean signaled)
-      implements ClientInterceptor {
-    @Override
-    public <Q, R> ClientCall<Q, R> interceptCall(
-        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-      return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
-        private volatile boolean stamped;
+  private static ClientInterceptor[] createInterceptors(Fault fault) {
+    long pid = ProcessHandle.current().pid();
+    AtomicBoolean signaled = new AtomicBoolean();
+    return new ClientInterceptor[] {
+      TestInterceptors.rewriteRequests(
+          Object.class,
+          request -> {
+            if (isStamped(request)
+                && fault != Fault.KILL_AFTER_COMPLETION
+                && !signaled.getAndSet(true)) {
+              sendSignal(fault == Fault.KILL_BEFORE_COMPLETION ? "KILL" : "STOP", pid);
+            }
+            return request;
+          }),
+      TestInterceptors.interceptReplies(
+          (request, response) -> {
+            if (isStamped(request) && fault == Fault.KILL_AFTER_COMPLETION) {
+              sendSignal("KILL", pid);
+            }
+            return response;
+          },
+          (request, status) -> {
+            if (isStamped(request) && status.getCode() == Status.Code.NOT_FOUND) {
+              System.out.println(COMPLETION_REFUSED);
+            }
+          })
+    };
+  }
 
-        @Override
-        public void sendMessage(Q request) {
-          stamped =
-              method.getFullMethodName().endsWith("TaskCompleted")
-                  && request.toString().contains("epochstream1:");
-          if (stamped && fault != Fault.KILL_AFTER_COMPLETION && !signaled.getAndSet(true)) {
-            sendSignal(
-                fault == Fault.KILL_BEFORE_COMPLETION ? "KILL" : "STOP",
-                ProcessHandle.current().pid());
-          }
-          super.sendMessage(request);
-        }
-
-        @Override
-        public void start(Listener<R> listener, Metadata headers) {
-          super.start(
-              new ForwardingClientCallListener.SimpleForwardingClientCallListener<R>(listener) {
-                @Override
-                public void onMessage(R response) {
-                  if (stamped && fault == Fault.KILL_AFTER_COMPLETION) {
-                    sendSignal("KILL", ProcessHandle.current().pid());
-                  }
-                  super.onMessage(response);
-                }
-
-                @Override
-                public void onClose(Status status, Metadata trailers) {
-                  super.onClose(status, trailers);
-                  if (stamped && status.getCode() == Status.Code.NOT_FOUND) {
-                    System.out.println(COMPLETION_REFUSED);
-                  }
-                }
-              },
-              headers);
-        }
-      };
-    }
+  private static boolean isStamped(Object request) {
+    return String.valueOf(request).contains("epochstream1:");
   }
 }

@@ -1,7 +1,7 @@
 package io.epochstream.temporal;
 
+import static io.epochstream.temporal.TestInterceptors.dropActivityCompletionResponses;
 import static io.epochstream.temporal.TestInterceptors.rewriteRequests;
-import static io.epochstream.temporal.TestInterceptors.rewriteResponses;
 import static io.epochstream.temporal.TestWorker.runLocalActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +15,6 @@ import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.client.WorkflowStub;
@@ -197,15 +196,6 @@ class SdkFeaturesTest extends TemporalTestBase {
         .getResult(Void.class);
 
     assertThat(readStream()).containsExactly("activity", "local", "end:completed");
-  }
-
-  /** Leaves the commit to the next task, which must find the activity in the history. */
-  private static ClientInterceptor dropActivityCompletionResponses() {
-    return rewriteResponses(
-        RespondActivityTaskCompletedResponse.class,
-        response -> {
-          throw Status.FAILED_PRECONDITION.asRuntimeException();
-        });
   }
 
   private static ClientInterceptor replaceActivityHeaders(Map<String, Payload> fields) {

@@ -8,12 +8,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
-import io.grpc.MethodDescriptor;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.client.WorkflowStub;
 import io.temporal.client.WorkflowUpdateException;
 import io.temporal.worker.WorkerFactory;
@@ -111,16 +108,12 @@ class WorkflowOutputTest extends TemporalTestBase {
   @Test
   void finallyBlockOfAnEvictedWorkflowWritesNothing() {
     ClientInterceptor evictBeforeCompletion =
-        new ClientInterceptor() {
-          @Override
-          public <Q, R> ClientCall<Q, R> interceptCall(
-              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            if ("RespondWorkflowTaskCompleted".equals(method.getBareMethodName())) {
+        TestInterceptors.rewriteRequests(
+            RespondWorkflowTaskCompletedRequest.class,
+            request -> {
               worker.evictWorkflows();
-            }
-            return next.newCall(method, options);
-          }
-        };
+              return request;
+            });
     replaceWorker(createPluginBuilder(), evictBeforeCompletion);
 
     startWorkflow(
