@@ -11,6 +11,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -220,10 +221,11 @@ final class ResolverScans {
     CheckQueue checks = new CheckQueue(loop, requests.engineQueue, passInterval);
     // Listing much faster than the engine may be asked would only load the cluster.
     Duration pageInterval =
-        Duration.ofMillis(Math.round(1000.0 * TAILED_PAGE_SIZE / (5 * getEngineRate())));
+        Duration.ofMillis(Math.round(1000.0 * TAILED_PAGE_SIZE / (2 * getEngineRate())));
     startStreamScan(
         requests,
         cursor -> new ListTailed(cursor, kind, streamIdleMs, TAILED_PAGE_SIZE),
+        Runnable::run,
         stream -> {
           checks.offerItem(stream.name(), stream.idleMs(), () -> check.apply(requests, stream));
           return CompletableFuture.completedFuture(false);
@@ -235,21 +237,25 @@ final class ResolverScans {
   private void startStreamSweep() {
     ScanRequests requests = createRequests(BACKGROUND_WEIGHT);
     int rate = Math.max(1, (int) (options.sweepStreamsPerSecond() * share.rateFraction()));
-    int pageSize = Math.min(PAGE_SIZE, rate / 10 + 1);
+    // Each page costs its shard a store iterator and a pass over the recently written streams.
+    int pageSize = Math.min(PAGE_SIZE, rate);
     long sweepIdleMs = options.sweepIdleThreshold().toMillis();
     startStreamScan(
         requests,
         cursor -> new Query.ListStreams(cursor, "", false, sweepIdleMs, pageSize),
+        new RequestScheduler(loop, Runnable::run, rate, () -> 0, this::isStopped).createQueue(1),
         requests.delivery::closeIfWorkflowEnded,
         // A short page inside a shard counts as full, because the server has scanned many rows.
         page ->
-            Duration.ofSeconds(page.endsShard() ? page.items().size() : pageSize).dividedBy(rate),
+            Duration.ofSeconds(page.endsShard() ? 0 : pageSize - page.items().size())
+                .dividedBy(rate),
         options.sweepIdleThreshold());
   }
 
   private void startStreamScan(
       ScanRequests requests,
       Function<ScanCursor, Query> listing,
+      Executor streamExecutor,
       Function<StreamInfo, CompletableFuture<Boolean>> processor,
       Function<PeriodicScan.Page<StreamInfo>, Duration> pageInterval,
       Duration passInterval) {
@@ -263,9 +269,13 @@ final class ResolverScans {
                     .sendRequest(listing.apply(cursor), Response.StreamPage.class)
                     .thenApply(page -> new PeriodicScan.Page<>(page.streams(), page.next())),
             stream ->
-                isInShare(stream.name(), stream.reference())
-                    ? processor.apply(stream)
-                    : CompletableFuture.completedFuture(false),
+                CompletableFuture.supplyAsync(
+                        () -> isInShare(stream.name(), stream.reference()), streamExecutor)
+                    .thenCompose(
+                        isOwned ->
+                            isOwned
+                                ? processor.apply(stream)
+                                : CompletableFuture.completedFuture(false)),
             pageInterval,
             passInterval,
             this::isStopped)

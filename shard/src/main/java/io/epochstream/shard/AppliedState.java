@@ -3,7 +3,6 @@ package io.epochstream.shard;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.shard.store.ShardRow;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -44,15 +43,6 @@ final class AppliedState {
   /** Runs {@code callback} once all entries added so far are applied and in the store. */
   void whenWritten(Runnable callback) {
     applier.whenApplied(() -> writer.writeAppliedState(callback));
-  }
-
-  /**
-   * Returns the streams with a subscriber here or on a follower. A stream may occur more than once.
-   */
-  List<TailedStream> listTailedStreams() {
-    List<TailedStream> streams = subscriptions.listStreams();
-    tailReports.collectStreams(streams, context.getTickTimeMs());
-    return streams;
   }
 
   boolean isClosed() {

@@ -21,8 +21,6 @@ import io.epochstream.shard.store.RecordReader;
 import io.epochstream.shard.store.StoredStream;
 import io.epochstream.shard.store.StreamId;
 import io.epochstream.storage.KeyValueStore;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,6 +46,7 @@ final class QueryHandler {
   private final KeyValueStore store;
   private final BlockingExecutor readExecutor;
   private final SlicedIteration slices;
+  private final TailedStreamIndex tailedStreams;
   private final ReadScheduler reads = new ReadScheduler(MAX_RUNNING_READS);
 
   /** Separate, because a scan lasts for many loop tasks and readers must not wait behind it. */
@@ -57,6 +56,7 @@ final class QueryHandler {
     this.state = state;
     this.store = state.context.store;
     this.readExecutor = readExecutor;
+    tailedStreams = new TailedStreamIndex(state);
     slices = new SlicedIteration(state.context.backgroundTasks, SCANNED_STREAMS_PER_TASK);
   }
 
@@ -160,8 +160,14 @@ final class QueryHandler {
   private void scanPage(Query.ScanQuery query, Consumer<Response> callback) {
     if (query instanceof Query.ListTailed tailed) {
       scanTailedPage(tailed, callback);
-      return;
+    } else {
+      scanRowPage(query, (name, hash) -> true, callback);
     }
+  }
+
+  /** The page may omit the attempts of a stream that {@code filter} rejects. */
+  private void scanRowPage(
+      Query.ScanQuery query, TailedStreamIndex.Filter filter, Consumer<Response> callback) {
     long nowMs = state.clock.getTimeMs();
     ListingScan<?> scan = Listings.createScan(state.route, query, nowMs);
     if (query instanceof Query.ListAttempts list) {
@@ -171,7 +177,10 @@ final class QueryHandler {
             scan,
             attempts,
             active ->
-                Listings.matchesQuery(active.getAttempt(), list, nowMs) ? active.stream : null,
+                Listings.matchesQuery(active.getAttempt(), list, nowMs)
+                        && filter.matchesStream(active.stream.name, active.stream.getHash())
+                    ? active.stream
+                    : null,
             callback);
         return;
       }
@@ -185,12 +194,14 @@ final class QueryHandler {
 
   private void scanTailedPage(Query.ListTailed query, Consumer<Response> callback) {
     if (query.kind() == Query.ListTailed.Kind.OPEN_ATTEMPTS) {
-      scanPage(
+      TailedStreamIndex.Filter filter = tailedStreams.createFilter();
+      scanRowPage(
           new Query.ListAttempts(query.cursor(), true, false, query.minIdleMs(), query.limit()),
-          page -> callback.accept(retainTailedAttempts((Response.AttemptPage) page)));
+          filter,
+          page -> callback.accept(retainTailedAttempts((Response.AttemptPage) page, filter)));
       return;
     }
-    TailedStreamScan scan = new TailedStreamScan(state, query);
+    TailedStreamScan scan = new TailedStreamScan(state, tailedStreams, query);
     if (scan.hasCandidates()) {
       submitRead(
           scans,
@@ -205,12 +216,14 @@ final class QueryHandler {
     }
   }
 
-  private Response retainTailedAttempts(Response.AttemptPage page) {
-    LongSet tailedHashes = new LongOpenHashSet();
-    state.listTailedStreams().forEach(stream -> tailedHashes.add(stream.hash()));
+  private static Response retainTailedAttempts(
+      Response.AttemptPage page, TailedStreamIndex.Filter filter) {
     return new Response.AttemptPage(
         page.attempts().stream()
-            .filter(attempt -> tailedHashes.contains(StreamHash.hashName(attempt.id().stream())))
+            .filter(
+                attempt ->
+                    filter.matchesStream(
+                        attempt.id().stream(), StreamHash.hashName(attempt.id().stream())))
             .toList(),
         page.next());
   }

@@ -24,6 +24,7 @@ final class Subscriptions {
   static final int MAX_NOTIFICATION_BYTES = 256 << 10;
 
   private final Map<String, Subscription> firstSubscriptionByStream = new LinkedHashMap<>();
+  private final Map<String, TailedStream> absentStreams = new LinkedHashMap<>();
   private final StreamCache cache;
 
   /** One subscriber, which gets no change before {@link #start}. */
@@ -61,6 +62,9 @@ final class Subscriptions {
           tailedStream = next.tailedStream;
         }
       }
+      if (tailedStream.isAbsent()) {
+        absentStreams.put(streamName, tailedStream);
+      }
       invalidateCachedHead(streamName);
       subscriber.onChange(
           stream.exists()
@@ -92,6 +96,9 @@ final class Subscriptions {
         previous.next = next;
       } else {
         firstSubscriptionByStream.compute(streamName, (name, first) -> next);
+        if (next == null) {
+          absentStreams.remove(streamName);
+        }
         invalidateCachedHead(streamName);
       }
       next = null;
@@ -117,6 +124,7 @@ final class Subscriptions {
   }
 
   void markCreated(CachedStream stream) {
+    absentStreams.remove(stream.name);
     for (var subscription = findFirst(stream);
         subscription != null;
         subscription = subscription.next) {
@@ -132,6 +140,15 @@ final class Subscriptions {
         .values()
         .forEach(first -> streams.add(requireNonNull(first.tailedStream)));
     return streams;
+  }
+
+  /** Returns a new, mutable list of the streams that a subscriber waits for. */
+  List<TailedStream> listAbsentStreams() {
+    return new ArrayList<>(absentStreams.values());
+  }
+
+  boolean containsStream(String name) {
+    return firstSubscriptionByStream.containsKey(name);
   }
 
   boolean isEmpty() {

@@ -5,6 +5,8 @@ import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,11 @@ final class TailReports {
   private static final long REPORT_LIFETIME_MS = 3 * REPORT_INTERVAL_TICKS * ShardContext.TICK_MS;
   private static final int MAX_REPORT_BYTES = 4 << 20;
 
-  private record Report(long receivedMs, Supplier<List<TailedStream>> streams) {}
+  private record Report(long receivedMs, Supplier<ReportContent> content) {}
+
+  /** {@code absentStreams} and {@code hashes} are derived from {@code streams}. */
+  record ReportContent(
+      List<TailedStream> streams, List<TailedStream> absentStreams, LongSet hashes) {}
 
   private final Map<Integer, Report> reportsByNodeId = new TreeMap<>();
 
@@ -41,19 +47,21 @@ final class TailReports {
     reportsByNodeId.put(nodeId, new Report(nowMs, Suppliers.memoize(() -> decodeReport(encoded))));
   }
 
-  /** Appends the streams of all recent reports to {@code streams}. */
-  void collectStreams(List<TailedStream> streams, long nowMs) {
+  List<ReportContent> listRecentReports(long nowMs) {
     reportsByNodeId.values().removeIf(report -> nowMs - report.receivedMs() > REPORT_LIFETIME_MS);
-    reportsByNodeId.values().forEach(report -> streams.addAll(report.streams().get()));
+    return reportsByNodeId.values().stream().map(report -> report.content().get()).toList();
   }
 
-  private static List<TailedStream> decodeReport(byte[] encoded) {
+  private static ReportContent decodeReport(byte[] encoded) {
     List<TailedStream> streams = new ArrayList<>();
     for (ByteBuf input = Unpooled.wrappedBuffer(encoded); input.isReadable(); ) {
       streams.add(
           new TailedStream(
               Fields.readString(input), Fields.readVarLong(input), Fields.readVarLong(input) - 1));
     }
-    return streams;
+    LongSet hashes = new LongOpenHashSet(streams.size());
+    streams.forEach(stream -> hashes.add(stream.hash()));
+    return new ReportContent(
+        streams, streams.stream().filter(TailedStream::isAbsent).toList(), hashes);
   }
 }

@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSortedSet;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,43 +31,39 @@ final class TailedStreamScan {
   private final AppliedState state;
   private final Query.ListTailed query;
   private final boolean listsAbsentStreams;
-  private final List<TailedStream> candidates;
+  private final @Nullable Supplier<ImmutableSortedSet<TailedStream>> candidates;
 
   /** The candidates of this page, by name. */
   private final Map<String, TailedStream> selectedStreams = new LinkedHashMap<>();
 
   private long endHash;
 
-  TailedStreamScan(AppliedState state, Query.ListTailed query) {
+  TailedStreamScan(AppliedState state, TailedStreamIndex index, Query.ListTailed query) {
     this.state = state;
     this.query = query;
     listsAbsentStreams = query.kind() == Query.ListTailed.Kind.ABSENT_STREAMS;
-    candidates = state.listTailedStreams();
-    if (listsAbsentStreams) {
-      candidates.removeIf(stream -> !stream.isAbsent());
-    }
+    candidates =
+        listsAbsentStreams
+            ? index.findAbsentStreams(query.minIdleMs())
+            : index.findStreams(query.cursor().position().isEmpty());
     endHash = state.route.endHash();
   }
 
   boolean hasCandidates() {
-    return !candidates.isEmpty();
+    return candidates != null;
   }
 
-  /** Returns the streams of this page. It sorts all candidates, so it runs off the loop. */
+  /** Returns the streams of this page. It may sort all candidates, so it runs off the loop. */
   List<TailedStream> selectStreams() {
-    // The page ends after a hash, so that the cursor needs no name.
-    endHash =
-        candidates.stream()
-            .mapToLong(TailedStream::hash)
-            .filter(this::coversHash)
-            .sorted()
-            .skip(Math.min(query.limit(), MAX_PAGE_STREAMS) - 1L)
-            .map(hash -> hash + 1)
-            .findFirst()
-            .orElse(endHash);
-    for (TailedStream stream : candidates) {
-      if (coversHash(stream.hash())) {
-        selectedStreams.putIfAbsent(stream.name(), stream);
+    TailedStream start = new TailedStream("", query.cursor().hash(), TailedStream.EXISTS);
+    for (TailedStream stream : requireNonNull(candidates).get().tailSet(start)) {
+      if (stream.hash() >= endHash) {
+        break;
+      }
+      selectedStreams.put(stream.name(), stream);
+      if (selectedStreams.size() == Math.min(query.limit(), MAX_PAGE_STREAMS)) {
+        // The page ends after a hash, so that the cursor needs no name.
+        endHash = stream.hash() + 1;
       }
     }
     return List.copyOf(selectedStreams.values());
@@ -94,10 +92,6 @@ final class TailedStreamScan {
   private @Nullable StreamState findCachedState(String name) {
     CachedStream cached = state.cache.findStream(name);
     return cached == null ? null : cached.state;
-  }
-
-  private boolean coversHash(long hash) {
-    return hash >= query.cursor().hash() && hash < endHash;
   }
 
   Response createPage(List<StreamState> rows) {
