@@ -14,7 +14,8 @@ that a later one has replaced in whole or in part.
 | [speculative-state](speculative-state.md) | Check commands against an overlay that copies each producer on first access |
 | [delayed-copies](delayed-copies.md) | Name an incarnation in every transmission of a plain command. **Partly replaced** by [shard-time](shard-time.md), which fences a deleted name from its delete, not its close |
 | [abandoned-requests](abandoned-requests.md) | Bind an HTTP request to an incarnation, and drop it if its client has left or the node has paused |
-| [shard-time](shard-time.md) | Count deadlines in measured time, and log the wall clock separately |
+| [shard-time](shard-time.md) | Count deadlines in measured time, and log the wall clock separately. **Partly replaced** by [fixed-expiry](fixed-expiry.md), in which no stable hour lets a date pass |
+| [fixed-expiry](fixed-expiry.md) | Compare a fixed expiry with the earliest wall clock that was ever stable |
 | [deadline-index](deadline-index.md) | Key the deadline index by shard and time, and divide it in the background after a split |
 | [json-record-check](json-record-check.md) | Validate JSON records at the leader, with a recognizer that does not allocate |
 

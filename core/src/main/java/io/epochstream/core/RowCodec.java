@@ -1,11 +1,11 @@
 package io.epochstream.core;
 
-import static io.epochstream.protocol.Fields.checkFormatVersion;
 import static io.epochstream.protocol.Fields.readFormatVersion;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
@@ -24,8 +24,10 @@ public final class RowCodec {
   static final int WALL_CLOCK_VERSION = 4;
 
   private static final int OLDEST_ROW_VERSION = 3;
-  private static final int ROW_VERSION = 4;
-  private static final int SETTINGS_VERSION = 3;
+  private static final int ROW_VERSION = 5;
+  private static final int LOWEST_OFFSET_VERSION = 5;
+  private static final int OLDEST_SETTINGS_VERSION = 3;
+  private static final int SETTINGS_VERSION = 4;
 
   private RowCodec() {}
 
@@ -72,6 +74,7 @@ public final class RowCodec {
     output.writeLong(wallClock.confirmedOffsetMs());
     output.writeLong(wallClock.candidateOffsetMs());
     output.writeLong(wallClock.candidateSinceMs());
+    output.writeLong(wallClock.lowestOffsetMs());
   }
 
   public static ShardState decodeShard(byte[] row) {
@@ -86,10 +89,18 @@ public final class RowCodec {
         readVarLong(input),
         StreamRowFormat.readThreshold(input, version),
         readVarLong(input),
-        version < WALL_CLOCK_VERSION
-            ? WallClockEstimate.NONE
-            : new WallClockEstimate(
-                input.readLong(), input.readLong(), input.readLong(), input.readLong()));
+        version < WALL_CLOCK_VERSION ? WallClockEstimate.NONE : readWallClock(input, version));
+  }
+
+  private static WallClockEstimate readWallClock(ByteBuf input, int version) {
+    long latestOffsetMs = input.readLong();
+    long confirmedOffsetMs = input.readLong();
+    return new WallClockEstimate(
+        latestOffsetMs,
+        confirmedOffsetMs,
+        input.readLong(),
+        input.readLong(),
+        version < LOWEST_OFFSET_VERSION ? confirmedOffsetMs : input.readLong());
   }
 
   /** Writes {@code settings} with their own format version, for a log entry or a row. */
@@ -109,10 +120,11 @@ public final class RowCodec {
     writeVarLong(output, settings.clockSkewMarginMs());
     writeVarLong(output, settings.tombstoneGraceMs());
     writeVarLong(output, settings.maxFutureStartMs());
+    writeVarLong(output, settings.maxClockErrorMs());
   }
 
   public static ShardSettings readSettings(ByteBuf input) {
-    checkFormatVersion(input, "settings", SETTINGS_VERSION);
+    int version = readFormatVersion(input, "settings", OLDEST_SETTINGS_VERSION, SETTINGS_VERSION);
     Limits limits =
         new Limits(
             readVarInt(input),
@@ -129,7 +141,8 @@ public final class RowCodec {
         readVarLong(input),
         readVarLong(input),
         readVarLong(input),
-        readVarLong(input));
+        readVarLong(input),
+        version == OLDEST_SETTINGS_VERSION ? Expiry.UNSET : readVarLong(input));
   }
 
   private static <T> byte[] encodeRow(T value, BiConsumer<ByteBuf, T> writer) {

@@ -18,6 +18,10 @@ import java.util.concurrent.TimeUnit;
  *     letting a zombie recreate a deleted stream
  * @param tombstoneGraceMs the age at which a tombstone's threshold folds into the purge horizon
  * @param maxFutureStartMs how far an attempt's start time may be ahead of the shard's time
+ * @param maxClockErrorMs how far ahead a fixed expiry assumes that a stable wall clock can be. A
+ *     bound limits the delay that earlier downtime adds to fixed expiries. It is {@link
+ *     Expiry#UNSET} by default, because a larger error would delete records early. Set it after a
+ *     long downtime. See journal/fixed-expiry.md
  */
 public record ShardSettings(
     Limits limits,
@@ -25,7 +29,8 @@ public record ShardSettings(
     long retentionAfterCloseMs,
     long clockSkewMarginMs,
     long tombstoneGraceMs,
-    long maxFutureStartMs) {
+    long maxFutureStartMs,
+    long maxClockErrorMs) {
   public static final ShardSettings DEFAULT =
       new ShardSettings(
           Limits.DEFAULT,
@@ -33,7 +38,8 @@ public record ShardSettings(
           Expiry.UNSET,
           TimeUnit.SECONDS.toMillis(2),
           TimeUnit.HOURS.toMillis(24),
-          TimeUnit.HOURS.toMillis(1));
+          TimeUnit.HOURS.toMillis(1),
+          Expiry.UNSET);
 
   public ShardSettings {
     checkAtLeast("defaultAttemptTimeoutMs", defaultAttemptTimeoutMs, 1);
@@ -41,6 +47,7 @@ public record ShardSettings(
     checkAtLeast("clockSkewMarginMs", clockSkewMarginMs, 0);
     checkAtLeast("tombstoneGraceMs", tombstoneGraceMs, 0);
     checkAtLeast("maxFutureStartMs", maxFutureStartMs, 0);
+    checkAtLeast("maxClockErrorMs", maxClockErrorMs, Expiry.UNSET);
   }
 
   private static void checkAtLeast(String name, long value, long minimum) {

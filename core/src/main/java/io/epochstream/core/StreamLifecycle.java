@@ -58,9 +58,9 @@ final class StreamLifecycle {
    * Returns the shard time at which to check again whether the wall clock has reached {@code
    * wallClockMs}. The result is in the future unless it certainly has.
    */
-  private long getRecheckTimeMs(long wallClockMs) {
+  private long getRecheckTimeMs(long wallClockMs, long offsetMs) {
     return Math.min(
-        LongMath.saturatedSubtract(wallClockMs, shard.getWallClock().getMinOffsetMs()),
+        LongMath.saturatedSubtract(wallClockMs, offsetMs),
         shard.getTimeMs() + WallClockEstimate.CONFIRMATION_MS);
   }
 
@@ -239,7 +239,7 @@ final class StreamLifecycle {
       if (!stream.exists()) {
         purgeTombstone(stream);
       } else if (isFixedExpiryPremature(stream.header)) {
-        stream.header.fixedExpiryDeadlineMs = getRecheckTimeMs(stream.header.expiry.expiresAtMs());
+        stream.header.fixedExpiryDeadlineMs = getExpiryRecheckTimeMs(stream.header);
       } else if (stream.hasEnded()) {
         deleteStream(stream);
       } else if (stream.getExpiryDeadlineMs() <= nowMs) {
@@ -252,7 +252,13 @@ final class StreamLifecycle {
 
   private boolean isFixedExpiryPremature(StreamHeader header) {
     return header.fixedExpiryDeadlineMs <= shard.getTimeMs()
-        && getRecheckTimeMs(header.expiry.expiresAtMs()) > shard.getTimeMs();
+        && getExpiryRecheckTimeMs(header) > shard.getTimeMs();
+  }
+
+  private long getExpiryRecheckTimeMs(StreamHeader header) {
+    return getRecheckTimeMs(
+        header.expiry.expiresAtMs(),
+        shard.getWallClock().getExpiryOffsetMs(shard.getSettings().maxClockErrorMs()));
   }
 
   /**
@@ -264,7 +270,8 @@ final class StreamLifecycle {
       long recheckTimeMs =
           getRecheckTimeMs(
               LongMath.saturatedAdd(
-                  threshold.acceptedStartMs(), shard.getSettings().tombstoneGraceMs()));
+                  threshold.acceptedStartMs(), shard.getSettings().tombstoneGraceMs()),
+              shard.getWallClock().getMinOffsetMs());
       if (recheckTimeMs > shard.getTimeMs()) {
         stream.header.retentionDeadlineMs = recheckTimeMs;
         return;

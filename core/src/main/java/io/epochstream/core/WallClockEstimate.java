@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import com.google.common.math.LongMath;
+import io.epochstream.protocol.Expiry;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -7,22 +9,30 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A shard cannot tell downtime from a forward step of the clocks, or a correction from a
  * backward step. After either, it keeps both the old and the new offset until the new one has been
- * stable for {@link #CONFIRMATION_MS}. Each decision uses the one that is safe for it: deletion the
- * minimum, and fencing the maximum.
+ * stable for {@link #CONFIRMATION_MS}. Each decision uses the one that is safe for it: purging a
+ * tombstone the minimum, and fencing the maximum.
+ *
+ * <p>No stable period proves that a higher offset is right, so a fixed expiry, which deletes
+ * records, uses the lowest offset that was ever confirmed. See journal/fixed-expiry.md.
  *
  * @param latestOffsetMs the offset of the latest reading
  * @param confirmedOffsetMs the offset of the first reading, or the latest one that was stable
  * @param candidateOffsetMs the offset near which all readings since {@code candidateSinceMs} were
+ * @param lowestOffsetMs the minimum of all values of {@code confirmedOffsetMs} so far
  */
 public record WallClockEstimate(
-    long latestOffsetMs, long confirmedOffsetMs, long candidateOffsetMs, long candidateSinceMs) {
+    long latestOffsetMs,
+    long confirmedOffsetMs,
+    long candidateOffsetMs,
+    long candidateSinceMs,
+    long lowestOffsetMs) {
   static final long CONFIRMATION_MS = TimeUnit.HOURS.toMillis(1);
 
   /** Exceeds the 1.8 s by which a clock that is slewed at 500 ppm moves in one hour. */
   private static final long MAX_DRIFT_MS = 2_000;
 
   /** The estimate before the first reading, which equates shard time with the wall clock. */
-  static final WallClockEstimate NONE = new WallClockEstimate(0, 0, 0, -1);
+  static final WallClockEstimate NONE = new WallClockEstimate(0, 0, 0, -1, 0);
 
   /** Returns whether the log has had a wall clock reading. */
   public boolean hasReading() {
@@ -31,14 +41,29 @@ public record WallClockEstimate(
 
   WallClockEstimate withReading(long shardTimeMs, long wallClockMs) {
     long offsetMs = wallClockMs - shardTimeMs;
-    if (hasReading() && Math.abs(offsetMs - candidateOffsetMs) > MAX_DRIFT_MS) {
-      return new WallClockEstimate(offsetMs, confirmedOffsetMs, offsetMs, shardTimeMs);
+    if (!hasReading()) {
+      return new WallClockEstimate(offsetMs, offsetMs, offsetMs, shardTimeMs, offsetMs);
     }
-    if (hasReading() && shardTimeMs - candidateSinceMs < CONFIRMATION_MS) {
+    if (Math.abs(offsetMs - candidateOffsetMs) > MAX_DRIFT_MS) {
       return new WallClockEstimate(
-          offsetMs, confirmedOffsetMs, candidateOffsetMs, candidateSinceMs);
+          offsetMs, confirmedOffsetMs, offsetMs, shardTimeMs, lowestOffsetMs);
     }
-    return new WallClockEstimate(offsetMs, offsetMs, offsetMs, shardTimeMs);
+    if (shardTimeMs - candidateSinceMs < CONFIRMATION_MS) {
+      return new WallClockEstimate(
+          offsetMs, confirmedOffsetMs, candidateOffsetMs, candidateSinceMs, lowestOffsetMs);
+    }
+    return new WallClockEstimate(
+        offsetMs, offsetMs, offsetMs, shardTimeMs, Math.min(lowestOffsetMs, offsetMs));
+  }
+
+  /**
+   * Returns a lower bound on the real offset. {@code maxClockErrorMs} may be {@link Expiry#UNSET}.
+   */
+  long getExpiryOffsetMs(long maxClockErrorMs) {
+    long offsetMs = Math.min(latestOffsetMs, lowestOffsetMs);
+    return maxClockErrorMs == Expiry.UNSET
+        ? offsetMs
+        : Math.max(offsetMs, LongMath.saturatedSubtract(getMinOffsetMs(), maxClockErrorMs));
   }
 
   long getMinOffsetMs() {

@@ -45,7 +45,8 @@ final class Commands {
         retentionAfterCloseMs,
         defaults.clockSkewMarginMs(),
         defaults.tombstoneGraceMs(),
-        defaults.maxFutureStartMs());
+        defaults.maxFutureStartMs(),
+        ShardSettings.DEFAULT.maxClockErrorMs());
   }
 
   static Response.Refused assertRefused(Response response, ErrorCode expectedCode) {

@@ -37,13 +37,13 @@ class RowCodecTest {
   void shardRowKeepsEveryField() {
     ShardState shard =
         new ShardState(
-            new ShardSettings(new Limits(1, 2, 3, 4, 5, 6, 7, 8), 9, Expiry.UNSET, 11, 12, 13),
+            new ShardSettings(new Limits(1, 2, 3, 4, 5, 6, 7, 8), 9, Expiry.UNSET, 11, 12, 13, 26),
             14,
             15,
             16,
             new StartThreshold(17, 18, 19),
             20,
-            new WallClockEstimate(-21, 22, 23, 24));
+            new WallClockEstimate(-21, 22, 23, 24, -25));
 
     assertThat(RowCodec.decodeShard(RowCodec.encodeShard(shard)))
         .usingRecursiveComparison()
@@ -72,8 +72,8 @@ class RowCodecTest {
       }
     }
     byte[] newerRow = row.clone();
-    newerRow[0] = 5;
+    newerRow[0] = 6;
     assertThatThrownBy(() -> decoder.accept(newerRow))
-        .hasMessageEndingWith("format version is 5, expected 3 to 4");
+        .hasMessageEndingWith("format version is 6, expected 3 to 5");
   }
 }

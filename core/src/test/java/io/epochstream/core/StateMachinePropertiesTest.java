@@ -3,6 +3,7 @@ package io.epochstream.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Response;
 import java.util.ArrayDeque;
@@ -82,7 +83,8 @@ class StateMachinePropertiesTest {
     TestReplica follower = new TestReplica();
     TestReplica standalone = new TestReplica();
     ShardSettings settings =
-        new ShardSettings(new Limits(1024, 1024, 1024, 24, 4, 2, 3, 1), 2000, 500, 500, 500, 5000);
+        new ShardSettings(
+            new Limits(1024, 1024, 1024, 24, 4, 2, 3, 1), 2000, 500, 500, 500, 5000, Expiry.UNSET);
     List.of(leader, follower, standalone).forEach(replica -> replica.shard.setSettings(settings));
     StreamStateMachine speculativeMachine =
         new StreamStateMachine(leader.shard.copy(), StreamEffects.NONE);

@@ -2,9 +2,11 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -18,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeadlineTest {
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
-  private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
+  private TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
   private final TestAttempt attempt = new TestAttempt("chat", 1, 1);
 
   @Test
@@ -160,6 +162,46 @@ class DeadlineTest {
     shard.stepWallClocks(-2 * DAY_MS);
 
     assertExpiresAfter(expiresAtMs - shard.nowMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fixedExpiryWaitsForTheRealTimeWhileTheClocksStayAhead(boolean restart) {
+    shard.runFor(60_000);
+    if (restart) {
+      restartWithClockStep(2 * DAY_MS);
+    } else {
+      shard.stepWallClocks(2 * DAY_MS);
+    }
+    shard.runFor(DAY_MS);
+    shard.execute(attempt.open(shard.nowMs, 0));
+    shard.writeCheckpoints();
+    restartWithClockStep(0);
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs - 2 * DAY_MS + DAY_MS));
+
+    assertExpiresAfter(DAY_MS);
+  }
+
+  @Test
+  void maxClockErrorBoundsTheDelayOfAFixedExpiryAfterDowntime() {
+    var settings =
+        new ShardSettings(Limits.DEFAULT, DAY_MS, Expiry.UNSET, 2_000, DAY_MS, DAY_MS, 60_000);
+    shard = new TestShard(2, ReplicaSettings.DEFAULT.withShardSettings(settings), 1);
+    restartWithClockStep(30 * DAY_MS);
+    shard.runFor(DAY_MS);
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs + 5_000));
+
+    assertExpiresAfter(65_000);
+  }
+
+  @Test
+  void shortBackwardStepDelaysNoLaterFixedExpiry() {
+    shard.stepWallClocks(-2 * DAY_MS);
+    shard.runFor(600_000);
+    shard.stepWallClocks(2 * DAY_MS);
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs + 5_000));
+
+    assertExpiresAfter(5_000);
   }
 
   @ParameterizedTest

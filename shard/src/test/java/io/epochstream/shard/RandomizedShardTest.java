@@ -8,6 +8,7 @@ import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -47,7 +48,8 @@ class RandomizedShardTest {
     ReplicaSettings settings =
         ReplicaSettings.DEFAULT
             .withShardSettings(
-                new ShardSettings(Limits.DEFAULT, 3_600_000, 800, 10, 2_000, 3_600_000))
+                new ShardSettings(
+                    Limits.DEFAULT, 3_600_000, 800, 10, 2_000, 3_600_000, Expiry.UNSET))
             .withMemoryBudgetBytes(seed % 2 == 0 ? 1 << 20 : 64 << 20)
             .withWriteThresholds(1L << (8 + seed % 11), 500);
     shard = new TestShard(3, settings, seed);

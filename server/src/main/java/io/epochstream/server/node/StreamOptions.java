@@ -64,6 +64,12 @@ final class StreamOptions {
       description = "Age at which a deleted stream's tombstone folds into the purge horizon.")
   long tombstoneGraceMs = ShardSettings.DEFAULT.tombstoneGraceMs();
 
+  @Option(
+      names = "--max-clock-error-ms",
+      description =
+          "How far ahead the nodes' clocks can be, which bounds the delay of fixed expiries after downtime. -1 assumes no bound.")
+  long maxClockErrorMs = ShardSettings.DEFAULT.maxClockErrorMs();
+
   Limits createLimits() {
     checkArgument(
         maxRecordBytes <= maxRequestBytes
@@ -90,6 +96,7 @@ final class StreamOptions {
         retentionMs,
         clockSkewMs,
         tombstoneGraceMs,
-        ShardSettings.DEFAULT.maxFutureStartMs());
+        ShardSettings.DEFAULT.maxFutureStartMs(),
+        maxClockErrorMs);
   }
 }

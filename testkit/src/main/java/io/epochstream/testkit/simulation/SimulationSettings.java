@@ -128,7 +128,8 @@ record SimulationSettings(
         defaults.retentionAfterCloseMs(),
         /* clockSkewMarginMs= */ 100,
         /* tombstoneGraceMs= */ scheduler.drawLogUniform(100, 5_000),
-        defaults.maxFutureStartMs());
+        defaults.maxFutureStartMs(),
+        ShardSettings.DEFAULT.maxClockErrorMs());
   }
 
   boolean changesPlacement() {

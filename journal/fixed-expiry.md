@@ -1,0 +1,34 @@
+# Fixed expiries under clocks that stay wrong
+
+## Problem
+
+A shard trusted a wall clock once it had been stable for an hour. With a majority two days ahead for longer, a stream that was created
+with a date one real day away was deleted early. `fixedExpiryWaitsForTheRealTimeWhileTheClocksStayAhead` failed both after a step and after
+a restart.
+
+## What a shard can know
+
+Two histories give the nodes identical inputs. In one, the cluster is down for two days. In the other, it restarts at once with clocks that
+are two days ahead and stay so. A rule that deletes on time in the first deletes two days early in the second. A rule that is safe in the
+second is two days late in the first, for every later stream. Likewise, no rule is safe if all clocks have been equally ahead since the
+founding.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+| --- | --- |
+| A longer stable period | The same loss for a longer error |
+| Ask the clients for the date | Workers share their machines' clocks, and a browser sends no `Date` header |
+| The lowest offset of any reading | Safe, but a majority that boots in 1970 for a few seconds disables fixed expiries permanently |
+| The offset at the founding | Unsafe in a cluster that was founded with clocks ahead, corrected, and later ahead again |
+| The lowest offset that was the first or stable for an hour | Chosen |
+
+## Cost
+
+Uncounted time now accumulates for fixed expiries: a development cluster that is stopped each night delays them by all those nights.
+A late deletion can be made up by hand and an early one cannot, so that is the default. `--max-clock-error-ms` lets an operator state the
+bound that the nodes cannot learn.
+
+Tombstones still use the stable hour. An early purge deletes no record, and its fence moves to the purge horizon.
