@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds the write-ahead log. A checkpoint writes the state of every group, flushes the store once,
- * and moves each group's marker. Entries below a marker are released later, once they leave the
- * retained part of the log.
+ * Bounds the write-ahead log. A checkpoint makes sure that the store has a recent state of every
+ * group, flushes the store once, and moves each group's marker. Entries below a marker are released
+ * later, once they leave the retained part of the log.
  */
 final class Checkpointer {
   /** A peer that is catching up may extend the log by this multiple of {@code retainedLogBytes}. */
@@ -35,8 +35,8 @@ final class Checkpointer {
    */
   private static final long PREFERRED_INTERVAL_NANOS = 5_000_000_000L;
 
-  /** A marker from a reused write starts up to a batch behind, so it gets this much more log. */
-  private static final int REUSED_WRITE_LIMIT_FACTOR = 3;
+  /** Within that time, a group that writes by itself waits for this multiple of the limit. */
+  private static final int REUSED_WRITE_LIMIT_FACTOR = 2;
 
   private final EventLoop loop;
   private final int nodeId;
@@ -54,6 +54,7 @@ final class Checkpointer {
   private LongSupplier spareDiskBytes = () -> Long.MAX_VALUE;
   private boolean running;
   private long lastStartNanos;
+  private long lastStartPosition;
   private long lastOutageNanos;
 
   Checkpointer(NodeContext node, Consumer<Runnable> storeFlusher, Map<Integer, Replica> replicas) {
@@ -77,10 +78,7 @@ final class Checkpointer {
   void maintainLog() {
     releaseEntries();
     replicas.values().forEach(replica -> saveCommittedSuspensions(replica.getLog()));
-    long limitBytes =
-        loop.nanoTime() - lastStartNanos < PREFERRED_INTERVAL_NANOS
-            ? settings.retainedLogBytes()
-            : settings.checkpointBytes();
+    long limitBytes = isEarly() ? settings.retainedLogBytes() : settings.checkpointBytes();
     if (running) {
       return;
     }
@@ -90,8 +88,13 @@ final class Checkpointer {
             .anyMatch(groupId -> needsCheckpoint(groupId, limitBytes))) {
       running = true;
       lastStartNanos = loop.nanoTime();
+      lastStartPosition = wal.getAppendedPosition();
       writeCheckpoint(/* reusesWrites= */ !membershipChanged, () -> running = false);
     }
+  }
+
+  private boolean isEarly() {
+    return loop.nanoTime() - lastStartNanos < PREFERRED_INTERVAL_NANOS;
   }
 
   /** Moves each group's marker to its applied index. */
@@ -105,7 +108,10 @@ final class Checkpointer {
     replicas.forEach(
         (groupId, replica) -> {
           StateMachineDriver driver = replica.getDriver();
-          if (reusesWrites && driver.hasState() && driver.hasRecentWrite()) {
+          if (reusesWrites
+              && driver.hasState()
+              && driver.hasWrittenThrough(
+                  wal.getLastPinningIndex(groupId, settings.retainedLogBytes()))) {
             markerUpdates.add(driver.reuseRecentWrite());
           } else {
             groupIds.add(groupId);
@@ -172,12 +178,13 @@ final class Checkpointer {
       return false;
     }
     StateMachineDriver driver = replica.getDriver();
-    long groupLimitBytes =
-        driver.hasRecentWrite()
-            ? LongMath.saturatedMultiply(REUSED_WRITE_LIMIT_FACTOR, limitBytes)
-            : limitBytes;
-    return Math.min(
-            driver.getCheckpointableIndex(), wal.getLastPinningIndex(groupId, groupLimitBytes))
+    // The marker from a reused write starts behind, so its age alone would repeat the checkpoint.
+    long minGrowthBytes =
+        LongMath.saturatedMultiply(isEarly() ? REUSED_WRITE_LIMIT_FACTOR : 1, limitBytes);
+    if (driver.hasRecentWrite() && wal.getAppendedPosition() - lastStartPosition < minGrowthBytes) {
+      return false;
+    }
+    return Math.min(driver.getCheckpointableIndex(), wal.getLastPinningIndex(groupId, limitBytes))
         > replica.getLog().getMarkerIndex();
   }
 

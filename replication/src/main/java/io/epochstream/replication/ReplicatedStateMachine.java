@@ -58,9 +58,9 @@ public interface ReplicatedStateMachine {
   void writeCheckpoint(LongConsumer callback);
 
   /**
-   * Returns the applied index that the key-value store has, if the load is so high that the state
-   * machine will write again within seconds by itself. Otherwise returns 0. A checkpoint may use
-   * this index, because {@link #writeCheckpoint} would only make the writes smaller.
+   * Returns the applied index that the key-value store has, if the state machine will write again
+   * within seconds by itself. Otherwise returns 0. A checkpoint may use this index, because {@link
+   * #writeCheckpoint} would only make the writes smaller.
    */
   default long getRecentlyWrittenIndex() {
     return 0;

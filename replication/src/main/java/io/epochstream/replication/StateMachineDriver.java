@@ -136,6 +136,11 @@ final class StateMachineDriver {
     return stateMachine.getRecentlyWrittenIndex() > 0;
   }
 
+  /** Returns whether there is a recent write that includes the entry at {@code index}. */
+  boolean hasWrittenThrough(long index) {
+    return hasRecentWrite() && stateMachine.getRecentlyWrittenIndex() >= index;
+  }
+
   /** Returns the action that {@link #writeCheckpoint} would have passed for the recent write. */
   Runnable reuseRecentWrite() {
     return createMarkerUpdate(stateMachine.getRecentlyWrittenIndex(), generation);

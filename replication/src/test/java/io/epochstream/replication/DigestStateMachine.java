@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Folds every entry into a digest, and checks the contracts of {@link ReplicaGroup}. */
 final class DigestStateMachine implements ReplicatedStateMachine {
@@ -26,6 +27,8 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   long applyBacklogBytes;
   int pageBytes = 1;
   long pageWriteDelayNanos;
+  LongSupplier recentlyWrittenIndex = () -> 0;
+  int checkpointWriteCount;
   private final TestNode node;
   private final int groupId;
   private final GroupChecker checker;
@@ -128,7 +131,13 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public long getRecentlyWrittenIndex() {
+    return recentlyWrittenIndex.getAsLong();
+  }
+
+  @Override
   public void writeCheckpoint(LongConsumer callback) {
+    checkpointWriteCount++;
     long index = state.index();
     runAfterIo(() -> callback.accept(index));
   }

@@ -126,6 +126,28 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkpointForcesAWriteOnlyIfTheLatestOneHasLeftTheRetainedLog(boolean keepsWriting) {
+    TestCluster cluster = new TestCluster(2, 3, 3).start();
+    cluster.runMillis(1000);
+    TestNode node = cluster.getNode(1);
+    for (DigestStateMachine machine : node.stateMachines.values()) {
+      machine.recentlyWrittenIndex = () -> keepsWriting ? machine.state.index() - 5 : 1;
+      machine.checkpointWriteCount = 0;
+    }
+
+    for (int step = 0; step < 200; step++) {
+      cluster.runMillis(100);
+      assertThat(node.wal.getSizeBytes()).isLessThan(3 * cluster.settings.retainedLogBytes());
+    }
+
+    assertThat(node.wal.getAppendedPosition())
+        .isGreaterThan(10 * cluster.settings.retainedLogBytes());
+    assertThat(node.stateMachines.values())
+        .allMatch(machine -> (machine.checkpointWriteCount == 0) == keepsWriting);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1000, 20_000})
   void catchesUpBySnapshotOnlyWhenTheLogWasReleased(int outageMillis) {
     TestCluster cluster = new TestCluster(3, 3, 1).start();

@@ -45,6 +45,9 @@ public final class ShardContext {
   /** The applied changes that no write batch has captured yet. */
   final MemoryAccount unwrittenMemory = new MemoryAccount(pendingMemory);
 
+  /** The write batches that are on their way to the store. */
+  final MemoryAccount sealedMemory = new MemoryAccount(pendingMemory);
+
   /** Counts the operations that all replicas of the node apply. */
   final LoadMeter operations;
 
@@ -167,14 +170,6 @@ public final class ShardContext {
     return unwrittenBytes >= settings.writeBatchBytes()
         || (nodeBytes > settings.memoryBudgetBytes() / 4 && scaledBytes >= 2 * nodeBytes)
         || (nodeBytes > settings.memoryBudgetBytes() / 3 && scaledBytes >= nodeBytes);
-  }
-
-  /**
-   * Returns whether a batch took at least one shard's share of the memory for unwritten changes.
-   */
-  boolean isLargeBatch(long batchBytes) {
-    return batchBytes >= settings.writeBatchBytes()
-        || batchBytes * replicas.size() >= settings.memoryBudgetBytes() / 4;
   }
 
   private void runTick() {

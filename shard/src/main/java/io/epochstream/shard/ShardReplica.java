@@ -297,7 +297,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public long getRecentlyWrittenIndex() {
-    return state.writer.getFilledBatchIndex();
+    return state.writer.getRecentlyWrittenIndex();
   }
 
   @Override

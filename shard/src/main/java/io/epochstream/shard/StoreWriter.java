@@ -53,8 +53,8 @@ final class StoreWriter {
   private long sealedIndex;
   private boolean insideEntry;
 
-  /** The applied index of the latest written batch if that batch had filled up, and otherwise 0. */
-  private long filledBatchIndex;
+  /** The applied index of the latest written batch, or 0. */
+  private long writtenIndex;
 
   /** The earliest deadline of the streams written since {@link #pollEarliestWrittenDeadlineMs}. */
   private long earliestWrittenDeadlineMs = StreamState.NO_DEADLINE;
@@ -78,9 +78,6 @@ final class StoreWriter {
     boolean hasGarbage;
     boolean writeRequested;
 
-    /** See {@link ShardContext#isLargeBatch}. */
-    boolean filled;
-
     Batch(ShardRoute route, FragmentTable fragments) {
       this.fragments = fragments;
       rows = new WriteBatch(route);
@@ -100,7 +97,7 @@ final class StoreWriter {
     reclaimer =
         new Reclaimer(context.store, route, writeExecutor, () -> earliestWrittenDeadlineMs = 0);
     openMemory = new MemoryAccount(context.unwrittenMemory);
-    sealedMemory = new MemoryAccount(context.pendingMemory);
+    sealedMemory = new MemoryAccount(context.sealedMemory);
     openBatch = createBatch();
     appliedIndex = row.appliedIndex();
     sealedIndex = appliedIndex;
@@ -127,11 +124,9 @@ final class StoreWriter {
     return appliedIndex;
   }
 
-  /**
-   * Returns the stored index while batches fill up and another write will follow, and otherwise 0.
-   */
-  long getFilledBatchIndex() {
-    return openBatch.streams.isEmpty() ? 0 : filledBatchIndex;
+  /** Returns the stored index while another write will follow, and otherwise 0. */
+  long getRecentlyWrittenIndex() {
+    return openBatch.streams.isEmpty() && sealedBatch == null ? 0 : writtenIndex;
   }
 
   void beginEntry() {
@@ -226,9 +221,11 @@ final class StoreWriter {
     if (!openBatch.streams.isEmpty()) {
       openBatch.ageMs += ShardContext.TICK_MS;
       long intervalMs = context.settings.writeIntervalMs();
+      // Busy shards take turns, because capturing all their batches at once would delay commits.
       openBatch.writeRequested |=
           openBatch.ageMs - openBatch.lastEntryAgeMs >= intervalMs
-              || openBatch.ageMs / MAX_OPEN_INTERVALS >= intervalMs;
+              || (openBatch.ageMs / MAX_OPEN_INTERVALS >= intervalMs
+                  && context.sealedMemory.getBytes() == 0);
       sealIfDue();
     }
   }
@@ -264,7 +261,6 @@ final class StoreWriter {
         || !(batch.writeRequested || context.isWriteDue(openMemory.getBytes()))) {
       return;
     }
-    batch.filled = context.isLargeBatch(openMemory.getBytes());
     openBatch = createBatch();
     sealedBatch = batch;
     sealedMemory.addBytes(openMemory.getBytes());
@@ -308,7 +304,7 @@ final class StoreWriter {
 
   private void finishBatch(Batch batch) {
     sealedBatch = null;
-    filledBatchIndex = batch.filled ? sealedIndex : 0;
+    writtenIndex = sealedIndex;
     batch.fragments.removePin();
     sealedMemory.releaseAll();
     earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);

@@ -75,7 +75,7 @@ class ShardStorageTest {
   }
 
   @Test
-  void filledBatchServesAsCheckpointOnlyWhileAnotherWriteWillFollow() {
+  void writtenBatchServesAsCheckpointOnlyWhileAnotherWriteWillFollow() {
     TestShard target =
         new TestShard(1, ReplicaSettings.DEFAULT.withWriteThresholds(10_000, 5_000), 1);
     TestReplica node = target.getLeader();
@@ -90,8 +90,9 @@ class ShardStorageTest {
         .isEqualTo(ShardRow.recover(node.store, TestShard.FULL_ROUTE).appliedIndex());
 
     target.runFor(6_000);
+    int smallBatchIndex = target.log.size();
     target.execute(attempt.append(2, "small"));
-    assertThat(node.replica.getRecentlyWrittenIndex()).as("after a small batch").isZero();
+    assertThat(node.replica.getRecentlyWrittenIndex()).isEqualTo(smallBatchIndex);
   }
 
   @Test
