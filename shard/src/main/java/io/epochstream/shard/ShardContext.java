@@ -154,6 +154,11 @@ public final class ShardContext {
     return spareDiskBytes;
   }
 
+  /** Returns the most memory that one replica's {@link StreamRowCache} may take. */
+  long getRowCacheShareBytes() {
+    return settings.memoryBudgetBytes() / 16 / Math.max(1, replicas.size());
+  }
+
   boolean isCacheFull() {
     return cacheMemory.getBytes() > settings.memoryBudgetBytes() / 2;
   }

@@ -22,10 +22,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streams of one shard that are in memory. Rows are loaded in batches on the read executor.
- * Streams that the store has in full are evicted when idle without an undecided attempt, or when
- * the node's cache is full, but only between loop tasks or after a write batch, so a caller may pin
- * a stream after getting it.
+ * The streams of one shard that are in memory. Rows that are not in the {@link StreamRowCache} are
+ * loaded in batches on the read executor. Streams that the store has in full are evicted when idle
+ * without an undecided attempt, or when the node's cache is full, but only between loop tasks or
+ * after a write batch, so a caller may pin a stream after getting it.
  */
 final class StreamCache {
   private static final int LOADS_PER_TASK = 64;
@@ -51,6 +51,7 @@ final class StreamCache {
   private final BlockingExecutor readExecutor;
   private final Consumer<CachedStream> loadListener;
   private final MemoryAccount memory;
+  private final StreamRowCache evictedRows;
   private final ChainedTable<CachedStream> streams = new ChainedTable<>(CachedStream[]::new);
 
   /** The undecided attempts of all loaded streams, by number. */
@@ -86,6 +87,7 @@ final class StreamCache {
     this.readExecutor = readExecutor;
     this.loadListener = loadListener;
     this.memory = new MemoryAccount(context.cacheMemory);
+    evictedRows = new StreamRowCache(context);
   }
 
   /**
@@ -101,7 +103,12 @@ final class StreamCache {
       stream = new CachedStream(name, hash);
       streams.addEntry(stream);
       evictionQueue.add(stream);
-      loadStream(stream, command);
+      StreamState evicted = evictedRows.pollStream(name, hash);
+      if (evicted == null) {
+        loadStream(stream, command);
+      } else {
+        installStream(stream, new StoredStream(evicted, List.of()));
+      }
     }
     stream.lastUseMs = context.getTickTimeMs();
     return stream;
@@ -260,6 +267,9 @@ final class StreamCache {
   }
 
   void runTick() {
+    // The memory of evicted rows follows the shard's activity, and not its number of idle streams.
+    evictedRows.setCapacityBytes(
+        closed ? 0 : Math.min(memory.getBytes(), context.getRowCacheShareBytes()));
     if (remainingSweepCount == 0 && !evictionQueue.isEmpty()) {
       remainingSweepCount = evictionQueue.size() / SWEEP_TICKS + 16;
       sweepIdleStreams();
@@ -298,6 +308,7 @@ final class StreamCache {
   void close() {
     closed = true;
     memory.releaseAll();
+    evictedRows.setCapacityBytes(0);
   }
 
   private void considerNextStream(long minIdleMs) {
@@ -309,6 +320,8 @@ final class StreamCache {
       if (stream.getState().getUndecidedAttemptCount() > 0) {
         stream.getState().listAttempts().forEach(this::removeAttempt);
         coldAttemptCount += stream.getState().getUndecidedAttemptCount();
+      } else {
+        evictedRows.addStream(stream.getHash(), stream.getState());
       }
       stream.discardSpeculativeState();
       memory.addBytes(-stream.accountedBytes);
@@ -332,15 +345,22 @@ final class StreamCache {
           StoredStream stored =
               StoredStream.read(context.store, stream.name, stream.getHash(), command);
           return () -> {
-            stream.state = stored.state();
-            coldAttemptCount -= stored.state().getUndecidedAttemptCount();
-            stored.state().listAttempts().forEach(attempt -> addAttempt(stream, attempt));
-            stream.indexedDeadlineMs = stored.state().getNextDeadlineMs();
-            stored.activeProducers().forEach(stream::addActiveProducerRow);
-            updateSizeEstimate(stream);
+            installStream(stream, stored);
             loadListener.accept(stream);
           };
         });
+  }
+
+  private void installStream(CachedStream stream, StoredStream stored) {
+    StreamState state = stored.state();
+    stream.state = state;
+    stream.indexedDeadlineMs = state.getNextDeadlineMs();
+    if (state.getUndecidedAttemptCount() > 0) {
+      coldAttemptCount -= state.getUndecidedAttemptCount();
+      state.listAttempts().forEach(attempt -> addAttempt(stream, attempt));
+      stored.activeProducers().forEach(stream::addActiveProducerRow);
+    }
+    updateSizeEstimate(stream);
   }
 
   private void loadProducer(ProducerLoad load) {
