@@ -4,12 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.PackedRecords;
 import io.epochstream.shard.store.RecordRun;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +23,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   private int lastFragment = FragmentTable.NO_FRAGMENT;
   private int openRunBytes;
+  private int openRunUnpackedBytes;
   private int openRunRecordCount;
 
   /** Replaced on each change. Most attempts never have more than one run. */
@@ -84,6 +83,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     }
     lastFragment = requireNonNull(fragments).addFragment(records, lastFragment);
     openRunBytes += records.sizeBytes();
+    openRunUnpackedBytes += records.unpackedBytes();
     openRunRecordCount += records.recordCount();
     if (openRunBytes >= RUN_BYTES) {
       closeRun();
@@ -111,6 +111,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     OpenRun run = new OpenRun(lastFragment, openRunBytes, openRunRecordCount);
     lastFragment = FragmentTable.NO_FRAGMENT;
     openRunBytes = 0;
+    openRunUnpackedBytes = 0;
     openRunRecordCount = 0;
     return run;
   }
@@ -136,7 +137,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   /** Returns all buffered records in one array. */
   RecordBatch gatherRecords() {
-    return gatherRuns(copyRecords().runs());
+    return RecordRun.gatherRuns(copyRecords().runs());
   }
 
   /** Returns the records that no write batch has captured yet. */
@@ -161,15 +162,12 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   /** Copies the captured records out of their table, and returns their size. */
   long retainCapturedRecords() {
-    RecordBatch captured = gatherRuns(runs.subList(0, capturedCount));
-    runBytes += captured.getSizeBytes() - sumCapturedBytes();
-    runs =
-        ImmutableList.<RecordRun>builder()
-            .add(RecordRun.of(captured))
-            .addAll(runs.subList(capturedCount, runs.size()))
-            .build();
-    capturedCount = 1;
-    return captured.getSizeBytes();
+    ImmutableList.Builder<RecordRun> retained = ImmutableList.builderWithExpectedSize(runs.size());
+    for (int i = 0; i < runs.size(); i++) {
+      retained.add(i < capturedCount ? runs.get(i).toContiguous() : runs.get(i));
+    }
+    runs = retained.build();
+    return sumCapturedBytes();
   }
 
   private long sumCapturedBytes() {
@@ -189,7 +187,9 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   private RecordRun createOpenRun() {
     return new RecordRun(
-        requireNonNull(fragments).createChain(lastFragment, openRunBytes), openRunRecordCount);
+        requireNonNull(fragments).createChain(lastFragment, openRunBytes),
+        openRunRecordCount,
+        openRunUnpackedBytes);
   }
 
   private static ImmutableList<RecordRun> appendRun(ImmutableList<RecordRun> list, RecordRun run) {
@@ -199,9 +199,5 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
             .addAll(list)
             .add(run)
             .build();
-  }
-
-  private static RecordBatch gatherRuns(List<RecordRun> list) {
-    return RecordBatch.concat(List.copyOf(Lists.transform(list, RecordRun::toBatch)));
   }
 }

@@ -8,14 +8,17 @@ import io.epochstream.shard.store.ScatteredBytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
  * The records that one write batch has staged, in the order of their arrival. A <em>fragment</em>
  * is the range of one append or commit header. An attempt or a commit row lists its fragments in a
- * chain of blocks, each of which starts with a link to the previous fragment. An append thus leaves
- * no object for the collector.
+ * chain of blocks, each of which starts with a link to the previous fragment. Blocks and fragments
+ * share recycled slabs, so an append allocates nothing.
  *
  * <p>Only the shard loop adds fragments. Any thread may gather them while the table is pinned. Its
  * creator holds the first pin.
@@ -29,15 +32,22 @@ final class FragmentTable {
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
   private static final int MAX_FRAGMENT_BYTES = (1 << (Long.SIZE - POSITION_BITS)) - 1;
   private static final int BLOCK_SLOTS = 8;
-  private static final int PAGE_SLOTS = 2048;
+  private static final int BLOCK_BYTES = BLOCK_SLOTS * Long.BYTES;
+  private static final int SLAB_SLOTS = SLAB_BYTES / Long.BYTES;
+
+  /** Blocks are reserved in pages, so that their alignment wastes little space. */
+  private static final int PAGE_SLOTS = 512;
+
+  private static final VarHandle SLOT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final SlabPool pool;
   private final MemoryAccount memory;
   private byte[][] slabs = new byte[4][];
   private int slabCount;
   private long sizeBytes;
-  private long[][] pages = new long[4][];
-  private int slotCount;
+  private int nextBlockSlot;
+  private int pageEndSlot;
   private int pinCount = 1;
   private final ByteBuf encoding = Unpooled.buffer(0);
   private final LongArrayList reversedSlots = new LongArrayList(0);
@@ -66,8 +76,8 @@ final class FragmentTable {
   int appendChain(int lastFragment, int previous) {
     for (int fragment = lastFragment;
         fragment != NO_FRAGMENT;
-        fragment = getPrevious(pages, fragment)) {
-      reversedSlots.push(getSlot(pages, fragment));
+        fragment = getPrevious(slabs, fragment)) {
+      reversedSlots.push(getSlot(slabs, fragment));
     }
     int end = previous;
     while (!reversedSlots.isEmpty()) {
@@ -77,7 +87,7 @@ final class FragmentTable {
   }
 
   int getLength(int fragment) {
-    return decodeLength(getSlot(pages, fragment));
+    return decodeLength(getSlot(slabs, fragment));
   }
 
   private int addBytes(byte[] source, int sourceOffset, int length, int previous) {
@@ -86,10 +96,10 @@ final class FragmentTable {
         "cannot add %s bytes to a write batch of %s bytes",
         length,
         sizeBytes);
-    int fragment = addSlot(((long) length << POSITION_BITS) | sizeBytes, previous);
+    long slot = ((long) length << POSITION_BITS) | sizeBytes;
     appendBytes(source, sourceOffset, length);
     memory.addBytes(length);
-    return fragment;
+    return addSlot(slot, previous);
   }
 
   private int addSlot(long slot, int previous) {
@@ -127,30 +137,47 @@ final class FragmentTable {
   }
 
   private int allocateBlock() {
-    int block = slotCount;
-    if (block % PAGE_SLOTS == 0) {
-      pages = setElement(pages, block / PAGE_SLOTS, new long[PAGE_SLOTS]);
+    if (nextBlockSlot == pageEndSlot) {
+      reserveBytes(Math.floorMod(-sizeBytes, BLOCK_BYTES));
+      nextBlockSlot = Math.toIntExact(reserveBytes(PAGE_SLOTS * Long.BYTES) / Long.BYTES);
+      pageEndSlot = Math.addExact(nextBlockSlot, PAGE_SLOTS);
     }
-    slotCount = Math.addExact(block, BLOCK_SLOTS);
-    memory.addBytes((long) BLOCK_SLOTS * Long.BYTES);
+    int block = nextBlockSlot;
+    nextBlockSlot += BLOCK_SLOTS;
+    memory.addBytes(BLOCK_BYTES);
     return block;
   }
 
+  /** Returns the position of {@code length} new bytes, which may span slabs. */
+  private long reserveBytes(int length) {
+    long position = sizeBytes;
+    sizeBytes += length;
+    while ((long) slabCount * SLAB_BYTES < sizeBytes) {
+      if (slabCount == slabs.length) {
+        slabs = Arrays.copyOf(slabs, 2 * slabCount);
+      }
+      slabs[slabCount++] = pool.acquireSlab();
+    }
+    return position;
+  }
+
   private void setSlot(int slot, long value) {
-    pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS] = value;
+    SLOT_VIEW.set(slabs[slot / SLAB_SLOTS], slot % SLAB_SLOTS * Long.BYTES, value);
   }
 
   private void appendBytes(byte[] source, int sourceOffset, int length) {
+    long start = reserveBytes(length);
     for (int copiedBytes = 0; copiedBytes < length; ) {
-      int slabOffset = (int) (sizeBytes % SLAB_BYTES);
-      if (slabOffset == 0) {
-        slabs = setElement(slabs, slabCount++, pool.acquireSlab());
-      }
+      long position = start + copiedBytes;
+      int slabOffset = (int) (position % SLAB_BYTES);
       int partBytes = Math.min(length - copiedBytes, SLAB_BYTES - slabOffset);
       System.arraycopy(
-          source, sourceOffset + copiedBytes, slabs[slabCount - 1], slabOffset, partBytes);
+          source,
+          sourceOffset + copiedBytes,
+          slabs[(int) (position / SLAB_BYTES)],
+          slabOffset,
+          partBytes);
       copiedBytes += partBytes;
-      sizeBytes += partBytes;
     }
   }
 
@@ -158,25 +185,19 @@ final class FragmentTable {
     return (int) (slot >>> POSITION_BITS);
   }
 
-  private static int getPrevious(long[][] pages, int fragment) {
-    return fragment % BLOCK_SLOTS == 1 ? (int) getSlot(pages, fragment - 1) : fragment - 1;
+  private static int getPrevious(byte[][] slabs, int fragment) {
+    return fragment % BLOCK_SLOTS == 1 ? (int) getSlot(slabs, fragment - 1) : fragment - 1;
   }
 
-  private static long getSlot(long[][] pages, int slot) {
-    return pages[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
+  private static long getSlot(byte[][] slabs, int slot) {
+    return (long) SLOT_VIEW.get(slabs[slot / SLAB_SLOTS], slot % SLAB_SLOTS * Long.BYTES);
   }
 
-  /** Returns {@code array}, or a larger copy if {@code index} is its length. */
-  private static <T> T[] setElement(T[] array, int index, T element) {
-    T[] result = index < array.length ? array : Arrays.copyOf(array, 2 * index);
-    result[index] = element;
-    return result;
-  }
-
-  /** Holds the table's arrays as of its creation, because the shard loop replaces them to grow. */
+  /**
+   * Holds the table's slab array as of its creation, because the shard loop replaces it to grow.
+   */
   private static final class Chain implements ScatteredBytes {
     private final byte[][] slabs;
-    private final long[][] pages;
     private final int lastFragment;
     private final int sizeBytes;
 
@@ -186,7 +207,6 @@ final class FragmentTable {
     Chain(FragmentTable table, int lastFragment, int sizeBytes) {
       this.sizeBytes = sizeBytes;
       slabs = table.slabs;
-      pages = table.pages;
       this.lastFragment = lastFragment;
     }
 
@@ -201,9 +221,9 @@ final class FragmentTable {
       int targetEnd = targetOffset + getSizeBytes();
       for (int fragment = lastFragment;
           fragment != NO_FRAGMENT;
-          fragment = getPrevious(pages, fragment)) {
-        long start = getSlot(pages, fragment) & POSITION_MASK;
-        int length = decodeLength(getSlot(pages, fragment));
+          fragment = getPrevious(slabs, fragment)) {
+        long start = getSlot(slabs, fragment) & POSITION_MASK;
+        int length = decodeLength(getSlot(slabs, fragment));
         targetEnd -= length;
         copyBytes(start, target, targetEnd, length);
       }
@@ -214,9 +234,9 @@ final class FragmentTable {
       int sum = 0;
       for (int fragment = lastFragment;
           fragment != NO_FRAGMENT;
-          fragment = getPrevious(pages, fragment)) {
-        long start = getSlot(pages, fragment) & POSITION_MASK;
-        long last = start + decodeLength(getSlot(pages, fragment)) - 1;
+          fragment = getPrevious(slabs, fragment)) {
+        long start = getSlot(slabs, fragment) & POSITION_MASK;
+        long last = start + decodeLength(getSlot(slabs, fragment)) - 1;
         sum += getByte(start) + getByte((start + last) / 2) + getByte(last);
       }
       checksum = sum;

@@ -1,7 +1,5 @@
 package io.epochstream.shard.store;
 
-import com.google.common.collect.Lists;
-import io.epochstream.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,15 +9,10 @@ public record BufferedRecords(long firstSequence, List<RecordRun> runs) {
   public static final BufferedRecords NONE = new BufferedRecords(Long.MAX_VALUE, List.of());
 
   /** Returns these records followed by {@code records}, which end at {@code endSequence}. */
-  BufferedRecords appendRecords(RecordBatch records, long endSequence) {
+  BufferedRecords appendRecords(RecordRun records, long endSequence) {
     List<RecordRun> allRuns = new ArrayList<>(runs);
-    allRuns.add(RecordRun.of(records));
+    allRuns.add(records);
     return new BufferedRecords(
-        Math.min(firstSequence, endSequence - records.getRecordCount()), allRuns);
-  }
-
-  /** Returns a view of the runs that gathers a run's bytes on each access. */
-  public List<RecordBatch> batches() {
-    return Lists.transform(runs, RecordRun::toBatch);
+        Math.min(firstSequence, endSequence - records.recordCount()), allRuns);
   }
 }

@@ -62,8 +62,15 @@ public final class PrefixCodec {
       return RecordBatch.wrap(source, sourceOffset, sizeBytes, recordCount);
     }
     byte[] target = new byte[unpackedBytes];
+    unpackTo(source, sourceOffset, recordCount, target, 0);
+    return RecordBatch.wrap(target, 0, unpackedBytes, recordCount);
+  }
+
+  /** The packed records may occupy the end of the range of {@code target} that they unpack to. */
+  static void unpackTo(
+      byte[] source, int sourceOffset, int recordCount, byte[] target, int targetOffset) {
     int sourceIndex = sourceOffset;
-    int targetIndex = 0;
+    int targetIndex = targetOffset;
     int previousStart = 0;
     for (int i = 0; i < recordCount; i++) {
       int prefixBytes = readPrefixBytes(source, sourceIndex);
@@ -77,10 +84,9 @@ public final class PrefixCodec {
       targetIndex = start + prefixBytes + remainingBytes;
       previousStart = start;
     }
-    return RecordBatch.wrap(target, 0, unpackedBytes, recordCount);
   }
 
-  private static int computeUnpackedBytes(byte[] source, int sourceOffset, int recordCount) {
+  static int computeUnpackedBytes(byte[] source, int sourceOffset, int recordCount) {
     int index = sourceOffset;
     int unpackedBytes = 0;
     for (int i = 0; i < recordCount; i++) {

@@ -93,7 +93,7 @@ public final class ReclaimPass {
       ByteBuf input = ValueFormat.openValue(rows.get(i).value());
       while (input.isReadable()) {
         CommitRow commit = CommitRow.readFrom(input);
-        boolean hasChunks = RecordRows.readRecords(input).getRecordCount() < commit.recordCount();
+        boolean hasChunks = RecordRows.readRecords(input).recordCount() < commit.recordCount();
         offset = commit.getEndOffset();
         if (commit.offset() < toOffset && hasChunks) {
           deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toOffset - commit.offset()));

@@ -28,7 +28,7 @@ public final class RecordReader {
   private final List<CommittedRecords> ranges = new ArrayList<>();
   private long nextOffset;
 
-  private final List<RecordBatch> attemptParts = new ArrayList<>();
+  private final List<RecordRun> attemptParts = new ArrayList<>();
   private long nextSequence;
   private long endSequence;
 
@@ -87,7 +87,7 @@ public final class RecordReader {
         input.isReadable();
         earlier = BufferedRecords.NONE) {
       CommitRow commit = CommitRow.readFrom(input);
-      RecordBatch records = RecordRows.readRecords(input);
+      RecordRun records = RecordRows.readRecords(input);
       if (commit.getEndOffset() > nextOffset
           && !(addCommit(commit, earlier.appendRecords(records, commit.recordCount()))
               && nextOffset < endOffset)) {
@@ -126,31 +126,39 @@ public final class RecordReader {
     }
     endSequence = toSequence;
     long sequence = buffered.firstSequence();
-    for (RecordBatch batch : buffered.batches()) {
-      if (!addRecords(sequence, batch)) {
+    for (RecordRun run : buffered.runs()) {
+      if (!addRecords(sequence, run)) {
         break;
       }
-      sequence += batch.getRecordCount();
+      sequence += run.recordCount();
     }
-    return RecordBatch.concat(attemptParts);
+    return RecordRun.gatherRuns(attemptParts);
   }
 
   private boolean addChunk(byte[] key, byte[] value) {
-    RecordBatch records = RecordRows.readRecords(ValueFormat.openValue(value));
-    return addRecords(RowKind.getNumber(key, 2) - records.getRecordCount(), records);
+    RecordRun records = RecordRows.readRecords(ValueFormat.openValue(value));
+    return addRecords(RowKind.getNumber(key, 2) - records.recordCount(), records);
   }
 
   /** Returns whether the read continues after {@code records}. */
-  private boolean addRecords(long firstSequence, RecordBatch records) {
+  private boolean addRecords(long firstSequence, RecordRun records) {
     if (firstSequence > nextSequence || remainingBytes <= 0) {
       return false;
     }
     long fromIndex = nextSequence - firstSequence;
-    long toIndex = Math.min(records.getRecordCount(), endSequence - firstSequence);
+    long toIndex = Math.min(records.recordCount(), endSequence - firstSequence);
     if (fromIndex < toIndex) {
-      RecordBatch part = truncateToBudget(records.slice((int) fromIndex, (int) toIndex));
+      RecordRun requested =
+          toIndex - fromIndex == records.recordCount()
+              ? records
+              : RecordRun.of(records.toBatch().slice((int) fromIndex, (int) toIndex));
+      RecordRun part =
+          requested.unpackedBytes() <= remainingBytes
+              ? requested
+              : RecordRun.of(truncateToBudget(requested.toBatch()));
+      remainingBytes -= requested.unpackedBytes();
       attemptParts.add(part);
-      nextSequence += part.getRecordCount();
+      nextSequence += part.recordCount();
     }
     return nextSequence < endSequence && remainingBytes > 0;
   }
@@ -163,7 +171,6 @@ public final class RecordReader {
       long maxCount = prefix.getRecordCount() * 7L / 8;
       prefix = prefix.slice(0, (int) Math.max(1, Math.min(estimatedCount, maxCount)));
     }
-    remainingBytes -= records.getSizeBytes();
     return prefix;
   }
 }

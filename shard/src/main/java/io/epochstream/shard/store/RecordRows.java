@@ -29,13 +29,12 @@ public final class RecordRows {
 
   private RecordRows() {}
 
-  /** The result may be a view of the array that {@code input} wraps. */
-  static RecordBatch readRecords(ByteBuf input) {
+  /** The result is a view of the array that {@code input} wraps. */
+  static RecordRun readRecords(ByteBuf input) {
     int recordCount = Fields.readVarInt(input);
     int sizeBytes = Fields.readLength(input);
     input.skipBytes(sizeBytes);
-    return PrefixCodec.unpackRecords(
-        input.array(), input.readerIndex() - sizeBytes, sizeBytes, recordCount);
+    return RecordRun.wrap(input.array(), input.readerIndex() - sizeBytes, sizeBytes, recordCount);
   }
 
   /** Writes the part of a commit row that precedes the bytes of {@code commit}'s last records. */
@@ -90,12 +89,14 @@ public final class RecordRows {
   private static void writeRecords(List<RecordRun> runs, ByteBuf output) {
     int recordCount = 0;
     int sizeBytes = 0;
-    for (RecordRun run : runs) {
-      recordCount += run.recordCount();
-      sizeBytes += run.getSizeBytes();
+    for (int i = 0; i < runs.size(); i++) {
+      recordCount += runs.get(i).recordCount();
+      sizeBytes += runs.get(i).getSizeBytes();
     }
     writeRecordsHeader(recordCount, sizeBytes, output);
-    runs.forEach(run -> run.bytes().writeTo(output));
+    for (int i = 0; i < runs.size(); i++) {
+      runs.get(i).bytes().writeTo(output);
+    }
   }
 
   /** Cuts a large batch into runs of about {@link #ROW_BYTES}. */

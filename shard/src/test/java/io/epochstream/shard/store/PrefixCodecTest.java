@@ -41,6 +41,11 @@ class PrefixCodecTest {
                   packed, startIndex, endIndex - startIndex, expected.getRecordCount()))
           .as("round %s", round)
           .isEqualTo(expected);
+      RecordRun run =
+          RecordRun.wrap(packed, startIndex, endIndex - startIndex, expected.getRecordCount());
+      assertThat(RecordRun.gatherRuns(List.of(run, run)))
+          .as("round %s, unpacked in place", round)
+          .isEqualTo(RecordBatch.concat(List.of(expected, expected)));
     }
   }
 

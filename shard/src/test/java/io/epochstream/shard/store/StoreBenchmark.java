@@ -135,7 +135,7 @@ public final class StoreBenchmark {
       CommitRow commit =
           new CommitRow(
               endOffsets[index], RECORDS_PER_ATTEMPT, number, "", new Epoch(1, number, 1));
-      RecordBatch inline = RecordBatch.concat(records.batches());
+      RecordBatch inline = RecordRun.gatherRuns(records.runs());
       ByteBuf row = Unpooled.buffer(inline.getSizeBytes() + 64);
       RecordRows.writeCommitHeader(commit, inline.getRecordCount(), inline.getSizeBytes(), row);
       RecordRun.of(inline).bytes().writeTo(row);

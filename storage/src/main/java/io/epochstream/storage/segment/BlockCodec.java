@@ -119,7 +119,10 @@ final class BlockCodec implements AutoCloseable {
     return HEADER_BYTES + blocks.getInt(index + Integer.BYTES);
   }
 
-  /** Returns the rows of {@code block}, or null if it is damaged. */
+  /**
+   * Returns the rows of {@code block}, as a view or in a {@link ReadBuffer}, or null if it is
+   * damaged.
+   */
   @Nullable ByteBuffer decodeBlock(ByteBuffer block) {
     if (block.getInt() != computeChecksum(block.array(), block.arrayOffset(), block.limit())) {
       return null;
@@ -129,14 +132,19 @@ final class BlockCodec implements AutoCloseable {
     if (bodyBytes >= decodedBytes) {
       return block.slice(HEADER_BYTES, decodedBytes);
     }
-    byte[] rows = new byte[decodedBytes];
+    ByteBuffer rows = ReadBuffer.acquireDecoded(decodedBytes);
     ZstdDecompressCtx decompressor =
         requireNonNullElseGet(idleDecompressors.poll(), ZstdDecompressCtx::new);
     int length =
         decompressor.decompressByteArray(
-            rows, 0, decodedBytes, block.array(), block.arrayOffset() + HEADER_BYTES, bodyBytes);
+            rows.array(),
+            rows.arrayOffset(),
+            decodedBytes,
+            block.array(),
+            block.arrayOffset() + HEADER_BYTES,
+            bodyBytes);
     idleDecompressors.add(decompressor);
-    return length == decodedBytes ? ByteBuffer.wrap(rows) : null;
+    return length == decodedBytes ? rows : null;
   }
 
   @Override

@@ -27,7 +27,10 @@ final class FileHandlePool implements AutoCloseable {
     this.disk = disk;
   }
 
-  /** Returns the stored bytes of a block. A {@code direct} read bypasses the page cache. */
+  /**
+   * Returns the stored bytes of a block, in a {@link ReadBuffer}. A {@code direct} read bypasses
+   * the page cache.
+   */
   ByteBuffer readBlock(BlockAddress address, boolean direct) {
     Handle handle = pollHandle(address.segmentId(), direct);
     if (handle == null) {
@@ -38,15 +41,15 @@ final class FileHandlePool implements AutoCloseable {
               direct,
               direct ? disk.openDirectFile(name) : disk.openFile(name));
     }
-    ByteBuffer block;
+    ByteBuffer block = ReadBuffer.acquireStored(address.sizeBytes());
     try {
-      block = SegmentFiles.readBytes(handle.file(), address.offset(), address.sizeBytes());
+      handle.file().read(address.offset(), block);
     } catch (RuntimeException e) {
       handle.file().close();
       throw e;
     }
     releaseHandle(handle);
-    return block;
+    return block.flip();
   }
 
   /** Must precede the deletion of a segment, because an open file keeps its disk space. */

@@ -1,13 +1,12 @@
 package io.epochstream.storage.segment;
 
 import com.google.common.base.Strings;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.TreeMultiset;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.FifoByteCache;
 import io.epochstream.storage.Mutation;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -22,16 +21,14 @@ import java.util.function.BiConsumer;
 final class SegmentFiles implements AutoCloseable {
   private static final String SUFFIX = ".chunks";
   private static final long CACHE_BYTES = 8 << 20;
-  private static final int CACHE_ENTRY_BYTES = 200;
+  private static final int CACHE_SLAB_BYTES = 512 << 10;
 
   private final Disk disk;
   private final BlockCodec codec;
   private final FileHandlePool handles;
-  private final Cache<BlockAddress, ByteBuffer> decodedBlocks =
-      CacheBuilder.newBuilder()
-          .maximumWeight(CACHE_BYTES)
-          .<BlockAddress, ByteBuffer>weigher((address, rows) -> CACHE_ENTRY_BYTES + rows.capacity())
-          .build();
+
+  /** By segment id and offset. Guarded by itself. */
+  private final FifoByteCache decodedBlocks = new FifoByteCache(CACHE_SLAB_BYTES, CACHE_BYTES);
 
   /** The segments that the index no longer refers to, by the count of earlier retirements. */
   private final TreeMap<Long, Integer> retiredSegmentIds = new TreeMap<>();
@@ -78,15 +75,22 @@ final class SegmentFiles implements AutoCloseable {
   /** The caller must hold a pin that it took before it read {@code location} from the index. */
   byte[] readValue(RowLocation location) {
     BlockAddress address = location.block();
-    ByteBuffer rows = decodedBlocks.getIfPresent(address);
-    if (rows == null) {
-      boolean direct = address.segmentId() == activeSegmentId;
-      rows = decodeBlock(handles.readBlock(address, direct), address);
-      if (!rows.hasRemaining()) {
-        // SegmentRepair has replaced the block with padding.
-        throw reportDamage(address.segmentId(), address.offset());
+    long cacheKey = ((long) address.segmentId() << Integer.SIZE) | address.offset();
+    synchronized (decodedBlocks) {
+      ByteBuffer cachedRows = decodedBlocks.findValue(cacheKey);
+      if (cachedRows != null) {
+        return BlockCodec.readValue(cachedRows, location);
       }
-      decodedBlocks.put(address, rows);
+    }
+
+    boolean direct = address.segmentId() == activeSegmentId;
+    ByteBuffer rows = decodeBlock(handles.readBlock(address, direct), address);
+    if (!rows.hasRemaining()) {
+      // SegmentRepair has replaced the block with padding.
+      throw reportDamage(address.segmentId(), address.offset());
+    }
+    synchronized (decodedBlocks) {
+      decodedBlocks.putValue(cacheKey, rows);
     }
     return BlockCodec.readValue(rows, location);
   }
