@@ -183,7 +183,7 @@ public final class TailCursor implements Cancellable {
       delivered.offerPartialCommit(commit);
       outcomesDelivered = false;
     }
-    if (!outcomesDelivered) {
+    if (!outcomesDelivered || !caughtUp) {
       advance();
     }
   }
@@ -225,9 +225,7 @@ public final class TailCursor implements Cancellable {
     }
     finishPartialCommit();
     if (delivered.getOffset() < feed.getNextOffset()) {
-      if (delivered.getOffset() >= initialTailOffset) {
-        reportCaughtUp();
-      }
+      reportCaughtUp();
       readPage(
           new Query.Read(
               feed.getStream(),
@@ -417,8 +415,9 @@ public final class TailCursor implements Cancellable {
     }
   }
 
+  /** The feed's tail is not enough, because a shared feed may lag behind the leader. */
   private void reportCaughtUp() {
-    if (!caughtUp) {
+    if (!caughtUp && delivered.getOffset() >= initialTailOffset) {
       caughtUp = true;
       deliverEvent(new TailEvent.CaughtUp(feed.getStream(), delivered.getOffset()));
     }

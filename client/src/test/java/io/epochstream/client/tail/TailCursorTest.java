@@ -63,6 +63,27 @@ class TailCursorTest {
   }
 
   @Test
+  void cursorThatJoinsALaggingFeedIsCaughtUpOnlyAtTheLeadersTail() {
+    for (int seed = 0; seed < 100; seed++) {
+      FakeStream lagging = new FakeStream(seed);
+      TailHub sharedHub = new TailHub(lagging, lagging);
+      lagging.createStream();
+      CheckingReader first = new CheckingReader(sharedHub, TailView.COMMITTED, TailPosition.START);
+      lagging.runUntilIdle();
+      lagging.stageRecords(COMMITTED_EPOCH, 2);
+      lagging.commitAttempt(COMMITTED_EPOCH);
+
+      CheckingReader second =
+          new CheckingReader(sharedHub, TailView.COMMITTED, first.cursor.getPosition());
+      lagging.runUntilIdle();
+
+      assertThat(second.events)
+          .as("seed %d", seed)
+          .endsWith(new TailEvent.CaughtUp(FakeStream.NAME, 2));
+    }
+  }
+
+  @Test
   void failoverContinuesASurvivingAttempt() {
     CheckingReader reader = openReader(TailPosition.START);
     stream.stageRecords(OPEN_EPOCH, 1);
