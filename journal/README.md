@@ -26,6 +26,8 @@ that a later one has replaced in whole or in part.
 | [consensus-core](consensus-core.md) | Replace MicroRaft with a built-in Raft core |
 | [recovery-rule](recovery-rule.md) | Make every restarting replica ask all members and copy the most up-to-date log. **Partly replaced** by [voter-suspension](voter-suspension.md), which does not wait for suspended voters |
 | [voter-suspension](voter-suspension.md) | Suspend a failed voter, so that the others can restart without it |
+| [lost-logs](lost-logs.md) | Record a lost log on disk, and wait for an operator if only lost logs can have held a commit |
+| [unlisted-voters](unlisted-voters.md) | Let a replica without a leader start the voters that the cluster map omits |
 | [failure-detection](failure-detection.md) | Send heartbeats per node, from a watchdog thread while the shard loop is late |
 | [failed-link](failed-link.md) | Transfer leadership to the third voter when the leader cannot reach a follower |
 | [partition-healing](partition-healing.md) | Replace a stalled connection when its node becomes leader |
@@ -42,7 +44,7 @@ that a later one has replaced in whole or in part.
 | [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request |
 | [founding](founding.md) | Create a cluster only when every seed answers that it has none |
 | [status-probe](status-probe.md) | Ping the nodes for the status, instead of relying on the controller alone |
-| [damaged-directories](damaged-directories.md) | Stamp every segment with its owner, and quarantine damaged files |
+| [damaged-directories](damaged-directories.md) | Stamp every segment with its owner, and quarantine damaged files. **Partly replaced** by [lost-logs](lost-logs.md), which also waits after two empty disks |
 
 ## Storage
 

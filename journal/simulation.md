@@ -202,6 +202,6 @@ Seeds 400,001 to 404,000, 500,001 to 525,000, about 52,000 from 600,001, and 700
 | Seed | Cause | Fix |
 | --- | --- | --- |
 | 519216 | A replica with the longest log and an old store announced a commit at a position that no peer held | It announces the position of the committed entry. `SuspensionTest` covers it |
-| 606662 | A removed node was added again, and deleted its replica for the earlier removal while it was promoted. A power loss then erased the new descriptor from all maps, and with one voter suspended the other two were no quorum | A leader confirms no removal of a node in its latest membership, and promotes only a learner that has the entry which added it. The seed passes, but there is no directed test |
-| 611038 | One disk was damaged just after a split that another voter had missed, so the child saw a majority without state | None. The child waits for `cluster recover`, which is safe but needless |
-| 715459 | A newly promoted voter got an old disk without the replica, while another voter was suspended. It never started the replica again, apparently because power losses had erased the descriptor that names it from all maps | None yet. Like 606662, it suggests that a descriptor must be durable before a promotion |
+| 606662 | A removed node was added again, and deleted its replica for the earlier removal while it was promoted. A power loss then erased the new descriptor from all maps, and with one voter suspended the other two were no quorum | A leader confirms no removal of a node in its latest membership, and promotes only a learner that has the entry which added it. `MoveTest` and `MembershipChangeTest` cover one rule each |
+| 611038 | One disk was damaged just after a split that another voter had missed, so the child saw a majority without state | That voter still reported an earlier loss. See [lost-logs](lost-logs.md) |
+| 715459 | A newly promoted voter got an old disk without the replica, while another voter was suspended. It never started the replica again, because power losses had erased the descriptor that names it from all maps | See [unlisted-voters](unlisted-voters.md) |

@@ -37,6 +37,29 @@ public final class GroupSalvage {
   }
 
   /**
+   * Returns the latest position that the intact parts of {@code group} prove to be committed.
+   *
+   * <p>A marker is committed. And a leader appends its second entry only once its first has
+   * committed, and then has a bounded number of uncommitted proposals and one membership entry.
+   */
+  public static LogPosition findProvenCommit(ScannedGroup group) {
+    Map.Entry<Long, SnapshotMarker> marker = group.getMarkers().lastEntry();
+    LogPosition proven =
+        marker == null
+            ? LogPosition.ORIGIN
+            : new LogPosition(marker.getValue().term(), marker.getKey());
+    int distance = ReplicaGroup.MAX_UNAPPLIED_PROPOSALS + 1;
+    for (long index :
+        group.getIndexes().tailSet(proven.index() + distance, false).descendingSet()) {
+      long term = group.estimateTerm(index);
+      if (group.estimateTerm(index - distance) == term) {
+        return new LogPosition(term, index - distance);
+      }
+    }
+    return proven;
+  }
+
+  /**
    * Writes the group to {@code output}. Blocks.
    *
    * @param appliedIndex the index of the stored state, or 0

@@ -278,7 +278,7 @@ final class Leadership {
         target.voters().stream().filter(nodeId -> !current.voters().contains(nodeId)).toList();
     int removedCount = current.voters().size() + added.size() - target.voters().size();
     Configuration next = new Configuration(target, log.getConfiguration().suspendedIds(), term);
-    if (target.voters().isEmpty()
+    if (target.voters().size() < node.getMinVoterCount()
         || added.size() + removedCount > 1
         || !current.learners().containsAll(added)) {
       return ChangeResult.INVALID;

@@ -1,11 +1,20 @@
 package io.epochstream.replication;
 
-/** Why a node no longer has the log that it once wrote. */
-public enum LogLoss {
-  /** No loss is known, which is also true of a log that was restored from a backup. */
-  NONE,
-  /** The node started with an empty disk. */
-  ERASED,
-  /** The log is in quarantine, where an operator can salvage it. */
-  DAMAGED
+/**
+ * A node's report that it may have lost entries of one group.
+ *
+ * @param committed the latest position that the remains of the lost log prove to be committed
+ */
+public record LogLoss(Cause cause, LogPosition committed) {
+  public static final LogLoss NONE = new LogLoss(Cause.NONE, LogPosition.ORIGIN);
+
+  /** Why a node no longer has the log that it once wrote. */
+  public enum Cause {
+    /** No loss is known, which is also true of a log that was restored from a backup. */
+    NONE,
+    /** The node started with an empty disk. */
+    ERASED,
+    /** The log is in quarantine, where an operator can salvage it. */
+    DAMAGED
+  }
 }

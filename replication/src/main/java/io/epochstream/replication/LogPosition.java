@@ -1,8 +1,8 @@
 package io.epochstream.replication;
 
 /** Identifies a log entry. The order is Raft's "at least as up to date": term, then index. */
-record LogPosition(long term, long index) implements Comparable<LogPosition> {
-  static final LogPosition ORIGIN = new LogPosition(0, 0);
+public record LogPosition(long term, long index) implements Comparable<LogPosition> {
+  public static final LogPosition ORIGIN = new LogPosition(0, 0);
 
   @Override
   public int compareTo(LogPosition other) {

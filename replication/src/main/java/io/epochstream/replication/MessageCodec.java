@@ -46,7 +46,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 9;
+  static final int WIRE_VERSION = 10;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -80,7 +80,7 @@ final class MessageCodec {
   private static final List<Pressure> PRESSURES =
       List.of(Pressure.NONE, Pressure.BUSY, Pressure.DISK_FULL);
 
-  private static final List<LogLoss> LOG_LOSSES = List.of(LogLoss.values());
+  private static final List<LogLoss.Cause> LOSS_CAUSES = List.of(LogLoss.Cause.values());
 
   private MessageCodec() {}
 
@@ -108,7 +108,12 @@ final class MessageCodec {
       reply.committed().write(output);
       output.writeBoolean(reply.hasState()).writeBoolean(reply.leading());
       Membership.writeNodeIds(output, reply.referredIds());
-      Fields.writeVarLong(output, LOG_LOSSES.indexOf(reply.loss()));
+      LogLoss loss = reply.loss();
+      writeNumbers(
+          output,
+          LOSS_CAUSES.indexOf(loss.cause()),
+          loss.committed().term(),
+          loss.committed().index());
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
     } else if (message instanceof LeadershipOffer) {
@@ -228,10 +233,10 @@ final class MessageCodec {
 
   private static LogLoss readLogLoss(ByteBuf input) {
     int code = Fields.readVarInt(input);
-    if (code >= LOG_LOSSES.size()) {
+    if (code >= LOSS_CAUSES.size()) {
       throw new MalformedDataException("unknown log loss " + code);
     }
-    return LOG_LOSSES.get(code);
+    return new LogLoss(LOSS_CAUSES.get(code), readPosition(input));
   }
 
   private static void writeRaftMessage(ByteBuf output, RaftMessage message) {

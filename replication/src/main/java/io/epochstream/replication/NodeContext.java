@@ -8,14 +8,20 @@ import java.util.function.IntFunction;
 /** What all replicas of one node share. Owned by the shard loop. */
 record NodeContext(
     int nodeId,
+    int replicationFactor,
     EventLoop loop,
     WriteAheadLog wal,
     PeerTransport transport,
     CatchUpThrottle throttle,
     PressureExchange pressure,
     IntFunction<List<Integer>> publishedVoters,
-    LostGroups lostGroups,
+    LostLog lostLog,
     ReplicationSettings settings) {
+  /** A move may remove one voter before it promotes the successor. */
+  int getMinVoterCount() {
+    return Math.max(1, replicationFactor - 1);
+  }
+
   boolean isDiskStalled() {
     return wal.getSyncDelayNanos() > settings.diskStallTimeout().toNanos();
   }

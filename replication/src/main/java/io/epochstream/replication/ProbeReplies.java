@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The recovery rule: decides from the answers so far whom a restarted replica must still ask.
@@ -99,22 +100,47 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
   }
 
   /**
-   * Returns the voters that have lost their logs, if they are a majority that includes the local
-   * node and a damaged one. Otherwise returns an empty list. A committed entry may exist only in
-   * the damaged files of such a majority.
+   * Returns the nodes whose lost logs may have held the only copies of a committed entry. The
+   * replica must not proceed unless the result is empty.
    */
-  List<Integer> listLostMajorityIds() {
-    Membership membership = findBestReply().membership();
+  List<Integer> listBlockingLossIds(int minVoterCount) {
+    ProbeReply best = findBestReply();
     List<Integer> lostIds =
-        membership.voters().stream()
-            .filter(nodeId -> nodeId == localId || repliesByPeer.containsKey(nodeId))
-            .filter(nodeId -> getReply(nodeId).loss() != LogLoss.NONE)
+        best.membership().getMembers().stream()
+            .filter(nodeId -> getLoss(nodeId).cause() != LogLoss.Cause.NONE)
             .toList();
-    return lostIds.contains(localId)
-            && membership.hasQuorum(lostIds::contains)
-            && lostIds.stream().anyMatch(nodeId -> getReply(nodeId).loss() == LogLoss.DAMAGED)
-        ? lostIds
-        : List.of();
+    // A founding node that restarted before it had joined has an empty disk too.
+    boolean isNewGroup =
+        best.last().equals(LogPosition.ORIGIN)
+            && lostIds.stream().allMatch(nodeId -> getLoss(nodeId).cause() == LogLoss.Cause.ERASED);
+    if (lostIds.contains(localId)
+        && !isNewGroup
+        && canCommitAlone(best.membership(), lostIds, minVoterCount)) {
+      return lostIds;
+    }
+    return Stream.concat(Stream.of(localId), repliesByPeer.keySet().stream())
+        .filter(nodeId -> !best.last().isAtLeast(getLoss(nodeId).committed()))
+        .toList();
+  }
+
+  private LogLoss getLoss(int nodeId) {
+    return nodeId == localId || repliesByPeer.containsKey(nodeId)
+        ? getReply(nodeId).loss()
+        : LogLoss.NONE;
+  }
+
+  /**
+   * Returns whether {@code nodeIds} include a quorum of {@code membership}, or of a successor that
+   * they could have committed among themselves.
+   */
+  private static boolean canCommitAlone(
+      Membership membership, List<Integer> nodeIds, int minVoterCount) {
+    return membership.hasQuorum(nodeIds::contains)
+        || Stream.concat(
+                membership.learners().stream().map(membership::withVoter),
+                membership.voters().stream().map(membership::without))
+            .anyMatch(
+                next -> next.voters().size() >= minVoterCount && next.hasQuorum(nodeIds::contains));
   }
 
   /** Returns whether the peer {@code nodeId} answered that it knows nothing of the group. */

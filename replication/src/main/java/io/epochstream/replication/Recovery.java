@@ -56,7 +56,8 @@ final class Recovery {
   private @Nullable StateTransfer transfer;
   private boolean mayHaveLostState;
   private boolean forced;
-  private boolean lostMajorityReported;
+  private boolean cancelled;
+  private boolean lossReported;
   private long nonce;
 
   /** The lowest usable state's index, which had committed before this round of probes began. */
@@ -117,7 +118,7 @@ final class Recovery {
     if (transfer != null) {
       transfer.runTick();
     } else if (elapsedNanos % PROBE_INTERVAL_NANOS == 0) {
-      if (elapsedNanos == WARNING_DELAY_NANOS && !lostMajorityReported) {
+      if (elapsedNanos == WARNING_DELAY_NANOS && !lossReported) {
         LOG.warn(
             "Shard {} cannot recover yet: it needs a replica with data, and answers from nodes {}",
             log.getGroupId(),
@@ -163,6 +164,7 @@ final class Recovery {
   }
 
   void cancel() {
+    cancelled = true;
     if (transfer != null) {
       transfer.cancel();
     }
@@ -187,9 +189,15 @@ final class Recovery {
     return getReplies().listAwaitedIds(seedNodeIds);
   }
 
-  /** Returns the voters whose lost state makes this replica wait for an operator. */
+  /** Returns the nodes whose lost logs make this replica wait for an operator. */
   List<Integer> getLostNodeIds() {
-    return forced || transfer != null ? List.of() : getReplies().listLostMajorityIds();
+    return transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
+  }
+
+  private List<Integer> listBlockingLossIds() {
+    return mayHaveLostState && !forced
+        ? getReplies().listBlockingLossIds(node.getMinVoterCount())
+        : List.of();
   }
 
   private ProbeReplies getReplies() {
@@ -217,8 +225,8 @@ final class Recovery {
     if (!hasEnoughReplies()) {
       return;
     }
-    if (!getLostNodeIds().isEmpty()) {
-      reportLostMajority();
+    if (!listBlockingLossIds().isEmpty()) {
+      reportLoss();
       return;
     }
     ProbeReplies received = getReplies();
@@ -244,9 +252,9 @@ final class Recovery {
     transfer.start();
   }
 
-  private void reportLostMajority() {
-    if (!lostMajorityReported) {
-      lostMajorityReported = true;
+  private void reportLoss() {
+    if (!lossReported && getAwaitedNodeIds().isEmpty()) {
+      lossReported = true;
       LOG.error(
           "Shard {} stays unavailable, because nodes {} have damaged or empty replicas and the others may lack acknowledged writes. Stop the damaged nodes and run 'epochstream cluster salvage', or run 'epochstream cluster recover --accept-data-loss'",
           log.getGroupId(),
@@ -290,7 +298,14 @@ final class Recovery {
           TimeUnit.NANOSECONDS.toMillis(node.loop().nanoTime() - startNanos),
           snapshotBytes,
           TimeUnit.NANOSECONDS.toMillis(snapshotEndNanos - startNanos));
-      callback.run();
+      node.lostLog()
+          .recordRecovery(
+              log.getGroupId(),
+              () -> {
+                if (!cancelled) {
+                  callback.run();
+                }
+              });
       return;
     }
     if (result == StateTransfer.Result.DIVERGED) {

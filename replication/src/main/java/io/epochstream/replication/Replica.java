@@ -79,6 +79,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   void startWithoutRecovery() {
     if (!stopped) {
       driver.start();
+      node.lostLog().recordRecovery(log.getGroupId(), () -> {});
       joinConsensus();
     }
   }
@@ -386,7 +387,6 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private void joinConsensus() {
     membershipInDoubt = recovery != null && recovery.isMembershipInDoubt();
     recovery = null;
-    node.lostGroups().recordRecovery(log.getGroupId());
     consensus = new RaftConsensus(node, log, driver, this);
     recoveredIndex = Math.min(recoveredIndex, log.getLastIndex());
     if (retired) {

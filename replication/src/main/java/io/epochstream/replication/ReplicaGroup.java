@@ -56,5 +56,6 @@ public interface ReplicaGroup {
    */
   default void sendReportToLeader(byte[] report) {}
 
+  /** {@link GroupSalvage#findProvenCommit} relies on this limit, so it must not decrease. */
   int MAX_UNAPPLIED_PROPOSALS = 64;
 }

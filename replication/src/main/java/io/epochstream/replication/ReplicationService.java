@@ -52,8 +52,10 @@ public final class ReplicationService {
   /**
    * Starts the service with no groups.
    *
+   * @param lostLog describes the log that {@code wal} has replaced, if any
    * @param storeFlusher flushes the key-value store off the loop, then runs its argument on the
    *     loop
+   * @param replicationFactor the usual number of voters. A group never has fewer than one less
    * @param addresses returns the address of a node id, or null if it is not yet known
    * @param leaderListener receives each change of a local group's known leader. It names this node
    *     only after {@link ReplicatedStateMachine#onLeadershipGained}
@@ -62,9 +64,11 @@ public final class ReplicationService {
       EventLoop loop,
       Network network,
       WriteAheadLog wal,
+      LostLog lostLog,
       Consumer<Runnable> storeFlusher,
       String clusterId,
       int localNodeId,
+      int replicationFactor,
       IntFunction<@Nullable HostAndPort> addresses,
       ReplicationSettings settings,
       Consumer<ShardLeader> leaderListener) {
@@ -82,13 +86,14 @@ public final class ReplicationService {
     node =
         new NodeContext(
             localNodeId,
+            replicationFactor,
             loop,
             wal,
             transport,
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
             new PressureExchange(localNodeId, loop, transport),
             groupId -> publishedVoterSource.apply(groupId),
-            new LostGroups(),
+            lostLog,
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
@@ -104,14 +109,6 @@ public final class ReplicationService {
    */
   public void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork) {
     node.transport().startWatchdog(watchdogLoop, watchdogNetwork);
-  }
-
-  /**
-   * Declares that the log has replaced a lost one, which held {@code expectedGroupIds}. It must be
-   * called before any group starts.
-   */
-  public void recordLogLoss(LogLoss loss, List<Integer> expectedGroupIds) {
-    node.lostGroups().recordLoss(loss, expectedGroupIds, node.wal());
   }
 
   /** Sets the source of the disk space that a longer log could use. The default is unlimited. */
@@ -278,6 +275,13 @@ public final class ReplicationService {
   public @Nullable GroupStatus getGroupStatus(int shardId) {
     Replica replica = replicas.get(shardId);
     return replica == null ? null : replica.getStatus();
+  }
+
+  /** Returns the last membership in the log of the started {@code shardId}, committed or not. */
+  public Membership getLatestMembership(int shardId) {
+    Replica replica = replicas.get(shardId);
+    checkArgument(replica != null, "shard %s is not started", shardId);
+    return replica.getLog().getMembership();
   }
 
   /** Returns the status of every local replica, by ascending shard id. */

@@ -47,7 +47,7 @@ final class TransferSource {
         hasState,
         leading,
         listReferredIds(node, log),
-        node.lostGroups().getLoss(log.getGroupId()));
+        node.lostLog().getLoss(log.getGroupId()));
   }
 
   private static List<Integer> listReferredIds(NodeContext node, ReplicaLog log) {

@@ -197,6 +197,32 @@ class MembershipChangeTest {
     assertThat(leader.transferLeadership(0, 3)).isEqualTo(ChangeResult.NOT_CAUGHT_UP);
   }
 
+  /** Until then, the node may delete its replica because of the earlier removal. */
+  @Test
+  void learnerThatIsAddedAgainIsPromotedOnlyOnceItHasThatEntry() {
+    TestNode leader = cluster.getNode(1);
+    TestNode learner = cluster.addNode();
+    learner.boot();
+    moveGroup(List.of(1, 2, 3, 4));
+    moveGroup(List.of(1, 2, 3));
+    cluster.proposing = false;
+    cluster.runMillis(100);
+    Membership membership = leader.getStatus(0).membership();
+
+    learner.diskResumeNanos = learner.loop.nanoTime() + 100 * Scheduler.MILLISECOND;
+    leader.service.changeMembership(0, membership.withLearner(4));
+    cluster.runMillis(20);
+    // The learner answers this without an fsync, and so appears to have caught up.
+    leader.stateMachines.get(0).confirmIfLeading();
+    cluster.runMillis(20);
+    assertThat(leader.service.changeMembership(0, membership.withVoter(4)))
+        .isEqualTo(ChangeResult.NOT_CAUGHT_UP);
+
+    cluster.runMillis(100);
+    assertThat(leader.service.changeMembership(0, membership.withVoter(4)))
+        .isEqualTo(ChangeResult.ACCEPTED);
+  }
+
   @Test
   void splitProceedsWithOneVoterDownWhichLaterRecoversTheChild() {
     cluster.runMillis(500);

@@ -11,7 +11,9 @@ import java.util.List;
  * @param movableIds the nodes that a leader may add, promote and remove, while all nodes but one
  *     vote
  * @param candidateIds the nodes that may campaign
- * @param restartableIds the nodes that may crash, or return with an old or empty disk
+ * @param restartableIds the nodes that may crash, or return with a disk whose loss they cannot
+ *     detect
+ * @param erasableIds the nodes that may lose their disks and report that
  */
 record ModelScenario(
     int nodeCount,
@@ -20,4 +22,5 @@ record ModelScenario(
     List<Integer> movableIds,
     List<Integer> candidateIds,
     List<Integer> restartableIds,
+    List<Integer> erasableIds,
     Budget budget) {}

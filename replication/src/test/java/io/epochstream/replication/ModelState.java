@@ -41,13 +41,20 @@ record ModelState(
   /** A leader keeps the acknowledgements of a follower that has restarted since. */
   record Leader(Map<Integer, Integer> matchIndexes) implements Role {}
 
-  record Recovering(boolean lostState, Map<Integer, Reply> replies) implements Role {}
+  /** The disk with which a replica has restarted. Only an erased one reports its loss. */
+  enum DiskState {
+    INTACT,
+    OLD,
+    ERASED
+  }
+
+  record Recovering(DiskState disk, Map<Integer, Reply> replies) implements Role {}
 
   /** A former member whose disk was erased. It only answers probes. */
   record Absent() implements Role {}
 
   /** The answer to a probe, and the log that its sender serves. */
-  record Reply(long term, ModelLog log, int commitIndex, boolean leading) {
+  record Reply(long term, ModelLog log, int commitIndex, boolean leading, boolean erased) {
     Quorum getQuorum() {
       int committedIndex = Math.max(commitIndex, log.configurationIndex - 1);
       return new Quorum(log.prefixes.get(committedIndex).configuration, log.configuration, term);
@@ -65,7 +72,7 @@ record ModelState(
           hasState,
           leading,
           List.of(),
-          LogLoss.NONE);
+          erased ? new LogLoss(LogLoss.Cause.ERASED, LogPosition.ORIGIN) : LogLoss.NONE);
     }
   }
 
@@ -88,7 +95,12 @@ record ModelState(
 
     Reply createReply() {
       int reportedIndex = commitIndex >= log.configurationIndex ? log.configurationIndex : 1;
-      return new Reply(term, log, reportedIndex, role instanceof Leader);
+      return new Reply(
+          term, log, reportedIndex, role instanceof Leader, getDisk() == DiskState.ERASED);
+    }
+
+    DiskState getDisk() {
+      return role instanceof Recovering recovering ? recovering.disk() : DiskState.INTACT;
     }
   }
 

@@ -58,7 +58,7 @@ class PeerInputTest {
               true,
               false,
               List.of(4),
-              LogLoss.DAMAGED),
+              new LogLoss(LogLoss.Cause.DAMAGED, new LogPosition(2, 3))),
           new FetchLog(-1, POSITION),
           new LogBatch(-1, 299, ENTRIES),
           new LogMismatch(-1, POSITION),

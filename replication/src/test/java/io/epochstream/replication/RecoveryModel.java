@@ -5,6 +5,7 @@ import static io.epochstream.replication.ModelState.copyWith;
 import io.epochstream.replication.ModelState.Absent;
 import io.epochstream.replication.ModelState.Budget;
 import io.epochstream.replication.ModelState.Candidate;
+import io.epochstream.replication.ModelState.DiskState;
 import io.epochstream.replication.ModelState.Follower;
 import io.epochstream.replication.ModelState.Leader;
 import io.epochstream.replication.ModelState.Recovering;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An action is one request with its reply, between any two nodes, so every partition is covered.
  * A leader may suspend any other voter at any time. Candidates and leaders keep the replies of
- * nodes that have since forgotten them. An old disk holds any prefix of the replica's log.
+ * nodes that have since forgotten them. An old disk holds any prefix of the replica's log. Only a
+ * minority has old disks at a time, but any number of disks may be erased.
  *
  * <p>The model omits snapshots, splits, reads, the cluster map and forced recovery, and copies a
  * log in one action. {@link RandomFaultTest} and the scripted tests cover those.
@@ -45,7 +47,9 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     SUSPENSION_STARTS_AT_COMMIT,
     SUSPENSION_ENDS_BEFORE_COMMIT,
     SUSPENDED_VOTER_CAMPAIGNS,
-    SUSPENDED_VOTE_COUNTS
+    SUSPENDED_VOTE_COUNTS,
+    ERASED_DISKS_ARE_IGNORED,
+    ONLY_AN_ERASED_MAJORITY_WAITS
   }
 
   private final ModelScenario scenario;
@@ -81,6 +85,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       }
     }
     return state.replicas().stream().anyMatch(replica -> replica.log().startsWith(committed))
+            || countDisks(state, DiskState.ERASED) > getMinoritySize()
         ? null
         : "no replica holds a committed entry";
   }
@@ -90,6 +95,24 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     for (int nodeId = 1; nodeId <= scenario.nodeCount(); nodeId++) {
       new Actions(state, nodeId, consumer).runAll();
     }
+  }
+
+  private int getMinoritySize() {
+    return (scenario.initial().membership().voters().size() - 1) / 2;
+  }
+
+  private static long countDisks(ModelState state, DiskState disk) {
+    return state.replicas().stream().filter(replica -> replica.getDisk() == disk).count();
+  }
+
+  private boolean waitsForOperator(ProbeReplies replies) {
+    List<Integer> lostIds = replies.listBlockingLossIds(scenario.nodeCount() - 1);
+    return switch (defect) {
+      case ERASED_DISKS_ARE_IGNORED -> false;
+      case ONLY_AN_ERASED_MAJORITY_WAITS ->
+          replies.findBestReply().membership().hasQuorum(lostIds::contains);
+      default -> !lostIds.isEmpty();
+    };
   }
 
   private Quorum getQuorum(ReplicaState replica) {
@@ -158,6 +181,10 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       if (state.remaining().restartCount() > 0 && scenario.restartableIds().contains(localId)) {
         restartAfterCrash();
         restartWithOldDisk();
+      }
+      if (state.remaining().restartCount() > 0 && scenario.erasableIds().contains(localId)) {
+        Recovering role = new Recovering(DiskState.ERASED, Map.of());
+        restartAs("empty disk", new ReplicaState(0, true, emptyLog, 0, role));
       }
     }
 
@@ -320,7 +347,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
             || (local.role() instanceof Leader
                 && log.getLastIndex() >= local.commitIndex()
                 && local.log().prefixes.get(log.getLastIndex() + 1).last.term() == local.term())) {
-          Recovering role = new Recovering(false, Map.of());
+          Recovering role = new Recovering(DiskState.INTACT, Map.of());
           for (int commitIndex : List.of(1, local.commitIndex())) {
             restartAs("crash", new ReplicaState(local.term(), true, log, commitIndex, role));
           }
@@ -329,15 +356,12 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     }
 
     private void restartWithOldDisk() {
-      long otherLossCount =
-          state.withReplica(localId, local.withRole(new Follower())).replicas().stream()
-              .filter(replica -> replica.role() instanceof Recovering role && role.lostState())
-              .count();
-      if (otherLossCount >= (scenario.initial().membership().voters().size() - 1) / 2) {
+      ModelState others = state.withReplica(localId, local.withRole(new Follower()));
+      if (countDisks(others, DiskState.OLD) >= getMinoritySize()) {
         return;
       }
       for (ModelLog log : local.log().prefixes) {
-        Recovering role = new Recovering(true, Map.of());
+        Recovering role = new Recovering(DiskState.OLD, Map.of());
         restartAs(
             "old disk", new ReplicaState(log.last.term(), true, log, local.commitIndex(), role));
       }
@@ -357,8 +381,10 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       replies.forEach((nodeId, reply) -> messages.put(nodeId, toMessage(reply)));
       Reply localReply = local.createReply();
       ProbeReplies received = new ProbeReplies(localId, toMessage(localReply), messages);
-      if (!hasEnoughReplies(received)) {
-        Recovering role = new Recovering(recovering.lostState(), replies);
+      if (!hasEnoughReplies(received)
+          || !received.findBestReply().hasState()
+          || waitsForOperator(received)) {
+        Recovering role = new Recovering(recovering.disk(), replies);
         consumer.accept("probe", state.withReplica(localId, local.withRole(role)));
         return;
       }

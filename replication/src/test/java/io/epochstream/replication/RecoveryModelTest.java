@@ -16,22 +16,26 @@ import org.junit.jupiter.params.provider.CsvSource;
  * the numbers of campaigns, data entries, configuration changes and restarts.
  */
 class RecoveryModelTest {
-  private static final int FIRST_DEFECT_COLUMN = 9;
+  private static final int FIRST_DEFECT_COLUMN = 10;
 
   @ParameterizedTest
   @CsvSource(
       textBlock =
           """
-          # nodes, voters, learners, suspended, suspendable, movable, candidates, restartable, budget
-          3, 123,   -, -,  3,   -,  123, 123, 1111, MAJORITY_OF_REPLIES_SUFFICES, TERM_IS_NOT_ADOPTED, \
+          # nodes, voters, learners, suspended, suspendable, movable, candidates, restartable,
+          # erasable, budget
+          3, 123,   -, -,  3,   -,  123, 123, -, 1111, MAJORITY_OF_REPLIES_SUFFICES, TERM_IS_NOT_ADOPTED, \
             LOG_IS_NOT_COPIED, UNCOMMITTED_SUSPENSION_IS_TRUSTED, SUSPENSION_STARTS_AT_COMMIT
-          3, 123,   -, 3,  3,   -,  123, 123, 1111, SUSPENSION_ENDS_BEFORE_COMMIT
-          3, 123,   -, 3,  -,   -,  123, 123, 2002, SUSPENDED_VOTER_CAMPAIGNS, SUSPENDED_VOTE_COUNTS
-          3, 123,   -, -,  123, -,  123, 123, 1031
-          3, 123,   -, 3,  3,   2,  -,   123, 0023, SUSPENSION_IS_TRUSTED_BESIDE_AN_EMPTY_DISK
-          4, 123,   4, -,  -,   4,  14,  1,   2011, LEARNERS_ARE_NOT_AWAITED
-          4, 123,   4, 3,  -,   34, 24,  1,   1021
-          5, 12345, -, -,  5,   -,  5,   2,   1011
+          3, 123,   -, 3,  3,   -,  123, 123, -, 1111, SUSPENSION_ENDS_BEFORE_COMMIT
+          3, 123,   -, 3,  -,   -,  123, 123, -, 2002, SUSPENDED_VOTER_CAMPAIGNS, SUSPENDED_VOTE_COUNTS
+          3, 123,   -, -,  123, -,  123, 123, -, 1031
+          3, 123,   -, 3,  3,   2,  -,   123, -, 0023, SUSPENSION_IS_TRUSTED_BESIDE_AN_EMPTY_DISK
+          4, 123,   4, -,  -,   4,  14,  1,   -, 2011, LEARNERS_ARE_NOT_AWAITED
+          4, 123,   4, 3,  -,   34, 24,  1,   -, 1021
+          5, 12345, -, -,  5,   -,  5,   2,   -, 1011
+          3, 123,   -, -,  3,   -,  23,  -, 123,  1112, ERASED_DISKS_ARE_IGNORED
+          4, 123,   4, -,  -,   24, -,   -, 14,   0022, ONLY_AN_ERASED_MAJORITY_WAITS
+          3, 12,    3, -,  -,   3,  2,   -, 123,  1112, ONLY_AN_ERASED_MAJORITY_WAITS
           """)
   void productionRulesAreSafeAndWrongRulesAreNot(ArgumentsAccessor row) {
     ModelScenario scenario = parseScenario(row);
@@ -51,12 +55,13 @@ class RecoveryModelTest {
   @CsvSource(
       textBlock =
           """
-          3, 123,   -, -,  3,   -,  123,   123,   1122
-          3, 123,   -, -,  123, -,  123,   123,   2021
-          4, 123,   4, 3,  3,   34, 1234,  1234,  1021
-          4, 123,   -, 3,  -,   34, 124,   124,   1031
-          5, 12345, -, 5,  5,   -,  -,     12,    0012
-          5, 12345, -, 45, 5,   -,  25,    1,     1011
+          3, 123,   -, -,  3,   -,  123,   123,   -, 1122
+          3, 123,   -, -,  123, -,  123,   123,   -, 2021
+          4, 123,   4, 3,  3,   34, 1234,  1234,  -, 1021
+          4, 123,   -, 3,  -,   34, 124,   124,   -, 1031
+          5, 12345, -, 5,  5,   -,  -,     12,    -, 0012
+          5, 12345, -, 45, 5,   -,  25,    1,     -, 1011
+          4, 123,   4, -,  -,   24, 3,     -,     14, 1022
           """)
   void productionRulesAreSafeInLargerScenarios(ArgumentsAccessor row) {
     assertSafe(parseScenario(row));
@@ -70,7 +75,7 @@ class RecoveryModelTest {
 
   private static ModelScenario parseScenario(ArgumentsAccessor row) {
     Membership membership = new Membership(parseDigits(row, 1), parseDigits(row, 2));
-    List<Integer> counts = parseDigits(row, 8);
+    List<Integer> counts = parseDigits(row, 9);
     return new ModelScenario(
         row.getInteger(0),
         new Configuration(membership, parseDigits(row, 3), 1),
@@ -78,6 +83,7 @@ class RecoveryModelTest {
         parseDigits(row, 5),
         parseDigits(row, 6),
         parseDigits(row, 7),
+        parseDigits(row, 8),
         new Budget(counts.get(0), counts.get(1), counts.get(2), counts.get(3)));
   }
 

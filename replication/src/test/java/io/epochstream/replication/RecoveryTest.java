@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
@@ -239,6 +240,22 @@ class RecoveryTest {
     assertThat(cluster.getNode(1).service.forceRecovery(0)).isTrue();
     cluster.proposing = true;
     cluster.awaitProgress();
+  }
+
+  /** With a replication factor of 3, the two nodes could have removed a third voter. */
+  @ParameterizedTest
+  @CsvSource({"3, true", "5, false"})
+  void twoDamagedVotersOfFourWaitOnlyIfTheGroupCanShrink(int replicationFactor, boolean waits) {
+    TestCluster cluster = new TestCluster(5, replicationFactor, 1).start();
+    cluster.addNode().boot();
+    cluster.waitUntil(
+        "four voters", () -> TestController.reconcile(cluster, 0, List.of(1, 2, 3, 4)));
+    cluster.runMillis(100);
+    List.of(1, 2).forEach(nodeId -> cluster.getNode(nodeId).damageDisk());
+    List.of(1, 2).forEach(cluster::restartNode);
+    cluster.runMillis(5000);
+
+    assertThat(cluster.findLeader(0).isEmpty()).isEqualTo(waits);
   }
 
   @Test

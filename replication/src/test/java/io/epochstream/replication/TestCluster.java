@@ -23,7 +23,7 @@ final class TestCluster {
   long proposalIntervalNanos = 5 * MILLISECOND;
   int entryBytes = 64;
   boolean proposing = true;
-  private final int voterCount;
+  final int voterCount;
   private final Map<Integer, GroupChecker> checkers = new TreeMap<>();
 
   TestCluster(long seed, int voterCount, int groupCount) {

@@ -29,7 +29,7 @@ final class TestNode {
   WriteAheadLog wal;
   ReplicationService service;
   boolean running;
-  private boolean hasDamagedLog;
+  private LogLoss loss = LogLoss.NONE;
   private final TestCluster cluster;
   private MemoryDisk disk = new MemoryDisk();
 
@@ -57,18 +57,17 @@ final class TestNode {
             loop,
             createNetwork(loop),
             wal,
+            new SingleGroupLostLog(),
             this::flushStore,
             clusterId,
             id,
+            cluster.voterCount,
             TestNetwork::getAddress,
             cluster.settings,
             leader -> {
               leaders.put(leader.shardId(), leader);
               cluster.getChecker(leader.shardId()).recordLeader(leader);
             });
-    if (hasDamagedLog) {
-      service.recordLogLoss(LogLoss.DAMAGED, List.of(0));
-    }
   }
 
   Network createNetwork(TestLoop owner) {
@@ -123,7 +122,7 @@ final class TestNode {
   void damageDisk() {
     crash();
     eraseDisk();
-    hasDamagedLog = true;
+    loss = new LogLoss(LogLoss.Cause.DAMAGED, LogPosition.ORIGIN);
   }
 
   GroupStatus getStatus(int groupId) {
@@ -149,6 +148,19 @@ final class TestNode {
     Map<Integer, State> states = new TreeMap<>();
     stateMachines.forEach((groupId, stateMachine) -> states.put(groupId, stateMachine.state));
     return states;
+  }
+
+  private final class SingleGroupLostLog implements LostLog {
+    @Override
+    public LogLoss getLoss(int groupId) {
+      return loss;
+    }
+
+    @Override
+    public void recordRecovery(int groupId, Runnable callback) {
+      loss = LogLoss.NONE;
+      callback.run();
+    }
   }
 
   private final class DiskExecutor implements BlockingExecutor {

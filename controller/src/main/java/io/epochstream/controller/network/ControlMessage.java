@@ -9,6 +9,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.NodeInfo;
@@ -35,6 +36,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.Join.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
+  @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.AddNode.class),
   @JsonSubTypes.Type(ControlMessage.CheckNode.class),
   @JsonSubTypes.Type(ControlMessage.SetNodeState.class),
@@ -95,6 +97,13 @@ public sealed interface ControlMessage {
 
   /** Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member. */
   record ConfirmRemoval(int groupId, int nodeId) implements ControlMessage {}
+
+  /**
+   * Tells a node that a group without a leader needs its vote.
+   *
+   * @param group the sender's replica, whose membership may be uncommitted
+   */
+  record StartReplica(ShardDescriptor group) implements ControlMessage {}
 
   /** A request that only the controller's leader serves. */
   sealed interface ControllerRequest extends ControlMessage {}

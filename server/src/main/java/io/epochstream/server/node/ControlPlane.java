@@ -60,6 +60,7 @@ public final class ControlPlane {
       NodeEnvironment environment,
       NodeIdentity identity,
       LocalReplicas replicas,
+      LostLogFile lostLog,
       ShardContext shardContext) {
     this.context = context;
     this.replicas = replicas;
@@ -80,7 +81,7 @@ public final class ControlPlane {
             environment.disk(),
             context.loop(),
             environment.storeFlushExecutor());
-    reconciler = new ReplicaReconciler(context, replicas, mapFile);
+    reconciler = new ReplicaReconciler(context, replicas, mapFile, lostLog);
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
     diskMonitor = new DiskSpaceMonitor(context, replicas, shardContext);
@@ -219,6 +220,9 @@ public final class ControlPlane {
           new ControlMessage.Pong(context.hasRecoveringVoter(), getDiskState(), listLedGroupIds()));
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
+    } else if (request instanceof ControlMessage.StartReplica start) {
+      reconciler.startRequestedReplica(start.group());
+      callback.accept(new Accepted());
     } else if (request instanceof ControlMessage.ConfirmIntact && quarantineMonitor != null) {
       quarantineMonitor.confirmIntact(callback);
     } else if (request instanceof ControlMessage.ControllerRequest controllerRequest

@@ -108,6 +108,7 @@ public final class DirectorySalvage {
                   damagedEntry.isPresent() ? Quarantine.Kind.REPLACED : Quarantine.Kind.DAMAGED,
                   "replaced by 'cluster salvage'");
           DataDirectory.moveLogAndStore(salvage.outputDirectory, request.dataDirectory());
+          LostLogFile.deleteFrom(directory.getDisk());
           quarantine.markSalvaged(damagedEntry.orElse(entry));
         }
       } finally {
@@ -237,7 +238,7 @@ public final class DirectorySalvage {
                 : ""));
   }
 
-  private static ScannedLog scanLog(NodeIdentity identity, Path directory) {
+  static ScannedLog scanLog(NodeIdentity identity, Path directory) {
     return new ScannedLog(new FileDisk(directory), readOwner(identity, directory));
   }
 

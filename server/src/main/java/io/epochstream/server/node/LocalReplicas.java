@@ -173,6 +173,22 @@ final class LocalReplicas {
         || context.map().hasEstablishedShardAt(parent.endHash());
   }
 
+  /**
+   * Returns whether {@code groupIds} has every group that names this node in the map. It is false
+   * while the map lacks the child of a split that a local replica has skipped by a snapshot.
+   */
+  boolean includesAllGroups(Set<Integer> groupIds) {
+    Set<Long> boundaryHashes = new HashSet<>(Set.of(StreamHash.END));
+    for (ShardDescriptor shard : context.map().getShards()) {
+      if (shard.membership().contains(context.nodeId()) && !groupIds.contains(shard.id())) {
+        return false;
+      }
+      boundaryHashes.add(shard.startHash());
+    }
+    return shards.values().stream()
+        .allMatch(shard -> boundaryHashes.contains(shard.getRoute().endHash()));
+  }
+
   /** True if an identity file from the founding was restored beside a later store. */
   private static boolean isDescendant(ShardRoute route, ShardDescriptor shard) {
     return route.startHash() > shard.startHash() && route.startHash() < shard.endHash();
@@ -251,16 +267,21 @@ final class LocalReplicas {
     Membership membership =
         requireNonNull(context.replication().getGroupStatus(route.id())).membership();
     if (!membership.voters().isEmpty()) {
-      context
-          .map()
-          .mergeRecord(
-              new ShardDescriptor(
-                  Version.INITIAL,
-                  route.id(),
-                  route.startHash(),
-                  route.endHash(),
-                  child.getRangeIndex(),
-                  membership));
+      context.map().mergeRecord(createDescriptor(Version.INITIAL, route.id(), membership));
     }
+  }
+
+  /** Returns a descriptor with the range of the local replica of {@code groupId}. */
+  ShardDescriptor createDescriptor(Version version, int groupId, Membership membership) {
+    ShardReplica shard = shards.get(groupId);
+    return shard == null
+        ? new ShardDescriptor(version, groupId, 0, 0, 0, membership)
+        : new ShardDescriptor(
+            version,
+            groupId,
+            shard.getRoute().startHash(),
+            shard.getRoute().endHash(),
+            shard.getRangeIndex(),
+            membership);
   }
 }

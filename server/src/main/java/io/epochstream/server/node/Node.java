@@ -7,7 +7,6 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
-import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.replication.StoredStateCheck;
 import io.epochstream.runtime.BlockingExecutor;
@@ -15,11 +14,13 @@ import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,14 +40,15 @@ public final class Node {
   private final RefusalCounts httpRefusalCounts = new RefusalCounts();
   private final ClockMonitor clockMonitor;
 
-  /** {@code hasDamagedLog} says whether the node keeps a damaged log in its quarantine. */
+  /** {@code damagedLog} scans the latest log in quarantine, and is null if there is none. */
   public Node(
       NodeEnvironment environment,
       NodeSettings settings,
       NodeIdentity identity,
-      boolean hasDamagedLog) {
+      @Nullable Supplier<ScannedLog> damagedLog) {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
     log = openLog(environment, settings, identity, map);
+    LostLogFile lostLog = openLostLog(environment, identity, map, log, damagedLog);
     directory = new LocalShardDirectory(identity, environment.loop(), map);
     shardContext =
         new ShardContext(
@@ -64,21 +66,15 @@ public final class Node {
             environment.loop(),
             environment.network(),
             log,
+            lostLog,
             callback ->
                 runBlocking(environment.storeFlushExecutor(), environment.store()::flush, callback),
             identity.clusterId(),
             identity.nodeId(),
+            map.getReplicationFactor(),
             map::findAddress,
             settings.replication(),
             directory::setLeader);
-    if (hasDamagedLog || (log.getGroupIds().isEmpty() && !identity.createsShards())) {
-      replication.recordLogLoss(
-          hasDamagedLog ? LogLoss.DAMAGED : LogLoss.ERASED,
-          map.getShards().stream()
-              .filter(shard -> shard.membership().contains(identity.nodeId()))
-              .map(shard -> shard.id())
-              .toList());
-    }
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
@@ -91,9 +87,11 @@ public final class Node {
             replication,
             settings.controller());
     LocalReplicas replicas = new LocalReplicas(context, environment, log, shardContext, directory);
+    lostLog.setCompletenessCheck(replicas::includesAllGroups);
     replicas.startStoredReplicas(identity.createsShards());
     shardContext.startTimer();
-    controlPlane = new ControlPlane(context, environment, identity, replicas, shardContext);
+    controlPlane =
+        new ControlPlane(context, environment, identity, replicas, lostLog, shardContext);
     clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
       NodeIdentity initialized =
@@ -141,6 +139,29 @@ public final class Node {
       identity.withPreviousStamp(null).initializeDisk(environment.disk(), map.listRecords());
     }
     return log;
+  }
+
+  /** An empty log is a lost one, unless the node is new. */
+  private static LostLogFile openLostLog(
+      NodeEnvironment environment,
+      NodeIdentity identity,
+      ClusterMap map,
+      WriteAheadLog log,
+      @Nullable Supplier<ScannedLog> damagedLog) {
+    LostLogFile file = new LostLogFile(environment.disk(), environment.storeFlushExecutor());
+    if (!log.getGroupIds().isEmpty()) {
+      return file;
+    }
+    if (damagedLog != null) {
+      try (ScannedLog scanned = damagedLog.get()) {
+        file.recordDamage(scanned);
+      }
+    } else if (!identity.createsShards()
+        && map.getShards().stream()
+            .anyMatch(shard -> shard.membership().contains(identity.nodeId()))) {
+      file.recordErasure();
+    }
+    return file;
   }
 
   private static void runBlocking(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
@@ -21,6 +22,7 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
+import io.epochstream.storage.wal.ScannedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,11 +147,14 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("read", READ_THREAD_COUNT, shardLoop),
                 createExecutor("bulk-read", BULK_READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
-    boolean hasDamagedLog =
-        !dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).isEmpty();
+    Supplier<ScannedLog> damagedLog =
+        Streams.findLast(
+                dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).stream())
+            .<Supplier<ScannedLog>>map(entry -> () -> DirectorySalvage.scanLog(identity, entry))
+            .orElse(null);
     node =
         CompletableFuture.supplyAsync(
-                () -> new Node(environment, settings, identity, hasDamagedLog), shardLoop)
+                () -> new Node(environment, settings, identity, damagedLog), shardLoop)
             .join();
     security.setClusterId(identity.clusterId());
     security.setClockLagSource(node.getClockMonitor()::getLagMs);

@@ -15,7 +15,6 @@ import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.shard.ShardReplica;
 import java.util.Comparator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's part in placement: it publishes its group's descriptor, and carries out the planned
@@ -44,7 +43,7 @@ final class PlanExecutor {
    */
   boolean advanceGroup(GroupStatus status) {
     ShardReplica shard = replicas.findShard(status.shardId());
-    ShardDescriptor actual = publishDescriptor(status, shard);
+    ShardDescriptor actual = publishDescriptor(status);
     ShardPlan plan = context.map().findPlan(status.shardId());
     if (plan == null || plan.isFulfilledBy(actual) || plan.endHash() > actual.endHash()) {
       pacer.resetGroup(status.shardId());
@@ -101,31 +100,21 @@ final class PlanExecutor {
    * Returns the group's actual descriptor, and puts it in the map unless the map has it or a later
    * one.
    */
-  private ShardDescriptor publishDescriptor(GroupStatus status, @Nullable ShardReplica shard) {
+  private ShardDescriptor publishDescriptor(GroupStatus status) {
     ShardDescriptor known = context.map().findShard(status.shardId());
     Version version = known == null ? Version.INITIAL : known.version();
-    ShardDescriptor actual = createDescriptor(version, status, shard);
+    ShardDescriptor actual =
+        replicas.createDescriptor(version, status.shardId(), status.membership());
     boolean superseded =
         known != null
             && (version.term() > status.term() || known.rangeIndex() > actual.rangeIndex());
     if (!superseded && (actual.hasProvisionalVersion() || !actual.equals(known))) {
       context
           .map()
-          .mergeRecord(createDescriptor(version.createSuccessor(status.term()), status, shard));
+          .mergeRecord(
+              replicas.createDescriptor(
+                  version.createSuccessor(status.term()), status.shardId(), status.membership()));
     }
     return actual;
-  }
-
-  private static ShardDescriptor createDescriptor(
-      Version version, GroupStatus status, @Nullable ShardReplica shard) {
-    return shard == null
-        ? new ShardDescriptor(version, status.shardId(), 0, 0, 0, status.membership())
-        : new ShardDescriptor(
-            version,
-            status.shardId(),
-            shard.getRoute().startHash(),
-            shard.getRoute().endHash(),
-            shard.getRangeIndex(),
-            status.membership());
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Makes the set of local replicas follow the groups' memberships, and runs the {@link
@@ -33,7 +34,9 @@ final class ReplicaReconciler {
 
   private final ControlContext context;
   private final LocalReplicas replicas;
+  private final LostLogFile lostLog;
   private final PlanExecutor planExecutor;
+  private final UnlistedVoterNotifier voterNotifier;
 
   /** The groups that name this node in the map. */
   private final Map<Integer, ShardDescriptor> assignedGroups = new TreeMap<>();
@@ -44,10 +47,13 @@ final class ReplicaReconciler {
   private boolean passRequested;
   private boolean closed;
 
-  ReplicaReconciler(ControlContext context, LocalReplicas replicas, ClusterMapFile mapFile) {
+  ReplicaReconciler(
+      ControlContext context, LocalReplicas replicas, ClusterMapFile mapFile, LostLogFile lostLog) {
     this.context = context;
     this.replicas = replicas;
+    this.lostLog = lostLog;
     planExecutor = new PlanExecutor(context, replicas, mapFile);
+    voterNotifier = new UnlistedVoterNotifier(context, replicas);
     context.map().getShards().forEach(this::onRecordChanged);
     context.map().addListener(this::onRecordChanged);
     context.replication().setPublishedVoterSource(this::listPublishedVoters);
@@ -69,6 +75,25 @@ final class ReplicaReconciler {
                   && status.role() != GroupStatus.Role.RECOVERING
                   && (status.leaderId() != 0 || group.id() == ClusterMap.CONTROLLER_GROUP_ID);
             });
+  }
+
+  /**
+   * Handles {@link ControlMessage.StartReplica}. The sender's log may be older than the map, so a
+   * leader that answers overrules it.
+   */
+  void startRequestedReplica(ShardDescriptor group) {
+    if (replicas.findGroup(group.id()) != null) {
+      context.replication().suggestMembers(group.id(), group.membership().voters());
+      return;
+    }
+    confirmRemoval(
+        group.id(),
+        reply -> {
+          if (reply instanceof ControlMessage.Unavailable
+              && replicas.findGroup(group.id()) == null) {
+            replicas.startEmptyReplica(group);
+          }
+        });
   }
 
   void close() {
@@ -110,6 +135,7 @@ final class ReplicaReconciler {
 
   private void runPass() {
     replicas.publishMissingDescriptors();
+    lostLog.deleteIfComplete();
     boolean busy = startMissingReplicas();
     for (int groupId : context.replication().getStoredGroupIds()) {
       deleteIfRemoved(groupId);
@@ -119,6 +145,7 @@ final class ReplicaReconciler {
         busy |= planExecutor.advanceGroup(status);
       } else {
         planExecutor.releaseGroup(status.shardId());
+        voterNotifier.notifyVoters(status);
         deleteIfRemoved(status.shardId());
       }
     }
@@ -166,6 +193,19 @@ final class ReplicaReconciler {
       return;
     }
     long lastIndex = getLastIndex(groupId);
+    confirmRemoval(
+        groupId,
+        reply -> {
+          context.loop().schedule(IDLE_INTERVAL_NANOS, () -> confirmingGroupIds.remove(groupId));
+          if (reply instanceof ControlMessage.Accepted
+              && !assignedGroups.containsKey(groupId)
+              && getLastIndex(groupId) == lastIndex) {
+            replicas.deleteReplica(groupId);
+          }
+        });
+  }
+
+  private void confirmRemoval(int groupId, Consumer<ControlMessage> callback) {
     context
         .client()
         .sendToLeader(
@@ -173,14 +213,8 @@ final class ReplicaReconciler {
             groupId,
             new ControlMessage.ConfirmRemoval(groupId, context.nodeId()),
             reply -> {
-              context
-                  .loop()
-                  .schedule(IDLE_INTERVAL_NANOS, () -> confirmingGroupIds.remove(groupId));
-              if (!closed
-                  && reply instanceof ControlMessage.Accepted
-                  && !assignedGroups.containsKey(groupId)
-                  && getLastIndex(groupId) == lastIndex) {
-                replicas.deleteReplica(groupId);
+              if (!closed) {
+                callback.accept(reply);
               }
             });
   }

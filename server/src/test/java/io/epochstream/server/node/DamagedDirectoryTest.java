@@ -211,6 +211,33 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void writesThatADamagedLogHoldsBesideAnOldDiskWaitForASalvage() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    Path backup = copyDirectories(nodes, directory.resolve("backup")).get(1);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      URI url = cluster.getUrls().get(0);
+      cluster.stopNode(2);
+      assertThat(sendRequest(url, "PUT", "/v1/stream/late", "acknowledged").statusCode())
+          .isEqualTo(201);
+      cluster.stopNode(0);
+      cluster.stopNode(1);
+      flipBit(nodes.get(0).resolve(LOG_FILE), formatRecord("own", 0));
+      replacePath(backup, nodes.get(1));
+      for (int i = 0; i < 3; i++) {
+        cluster.startNode(i);
+      }
+
+      waitForLostNodes(url, "\"lostNodeIds\":[1]");
+
+      cluster.stopNode(0);
+      salvageNode(nodes.get(0), List.of());
+      cluster.startNode(0);
+      cluster.waitUntilReady();
+      assertThat(sendRequest(url, "GET", "/v1/stream/late", "").body()).isEqualTo("acknowledged");
+    }
+  }
+
+  @Test
   void relocatedBackupStaysSeparateFromItsRunningOriginal() throws IOException {
     List<Path> nodes = copyCluster(singleNode, "original");
     List<Path> backup = copyCluster(nodes, "backup");
@@ -385,12 +412,16 @@ class DamagedDirectoryTest {
   }
 
   private static void waitForLostMajority(URI url) {
+    waitForLostNodes(url, "\"lostNodeIds\":[1,2]", "\"lostNodeIds\":[2,1]");
+  }
+
+  private static void waitForLostNodes(URI url, String... expectedFields) {
     await()
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThat(sendRequest(url, "POST", "/v1/cluster/recover", "").body())
-                    .containsAnyOf("\"lostNodeIds\":[1,2]", "\"lostNodeIds\":[2,1]"));
+                    .containsAnyOf(expectedFields));
   }
 
   private static List<String> salvageNode(Path node, List<Path> peers) throws IOException {

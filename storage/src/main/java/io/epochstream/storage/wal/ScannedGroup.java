@@ -2,6 +2,7 @@ package io.epochstream.storage.wal;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,11 @@ public final class ScannedGroup {
   /** Returns the markers since the last reset, by index. */
   public NavigableMap<Long, SnapshotMarker> getMarkers() {
     return markers;
+  }
+
+  /** Returns the indexes whose terms are known. */
+  public NavigableSet<Long> getIndexes() {
+    return slots.navigableKeySet();
   }
 
   public long getLastIndex() {

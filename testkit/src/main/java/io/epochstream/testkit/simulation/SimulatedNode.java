@@ -10,6 +10,7 @@ import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
@@ -19,10 +20,12 @@ import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.shard.ShardService;
 import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -81,6 +84,11 @@ final class SimulatedNode {
     return node == null ? List.of() : node.getReplication().getGroupStatuses();
   }
 
+  Optional<GroupStatus> findStatus(int groupId) {
+    return Optional.ofNullable(node)
+        .map(running -> running.getReplication().getGroupStatus(groupId));
+  }
+
   boolean hasRole(GroupStatus.Role role) {
     return getGroupStatuses().stream().anyMatch(status -> status.role() == role);
   }
@@ -108,11 +116,19 @@ final class SimulatedNode {
     return node == null ? null : node.getControlPlane().getMap();
   }
 
-  /** Queues {@code action} on the shard loop, or drops it if the node does not run. */
   void runOnControlPlane(Consumer<ControlPlane> action) {
+    runOnNode(running -> action.accept(running.getControlPlane()));
+  }
+
+  void runOnReplication(Consumer<ReplicationService> action) {
+    runOnNode(running -> action.accept(running.getReplication()));
+  }
+
+  /** Queues {@code action} on the shard loop, or drops it if the node does not run. */
+  private void runOnNode(Consumer<Node> action) {
     Node running = node;
     if (running != null && shardLoop != null) {
-      shardLoop.execute(() -> action.accept(running.getControlPlane()));
+      shardLoop.execute(() -> action.accept(running));
     }
   }
 
@@ -264,17 +280,18 @@ final class SimulatedNode {
     // No fault damages a store, so an exception from opening it fails the run.
     NodeEnvironment environment = createEnvironment(loop, network);
     try {
-      return new Node(environment, cluster.settings.node(), identity, /* hasDamagedLog= */ false);
+      return new Node(environment, cluster.settings.node(), identity, /* damagedLog= */ null);
     } catch (CorruptStorageException e) {
 
       LoggerFactory.getLogger(SimulatedNode.class)
           .error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
-      storage = storage.copyWithoutReplicas();
+      NodeStorage damaged = storage;
+      storage = damaged.copyWithoutReplicas();
       return new Node(
           createEnvironment(loop, network),
           cluster.settings.node(),
           identity,
-          /* hasDamagedLog= */ true);
+          () -> new ScannedLog(damaged.disk(), identity.toStorageOwner()));
     }
   }
 

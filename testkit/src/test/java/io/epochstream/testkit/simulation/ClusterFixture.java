@@ -1,10 +1,15 @@
 package io.epochstream.testkit.simulation;
 
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testsupport.simulation.Scheduler;
+import java.time.Duration;
+import java.util.List;
 
 /** Starts the simulated clusters of scripted tests, and partitions them. The caller closes them. */
 final class ClusterFixture {
@@ -36,8 +41,44 @@ final class ClusterFixture {
     return cluster;
   }
 
+  /**
+   * Starts three nodes with one shard, whose controller plans no changes, and runs them for 3 s.
+   */
+  static SimulatedCluster startFixedCluster(ReplicationSettings replication) {
+    NodeSettings node =
+        new NodeSettings(
+            ReplicaSettings.DEFAULT, replication, SimulationSettings.FIXED_PLACEMENT, 2 << 10);
+    SimulatedCluster cluster =
+        startCluster(1, new SimulationSettings(3, 1, 3, 1, 250_000, 2_000_000, node));
+    cluster.runFor(Duration.ofSeconds(3));
+    return cluster;
+  }
+
   private static SimulatedCluster startCluster(Scheduler scheduler, SimulationSettings settings) {
     return new SimulatedCluster(scheduler, new Trace(scheduler, null), settings);
+  }
+
+  /** Returns the node at {@code index} among the planned voters of {@code groupId}. */
+  static SimulatedNode getVoter(SimulatedCluster cluster, int groupId, int index) {
+    return cluster.getNode(cluster.placement.map.findPlan(groupId).voters().get(index));
+  }
+
+  /** Publishes a plan with {@code voterIds}, as the controller would, and waits for the move. */
+  static void moveGroup(SimulatedCluster cluster, int groupId, List<Integer> voterIds) {
+    ShardDescriptor group = cluster.placement.map.findShard(groupId);
+    ShardPlan plan =
+        new ShardPlan(
+            new Version(1, 1000),
+            groupId,
+            group.startHash(),
+            group.endHash(),
+            group.endHash() - group.startHash(),
+            voterIds);
+    cluster.nodes.forEach(
+        node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(plan)));
+    cluster.awaitCondition(
+        "the move to " + voterIds,
+        () -> cluster.placement.map.findShard(groupId).membership().voters().equals(voterIds));
   }
 
   static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {

@@ -1,0 +1,164 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.shard.ShardReplica;
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A shard waits for an operator if acknowledged writes may be lost, and only then. */
+class LostLogTest {
+  private static final int SHARD_ID = 1;
+  private static final int CHILD_ID = 2;
+
+  private final SimulatedCluster cluster =
+      ClusterFixture.startFixedCluster(
+          ReplicationSettings.DEFAULTS.withLogLimits(8 << 10, 8 << 10, 1 << 10));
+  private final SimulatedNode nodeA = ClusterFixture.getVoter(cluster, SHARD_ID, 0);
+  private final SimulatedNode nodeB = ClusterFixture.getVoter(cluster, SHARD_ID, 1);
+  private final SimulatedNode nodeC = ClusterFixture.getVoter(cluster, SHARD_ID, 2);
+  private final ScriptedClient client = new ScriptedClient(cluster);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void twoEmptyDisksBesideALaggingReplicaWaitForAnOperator() {
+    eraseBothCopiesOfARecord();
+
+    assertThat(client.readTailOffset()).isEqualTo(-1);
+    assertThat(getStatus(nodeA).lostNodeIds()).containsExactly(nodeA.getId(), nodeB.getId());
+
+    nodeA.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
+    assertThat(client.readTailOffset()).isOne();
+  }
+
+  /** The controller's recovery leaves logs that are not empty. */
+  @Test
+  void lossIsRememberedAcrossRestarts() {
+    eraseBothCopiesOfARecord();
+    nodeA.runOnReplication(
+        replication -> replication.forceRecovery(ClusterMap.CONTROLLER_GROUP_ID));
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.nodes.forEach(SimulatedNode::cutPower);
+    cluster.nodes.forEach(SimulatedNode::start);
+
+    assertThat(client.readTailOffset()).isEqualTo(-1);
+    assertThat(nodeA.findStatus(ClusterMap.CONTROLLER_GROUP_ID).orElseThrow().leaderId())
+        .isPositive();
+  }
+
+  /** The proof is the checkpoint of a shutdown, or the number of later entries. */
+  @ParameterizedTest
+  @CsvSource({"2, true", "30, false"})
+  void oldDiskWaitsIfADamagedLogProvesALaterCommit(int recordCount, boolean shutsDown) {
+    client.commitRecord(1);
+    cluster.runFor(Duration.ofMillis(100));
+    NodeStorage backup = nodeB.getStorage().copy();
+    nodeC.cutPower();
+    LongStream.rangeClosed(2, recordCount).forEach(client::commitRecord);
+    nodeB.replaceStorage(backup);
+    if (shutsDown) {
+      nodeA.shutDown();
+      cluster.awaitCondition("the shutdown", () -> !nodeA.getProcess().isAlive());
+    }
+    damageLog(nodeA);
+    cluster.nodes.forEach(SimulatedNode::start);
+
+    assertThat(client.readTailOffset()).isEqualTo(-1);
+    assertThat(getStatus(nodeB).lostNodeIds()).containsExactly(nodeA.getId());
+  }
+
+  @Test
+  void damagedLogWithAnUncommittedEntryNeedsNoOperator() {
+    client.commitRecord(1);
+    nodeB.cutPower();
+    nodeC.cutPower();
+    proposeSplit(nodeA);
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(getStatus(nodeA).lastIndex()).isGreaterThan(getStatus(nodeA).commitIndex());
+    damageLog(nodeA);
+    cluster.nodes.forEach(SimulatedNode::start);
+
+    assertThat(client.readTailOffset()).isOne();
+  }
+
+  /**
+   * Node C is damaged while the controller's group moves away from it, so it never recovers that
+   * group. Later it misses a split, and node A is damaged.
+   */
+  @Test
+  void earlierLossDoesNotCountForTheChildOfAMissedSplit() {
+    client.commitRecord(1);
+    damageLog(nodeC);
+    cluster.addNode("machine4");
+    cluster.runFor(Duration.ofSeconds(3));
+    ClusterFixture.moveGroup(
+        cluster, ClusterMap.CONTROLLER_GROUP_ID, List.of(nodeA.getId(), nodeB.getId(), 4));
+    nodeC.start();
+    nodeC.getProcess().setDiskStalled(true);
+    cluster.runFor(Duration.ofMillis(500));
+    assertThat(nodeC.findStatus(ClusterMap.CONTROLLER_GROUP_ID)).isEmpty();
+    nodeC.getProcess().setDiskStalled(false);
+    cluster.pollCondition("the recovery of node C", nodeC::isReady);
+
+    ClusterFixture.setIsolated(cluster, nodeC, true);
+    cluster.network.resetConnections(nodeC.getHost(), 1);
+    proposeSplit(nodeA);
+    // These records release the split's entry, so that node C skips it by a snapshot.
+    LongStream.rangeClosed(2, 60).forEach(client::commitRecord);
+    cluster.runFor(Duration.ofSeconds(3));
+    damageLog(nodeA);
+    nodeA.start();
+    ClusterFixture.setIsolated(cluster, nodeC, false);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(client.readTailOffset()).isEqualTo(60);
+  }
+
+  private void eraseBothCopiesOfARecord() {
+    client.commitRecord(1);
+    cluster.runFor(Duration.ofMillis(100));
+    nodeC.cutPower();
+    client.commitRecord(2);
+    nodeA.replaceStorage(NodeStorage.createEmpty());
+    nodeB.replaceStorage(NodeStorage.createEmpty());
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+  }
+
+  /** Flips a bit in the first block. */
+  private static void damageLog(SimulatedNode node) {
+    node.cutPower();
+    NodeStorage storage = node.getStorage().copy();
+    String name = WriteAheadLog.listFileNames(storage.disk()).get(0);
+    byte[] contents = storage.disk().readFile(name);
+    contents[40] ^= 1;
+    storage.disk().replaceFile(name, contents);
+    node.replaceStorage(storage);
+  }
+
+  /** Puts the client's stream into the child. */
+  private static void proposeSplit(SimulatedNode leader) {
+    long hash = StreamHash.hashName(ScriptedClient.STREAM);
+    leader.runOnReplica(
+        hash,
+        replica -> assertThat(((ShardReplica) replica).proposeSplit(CHILD_ID, hash)).isTrue());
+  }
+
+  private static GroupStatus getStatus(SimulatedNode node) {
+    return node.findStatus(SHARD_ID).orElseThrow();
+  }
+}
