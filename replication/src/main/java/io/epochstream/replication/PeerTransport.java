@@ -170,6 +170,10 @@ final class PeerTransport {
     }
   }
 
+  void recordOperation() {
+    tickInterval.recordOperation();
+  }
+
   void recordLinkFailure(int peerId) {
     Peer peer = usePeer(peerId);
     peer.linkFailed = true;

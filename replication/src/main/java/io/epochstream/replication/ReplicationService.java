@@ -44,6 +44,8 @@ public final class ReplicationService {
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
   private IntFunction<List<Integer>> publishedVoterSource = groupId -> List.of();
+  private LongSupplier operationCountSource = () -> 0;
+  private long previousOperationCount;
   private Cancellable tickTimer;
   private long tickCount;
   private boolean shuttingDown;
@@ -119,6 +121,11 @@ public final class ReplicationService {
   /** Sets the check for a disk that is so full that replicas should stop following. */
   public void setDiskExhaustionCheck(BooleanSupplier check) {
     node.pressure().setExhaustionCheck(check);
+  }
+
+  /** Sets the source of the number of applied operations. The node is idle while it is constant. */
+  public void setOperationCountSource(LongSupplier source) {
+    operationCountSource = source;
   }
 
   /** Sets the source of the pressure that this node reports to its leaders. */
@@ -383,6 +390,11 @@ public final class ReplicationService {
   }
 
   private void runTick() {
+    long operationCount = operationCountSource.getAsLong();
+    if (operationCount != previousOperationCount) {
+      previousOperationCount = operationCount;
+      node.transport().recordOperation();
+    }
     long intervalNanos = node.transport().runTick();
     tickTimer = node.loop().schedule(intervalNanos, this::runTick);
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {

@@ -12,9 +12,6 @@ import java.time.Duration;
 final class TickInterval {
   private static final long IDLE_DELAY_NANOS = 30_000_000_000L;
 
-  /** An idle shard logs its clock once a minute, in an entry that is too small to hold a write. */
-  private static final int MAX_CLOCK_ENTRY_BYTES = 16;
-
   private final long idleIntervalNanos;
   private long intervalNanos = FailureDetector.TICK_NANOS;
   private long inactiveNanos;
@@ -33,15 +30,15 @@ final class TickInterval {
     }
   }
 
+  /** Ends the idle period, because a replica has applied an operation. */
+  void recordOperation() {
+    inactiveNanos = 0;
+  }
+
+  /** An idle leader appends too: it sends keepalives, and logs its clock once a minute. */
   private static boolean isSentWhenIdle(PeerMessage message) {
-    if (message instanceof PeerMessage.Append append) {
-      return append.entries().stream()
-          .allMatch(
-              entry ->
-                  entry.kind() == ReplicaLog.DATA_ENTRY
-                      && entry.payload().length <= MAX_CLOCK_ENTRY_BYTES);
-    }
-    return message instanceof PeerMessage.AppendReply
+    return message instanceof PeerMessage.Append
+        || message instanceof PeerMessage.AppendReply
         || message instanceof PeerMessage.CommitNotice
         || message instanceof PeerMessage.FollowerReport;
   }

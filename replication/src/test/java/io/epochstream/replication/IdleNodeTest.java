@@ -16,7 +16,10 @@ class IdleNodeTest {
 
   @BeforeEach
   void startWithoutLoad() {
-    cluster.start().runMillis(500);
+    for (TestNode node : cluster.start().nodes) {
+      node.service.setOperationCountSource(() -> node.getStatus(0).appliedIndex());
+    }
+    cluster.runMillis(500);
     cluster.proposing = false;
     cluster.runMillis(500);
   }
@@ -32,10 +35,11 @@ class IdleNodeTest {
   }
 
   @Test
-  void clockEntryDoesNotEndTheIdlePeriod() {
+  void entryWithoutOperationsDoesNotEndTheIdlePeriod() {
+    cluster.nodes.forEach(node -> node.service.setOperationCountSource(() -> 0));
     long activeFrameCount = countFrames(10_000);
     cluster.runMillis(IDLE_MS);
-    cluster.getNode(1).stateMachines.get(0).proposeIfLeading(/* sizeBytes= */ 14);
+    cluster.getNode(1).stateMachines.get(0).proposeIfLeading(/* sizeBytes= */ 64);
 
     assertThat(countFrames(10_000)).isLessThan(activeFrameCount * 6 / 10);
   }

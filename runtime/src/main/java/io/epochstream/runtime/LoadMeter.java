@@ -18,6 +18,7 @@ public final class LoadMeter {
   private int undelayedEventsPerSecond = DEFAULT_UNDELAYED_EVENTS_PER_SECOND;
   private long windowStartNanos;
   private long eventCount;
+  private long earlierEventCount;
   private double delayShare;
 
   public LoadMeter(long nowNanos) {
@@ -32,6 +33,10 @@ public final class LoadMeter {
     eventCount += count;
   }
 
+  public long getTotalEventCount() {
+    return earlierEventCount + eventCount;
+  }
+
   /** Returns a share from 0 to 1, by the rate in the latest complete window. */
   public double getDelayShare(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
@@ -39,6 +44,7 @@ public final class LoadMeter {
       double load = eventCount * 1e9 / elapsedNanos / undelayedEventsPerSecond;
       delayShare = Doubles.constrainToRange((load - 1) / (FULL_DELAY_FACTOR - 1), 0, 1);
       windowStartNanos = nowNanos;
+      earlierEventCount += eventCount;
       eventCount = 0;
     }
     return delayShare;

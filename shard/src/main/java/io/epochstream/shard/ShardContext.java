@@ -92,6 +92,10 @@ public final class ShardContext {
     return operations.getDelayShare(loop.nanoTime());
   }
 
+  public long getAppliedOperationCount() {
+    return operations.getTotalEventCount();
+  }
+
   public void setUndelayedOperationRate(int operationsPerSecond) {
     operations.setUndelayedRate(operationsPerSecond);
   }

@@ -76,6 +76,7 @@ public final class Node {
             settings.replication(),
             directory::setLeader);
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
+    replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
     ControlContext context =

@@ -6,6 +6,7 @@ import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.testkit.simulation.ScaleSimulation.IdleTraffic;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,27 @@ class IdleClusterTest {
     assertThat(large.connectionCount()).isLessThanOrEqualTo(small.connectionCount() * 5 / 4);
     assertThat(large.framesPerSecond()).isLessThan(small.framesPerSecond() * 5 / 4);
     assertThat(large.bytesPerSecond()).isLessThan(small.bytesPerSecond() * 5 / 4);
+  }
+
+  /** The idle period includes a clock entry. */
+  @Test
+  void onlyAWriteRestoresTheFastHeartbeats() {
+    try (SimulatedCluster cluster =
+        ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      SimulatedNode leader = ClusterFixture.getVoter(cluster, 1, 0);
+      client.createStream("expiring", Duration.ofHours(1).toMillis());
+      long threshold = countFrames(cluster, leader) * 7 / 10;
+      cluster.runFor(Duration.ofSeconds(21));
+      long startIndex = leader.findStatus(1).orElseThrow().lastIndex();
+
+      for (int i = 0; i < 7; i++) {
+        assertThat(countFrames(cluster, leader)).isLessThan(threshold);
+      }
+      assertThat(leader.findStatus(1).orElseThrow().lastIndex()).isGreaterThan(startIndex);
+      client.commitRecord(1);
+      assertThat(countFrames(cluster, leader)).isGreaterThan(threshold);
+    }
   }
 
   @Test
@@ -40,6 +62,12 @@ class IdleClusterTest {
       cluster.runFor(Duration.ofSeconds(2));
       assertThat(cluster.network.getTraffic("client").connectionCount()).isEqualTo(5);
     }
+  }
+
+  private static long countFrames(SimulatedCluster cluster, SimulatedNode sender) {
+    cluster.network.resetTraffic();
+    cluster.runFor(Duration.ofSeconds(10));
+    return cluster.network.getTraffic(sender.getHost()).frameCount();
   }
 
   private static IdleTraffic measureIdleTraffic(int nodeCount) {
