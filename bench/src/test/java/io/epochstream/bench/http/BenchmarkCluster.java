@@ -6,30 +6,45 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.server.security.Credentials;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import javax.net.ssl.HttpsURLConnection;
 
-/** A running cluster without credentials, whose benchmark streams hold numbered records. */
+/**
+ * A running cluster whose benchmark streams hold numbered records. Any credentials are in {@code
+ * EPOCHSTREAM_TOKEN} and {@code EPOCHSTREAM_TLS_CA}.
+ */
 final class BenchmarkCluster implements AutoCloseable {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final String PADDING = "x".repeat(104);
   private static final String DATA_PREFIX = "data: ";
+  private static final int READ_TIMEOUT_MS = 10_000;
 
   private final List<String> urls;
+  private final String token = Strings.nullToEmpty(System.getenv("EPOCHSTREAM_TOKEN"));
   private final EpochStreamClient client;
 
   BenchmarkCluster(String commaSeparatedUrls) {
     // By default, HttpURLConnection keeps only five idle connections per node.
     System.setProperty("http.maxConnections", "10000");
     urls = Splitter.on(',').splitToList(commaSeparatedUrls);
-    client = EpochStreamClient.builder().urls(urls).build();
+    String caName = System.getenv("EPOCHSTREAM_TLS_CA");
+    Path caFile = caName == null ? null : Path.of(caName);
+    HttpsURLConnection.setDefaultSSLSocketFactory(
+        new Credentials(token, caFile).createHttpClient().build().sslContext().getSocketFactory());
+    client = EpochStreamClient.builder().urls(urls).token(token).tlsCaFile(caFile).build();
   }
 
   static String createRecord(long offset) {
@@ -40,6 +55,10 @@ final class BenchmarkCluster implements AutoCloseable {
     return client;
   }
 
+  int getNodeCount() {
+    return urls.size();
+  }
+
   String getUrl(int nodeIndex) {
     return urls.get(nodeIndex % urls.size());
   }
@@ -47,9 +66,33 @@ final class BenchmarkCluster implements AutoCloseable {
   double getServerCpuSeconds() throws IOException {
     double seconds = 0;
     for (int index = 0; index < urls.size(); index++) {
-      seconds += readJson(createRequest(index, "/v1/node/usage")).get("cpuSeconds").asDouble();
+      seconds += getNodeCpuSeconds(index);
     }
     return seconds;
+  }
+
+  double getNodeCpuSeconds(int nodeIndex) throws IOException {
+    return readJson(createRequest(nodeIndex, "/v1/node/usage")).get("cpuSeconds").asDouble();
+  }
+
+  /** Sends a GET to the first node. With TLS, the handshake resumes no session. */
+  Socket sendOnNewConnection(String path) throws IOException {
+    URI url = URI.create(getUrl(0));
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(READ_TIMEOUT_MS);
+    if (url.getScheme().equals("https")) {
+      // The host and port are the key of the session cache.
+      socket =
+          HttpsURLConnection.getDefaultSSLSocketFactory()
+              .createSocket(socket, "reader-" + UUID.randomUUID(), url.getPort(), true);
+    }
+    String authorization = token.isEmpty() ? "" : "Authorization: Bearer " + token + "\r\n";
+    String request =
+        "GET %s HTTP/1.1\r\nHost: %s\r\nAccept: text/event-stream\r\n%s\r\n"
+            .formatted(path, url.getAuthority(), authorization);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
   }
 
   void postOperation(int nodeIndex, String operation, String body) throws IOException {
@@ -105,8 +148,13 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   private HttpURLConnection createRequest(int nodeIndex, String path) throws IOException {
-    return (HttpURLConnection)
-        URI.create(getUrl(nodeIndex) + path).toURL().openConnection(Proxy.NO_PROXY);
+    var request =
+        (HttpURLConnection)
+            URI.create(getUrl(nodeIndex) + path).toURL().openConnection(Proxy.NO_PROXY);
+    if (!token.isEmpty()) {
+      request.setRequestProperty("Authorization", "Bearer " + token);
+    }
+    return request;
   }
 
   private static JsonNode readJson(HttpURLConnection request) throws IOException {
