@@ -2,8 +2,6 @@ package io.epochstream.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
@@ -11,6 +9,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -44,7 +43,10 @@ final class AttemptEndpoint {
               if (results.get(0) instanceof Response.Refused refusal) {
                 exchange.sendRefusal(refusal);
               } else {
-                exchange.sendJson(200, JsonReplies.createAttemptReply(results.get(0)));
+                exchange.sendBytes(
+                    200,
+                    HttpHeaderValues.APPLICATION_JSON,
+                    AttemptReplies.encodeSuccess(results.get(0)));
               }
             });
     batch.addCommand(() -> AttemptCommandParser.parseCommand(operation, fields));
@@ -56,14 +58,9 @@ final class AttemptEndpoint {
         new Batch(
             exchange,
             results -> {
-              ObjectNode reply = JsonReplies.createObject();
-              ArrayNode array = reply.putArray("results");
-              for (Response result : results) {
-                exchange.recordResponse(result);
-                ObjectNode node = JsonReplies.createAttemptReply(result);
-                array.add(result instanceof Response.Refused ? node : node.put("status", 200));
-              }
-              exchange.sendJson(200, reply);
+              results.forEach(exchange::recordResponse);
+              exchange.sendBytes(
+                  200, HttpHeaderValues.APPLICATION_JSON, AttemptReplies.encodeBatch(results));
             });
     for (JsonFields fields : parseBody(exchange).getOperations()) {
       batch.addCommand(() -> AttemptCommandParser.parseCommand(fields.getString("op"), fields));
@@ -76,7 +73,8 @@ final class AttemptEndpoint {
   }
 
   /** A valid command, the index of its result, and its stream's content kind if that is known. */
-  private record Step(int index, Command.AttemptCommand command, @Nullable ContentKind kind) {}
+  private record Step(
+      int index, Command.AttemptCommand command, ContentKindCache.@Nullable Entry cachedKind) {}
 
   /**
    * Looks up all unknown content kinds first, so that the commands are then sent in their order.
@@ -109,13 +107,13 @@ final class AttemptEndpoint {
       }
     }
 
-    private @Nullable ContentKind findKind(Command.AttemptCommand command) {
-      ContentKind kind = null;
+    private ContentKindCache.@Nullable Entry findKind(Command.AttemptCommand command) {
+      ContentKindCache.Entry kind = null;
       if (command instanceof Command.Open open) {
         openedKinds.putIfAbsent(open.attempt(), ContentKind.of(open.contentType()));
         kindCache.removeKind(open.attempt());
       } else if (command instanceof Command.Append) {
-        kind = kindCache.findKind(command.attempt());
+        kind = kindCache.findEntry(command.attempt());
         if (kind == null) {
           unknownStreams.add(command.stream());
         }
@@ -144,7 +142,10 @@ final class AttemptEndpoint {
     private void sendCommand(Step step) {
       try {
         if (step.command() instanceof Command.Append append) {
-          ContentKind kind = step.kind() != null ? step.kind() : getDescribedKind(append.attempt());
+          ContentKind kind =
+              step.cachedKind() != null
+                  ? step.cachedKind().getKind()
+                  : getDescribedKind(append.attempt());
           exchange.forwardRequest(
               AttemptCommandParser.decodeRecords(append, kind),
               response -> setResult(step, kind, response));
@@ -174,7 +175,11 @@ final class AttemptEndpoint {
 
     private void setResult(Step step, @Nullable ContentKind kind, Response response) {
       if (kind != null && !(response instanceof Response.Refused)) {
-        kindCache.putKind(step.command().attempt(), kind);
+        if (step.cachedKind() != null) {
+          step.cachedKind().renewLifetime();
+        } else {
+          kindCache.putKind(step.command().attempt(), kind);
+        }
       }
       results.set(step.index(), admitResult(response));
       answeredStepCount++;

@@ -1,15 +1,15 @@
 package io.epochstream.gateway.http;
 
-import com.google.common.base.Ticker;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
-import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,40 +21,58 @@ import org.jspecify.annotations.Nullable;
  * incarnation, whose content type never changes.
  */
 final class ContentKindCache {
-  private static final int MAX_ENTRY_COUNT = 16_384;
+  static final int MAX_ENTRY_COUNT = 16_384;
+  private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private final EventLoop loop;
   private final ClusterChannel channel;
-  private final Cache<AttemptId, ContentKind> kinds;
+  private final Map<AttemptId, Entry> entries =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  ContentKindCache(EventLoop loop, ClusterChannel channel) {
-    this.channel = channel;
-    Ticker ticker =
-        new Ticker() {
-          @Override
-          public long read() {
-            return loop.nanoTime();
-          }
-        };
-    this.kinds =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .ticker(ticker)
-            .maximumSize(MAX_ENTRY_COUNT)
-            .expireAfterWrite(Duration.ofSeconds(2))
-            .build();
+  /** An attempt's kind, which is valid for {@link #LIFETIME_NANOS} after each accepted append. */
+  final class Entry {
+    private final ContentKind kind;
+    private long expiryNanos;
+
+    private Entry(ContentKind kind) {
+      this.kind = kind;
+      renewLifetime();
+    }
+
+    ContentKind getKind() {
+      return kind;
+    }
+
+    void renewLifetime() {
+      expiryNanos = loop.nanoTime() + LIFETIME_NANOS;
+    }
+
+    private boolean isExpired() {
+      return loop.nanoTime() - expiryNanos >= 0;
+    }
   }
 
-  @Nullable ContentKind findKind(AttemptId attempt) {
-    return kinds.getIfPresent(attempt);
+  ContentKindCache(EventLoop loop, ClusterChannel channel) {
+    this.loop = loop;
+    this.channel = channel;
+  }
+
+  @Nullable Entry findEntry(AttemptId attempt) {
+    Entry entry = entries.get(attempt);
+    return entry == null || entry.isExpired() ? null : entry;
   }
 
   /** Records the kind of an attempt whose append the cluster has accepted. */
   void putKind(AttemptId attempt, ContentKind kind) {
-    kinds.put(attempt, kind);
+    Iterator<Entry> oldest = entries.values().iterator();
+    while (oldest.hasNext() && (oldest.next().isExpired() || entries.size() >= MAX_ENTRY_COUNT)) {
+      oldest.remove();
+    }
+    entries.put(attempt, new Entry(kind));
   }
 
   void removeKind(AttemptId attempt) {
-    kinds.invalidate(attempt);
+    entries.remove(attempt);
   }
 
   /** Asks the cluster on behalf of a writer, which needs no read access. */

@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
@@ -153,7 +152,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Writes the last part of the current response, and starts the next request. */
   void finishResponse(IncomingRequest request, LastHttpContent lastPart) {
     releaseBody(request);
-    closing |= !HttpUtil.isKeepAlive(request.getHead());
+    closing |= !request.isKeepAlive();
     if (closing) {
       getContext().writeAndFlush(lastPart).addListener(ChannelFutureListener.CLOSE);
     } else {

@@ -26,9 +26,9 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -47,12 +47,20 @@ public final class HttpExchange {
       new Response.Refused(
           ErrorCode.UNAVAILABLE,
           "the request was not executed, because it may have waited through a pause of this node; send it again");
+  private static final AsciiString CONTENT_TYPE_OPTIONS =
+      AsciiString.cached("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+  private static final AsciiString RESOURCE_POLICY =
+      AsciiString.cached("cross-origin-resource-policy");
+  private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
 
   private final HttpGateway gateway;
   private final HttpConnection connection;
   private final IncomingRequest request;
-  private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private final List<Cancellable> resources = new ArrayList<>(0);
+
+  /** Null before their first use, and while a response streams. */
+  private @Nullable HttpHeaders responseHeaders;
 
   private Consumer<Response.Refused> abortHandler = this::abortBeforeResponse;
   private boolean finished;
@@ -62,10 +70,6 @@ public final class HttpExchange {
     this.gateway = gateway;
     this.connection = connection;
     this.request = request;
-    responseHeaders
-        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-        .set("x-content-type-options", "nosniff")
-        .set("cross-origin-resource-policy", "same-origin");
   }
 
   public IncomingRequest getRequest() {
@@ -74,6 +78,13 @@ public final class HttpExchange {
 
   /** Returns the headers to send, which may be changed until then. */
   public HttpHeaders getResponseHeaders() {
+    if (responseHeaders == null) {
+      responseHeaders =
+          new DefaultHttpHeaders()
+              .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+              .add(CONTENT_TYPE_OPTIONS, NO_SNIFF)
+              .add(RESOURCE_POLICY, SAME_ORIGIN);
+    }
     return responseHeaders;
   }
 
@@ -87,8 +98,8 @@ public final class HttpExchange {
     sendBytes(status, "application/json", JsonReplies.serialize(value));
   }
 
-  public void sendBytes(int status, String contentType, byte[] body) {
-    responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+  public void sendBytes(int status, CharSequence contentType, byte[] body) {
+    getResponseHeaders().set(HttpHeaderNames.CONTENT_TYPE, contentType);
     sendResponse(status, Unpooled.wrappedBuffer(body));
   }
 
@@ -109,10 +120,10 @@ public final class HttpExchange {
   void sendRefusal(int status, Response.Refused refusal) {
     recordResponse(refusal);
     if (status == 401) {
-      responseHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      getResponseHeaders().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     if (refusal.code().isRetryable()) {
-      responseHeaders.set(HttpHeaderNames.RETRY_AFTER, "1");
+      getResponseHeaders().set(HttpHeaderNames.RETRY_AFTER, "1");
     }
     sendBytes(
         status,
@@ -123,14 +134,14 @@ public final class HttpExchange {
   private void sendResponse(int status, ByteBuf body) {
     boolean isHead = request.getMethod().equals(HttpMethod.HEAD);
     if (!isHead && status != 204 && status != 304) {
-      responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+      getResponseHeaders().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
     }
     setConnectionHeader();
     if (!isHead && !finished && body.readableBytes() > OutputBudget.EXEMPT_BYTES) {
       getContext()
           .write(
               new DefaultHttpResponse(
-                  HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders));
+                  HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), getResponseHeaders()));
       new LargeBodyWriter(getLoop(), getContext(), gateway.getOutputBudget()).writeBody(body);
       finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
       return;
@@ -140,7 +151,7 @@ public final class HttpExchange {
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(status),
             isHead ? Unpooled.EMPTY_BUFFER : body,
-            responseHeaders,
+            getResponseHeaders(),
             EmptyHttpHeaders.INSTANCE));
   }
 
@@ -154,15 +165,16 @@ public final class HttpExchange {
     // nginx proxies with HTTP/1.0 by default, where only a close can end such a body.
     boolean chunked = !request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0);
     if (chunked) {
-      responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+      getResponseHeaders().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
     } else {
-      HttpUtil.setKeepAlive(request.getHead(), false);
+      request.disableKeepAlive();
     }
     setConnectionHeader();
     getContext()
         .write(
-            new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders));
-    responseHeaders.clear();
+            new DefaultHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.OK, getResponseHeaders()));
+    responseHeaders = null;
     request.discardHead();
     return chunked;
   }
@@ -173,10 +185,10 @@ public final class HttpExchange {
   }
 
   private void setConnectionHeader() {
-    if (!HttpUtil.isKeepAlive(request.getHead())) {
-      responseHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    if (!request.isKeepAlive()) {
+      getResponseHeaders().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!request.getHead().protocolVersion().isKeepAliveDefault()) {
-      responseHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+      getResponseHeaders().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
   }
 
@@ -369,7 +381,7 @@ public final class HttpExchange {
         && request.getRawPath().equals("/v1/events")
         && "text/event-stream".equals(request.getHeader("Accept"))) {
       // An EventSource reconnects only after status 200.
-      responseHeaders.set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+      getResponseHeaders().set(HttpHeaderNames.CACHE_CONTROL, "no-store");
       sendBytes(200, "text/event-stream", "retry: 1000\n".getBytes(UTF_8));
     } else {
       sendRefusal(refusal);

@@ -5,13 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import io.epochstream.protocol.Response;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -23,16 +24,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IncomingRequest {
   private static final QueryStringDecoder DISCARDED_TARGET = new QueryStringDecoder("/");
+  private static final byte[] EMPTY_BODY = {};
 
-  private final HttpRequest head;
+  private HttpRequest head;
   private final long receivedNanos;
   private QueryStringDecoder target;
-  private final ByteBuf body = Unpooled.buffer(0);
+  private byte[] body = EMPTY_BODY;
+  private int bodySize;
+  private boolean keepAlive;
   private Response.@Nullable Refused refusal;
 
   IncomingRequest(HttpRequest head, long receivedNanos) {
     this.head = head;
     this.receivedNanos = receivedNanos;
+    this.keepAlive = HttpUtil.isKeepAlive(head);
     this.target =
         new QueryStringDecoder(escapeNonAscii(head.uri()), UTF_8, true, Integer.MAX_VALUE, true);
   }
@@ -60,7 +65,7 @@ public final class IncomingRequest {
     return checkUtf8(decodeTarget(target::path));
   }
 
-  public @Nullable String getHeader(String name) {
+  public @Nullable String getHeader(CharSequence name) {
     return head.headers().get(name);
   }
 
@@ -95,8 +100,9 @@ public final class IncomingRequest {
     return value == null ? "" : value;
   }
 
+  /** Returns the body, which the caller must not modify. */
   public byte[] getBody() {
-    return ByteBufUtil.getBytes(body);
+    return bodySize == body.length ? body : Arrays.copyOf(body, bodySize);
   }
 
   HttpRequest getHead() {
@@ -126,23 +132,44 @@ public final class IncomingRequest {
   }
 
   int getBodySize() {
-    return body.readableBytes();
+    return bodySize;
   }
 
   void appendBody(ByteBuf content) {
-    body.writeBytes(content);
+    int newSize = bodySize + content.readableBytes();
+    if (newSize > body.length) {
+      // Most bodies arrive in one part.
+      body =
+          Arrays.copyOf(
+              body,
+              bodySize == 0
+                  ? newSize
+                  : content.alloc().calculateNewCapacity(newSize, Integer.MAX_VALUE));
+    }
+    content.readBytes(body, bodySize, newSize - bodySize);
+    bodySize = newSize;
   }
 
-  /** Drops the URL and all headers but the one that decides whether the connection stays open. */
+  /** Returns whether the connection stays open after the response. */
+  boolean isKeepAlive() {
+    return keepAlive;
+  }
+
+  void disableKeepAlive() {
+    keepAlive = false;
+  }
+
+  /** Drops the URL and the headers. */
   void discardHead() {
     target = DISCARDED_TARGET;
-    boolean keepAlive = HttpUtil.isKeepAlive(head);
-    head.setUri("/").headers().clear();
-    HttpUtil.setKeepAlive(head, keepAlive);
+    head =
+        new DefaultHttpRequest(
+            head.protocolVersion(), head.method(), "/", EmptyHttpHeaders.INSTANCE);
   }
 
   void discardBody() {
-    body.clear().capacity(0);
+    body = EMPTY_BODY;
+    bodySize = 0;
   }
 
   /** Returns why the request was refused while it was being received, or null. */

@@ -48,13 +48,16 @@ final class JsonFields {
   }
 
   List<Long> getIntegers(String name) {
-    return getValue(
-            name,
-            "an array of integers from 0 to 2^53-1",
-            value -> value.isArray() && value.valueStream().allMatch(JsonFields::isSafeInteger))
-        .valueStream()
-        .map(JsonNode::longValue)
-        .toList();
+    String expected = "an array of integers from 0 to 2^53-1";
+    JsonNode array = getValue(name, expected, JsonNode::isArray);
+    Long[] integers = new Long[array.size()];
+    for (int index = 0; index < integers.length; index++) {
+      if (!isSafeInteger(array.get(index))) {
+        throw createTypeRefusal(name, expected);
+      }
+      integers[index] = array.get(index).longValue();
+    }
+    return List.of(integers);
   }
 
   boolean hasRecords() {

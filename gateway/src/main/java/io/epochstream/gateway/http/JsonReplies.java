@@ -52,22 +52,6 @@ final class JsonReplies {
     return problem;
   }
 
-  /** Returns the reply to an attempt operation, or its problem. */
-  static ObjectNode createAttemptReply(Response response) {
-    if (response instanceof Response.Refused refusal) {
-      return createProblem(refusal.code().getHttpStatus(), refusal);
-    }
-    ObjectNode reply = createObject();
-    if (response instanceof Response.Opened opened) {
-      reply.set("prepared", describeAttempts(opened.prepared()));
-    } else if (response instanceof Response.Appended appended) {
-      reply.put("nextSequence", appended.nextSequence());
-    } else if (response instanceof Response.Committed committed) {
-      reply.put("offset", committed.offset()).put("recordCount", committed.recordCount());
-    }
-    return reply;
-  }
-
   static ArrayNode describeAttempts(List<AttemptInfo> attempts) {
     ArrayNode array = MAPPER.createArrayNode();
     for (AttemptInfo attempt : attempts) {

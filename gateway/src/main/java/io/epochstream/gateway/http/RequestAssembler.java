@@ -43,7 +43,7 @@ final class RequestAssembler {
     }
     Throwable failure = message.decoderResult().cause();
     if (failure != null) {
-      HttpUtil.setKeepAlive(request.getHead(), false);
+      request.disableKeepAlive();
       refuseRequest(
           request,
           failure instanceof TooLongFrameException
@@ -147,7 +147,7 @@ final class RequestAssembler {
   private void refuseRequest(IncomingRequest request, ErrorCode code, String detail) {
     if (continueExpected) {
       // The client may or may not send the body, so the next request's start is unknown.
-      HttpUtil.setKeepAlive(request.getHead(), false);
+      request.disableKeepAlive();
       continueExpected = false;
     }
     request.discardBody();

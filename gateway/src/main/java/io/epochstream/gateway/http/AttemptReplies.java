@@ -1,0 +1,65 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.protocol.Response;
+import java.util.List;
+
+/** Encodes the replies of {@link AttemptEndpoint}. The frequent ones never become a JSON tree. */
+final class AttemptReplies {
+  private static final int TYPICAL_RESULT_BYTES = 48;
+  private static final byte[] RESULTS = "{\"results\":[".getBytes(UTF_8);
+  private static final byte[] STATUS_OK = "\"status\":200}".getBytes(UTF_8);
+  private static final byte[] PREPARED = "\"prepared\":".getBytes(UTF_8);
+  private static final byte[] NEXT_SEQUENCE = "\"nextSequence\":".getBytes(UTF_8);
+  private static final byte[] OFFSET = "\"offset\":".getBytes(UTF_8);
+  private static final byte[] RECORD_COUNT = ",\"recordCount\":".getBytes(UTF_8);
+  private static final byte[] EMPTY_ARRAY = "[]".getBytes(UTF_8);
+
+  private AttemptReplies() {}
+
+  /** Returns the reply to one operation that has succeeded. */
+  static byte[] encodeSuccess(Response response) {
+    JsonOutput output = new JsonOutput(TYPICAL_RESULT_BYTES).writeAscii('{');
+    writeFields(output, response);
+    return output.writeAscii('}').removeBytes();
+  }
+
+  static byte[] encodeBatch(List<Response> results) {
+    JsonOutput output =
+        new JsonOutput(TYPICAL_RESULT_BYTES * (results.size() + 1)).writeRaw(RESULTS);
+    for (Response result : results) {
+      if (output.getSize() > RESULTS.length) {
+        output.writeAscii(',');
+      }
+      if (result instanceof Response.Refused refusal) {
+        output.writeRaw(
+            JsonReplies.serialize(
+                JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal)));
+        continue;
+      }
+      int fieldsIndex = output.writeAscii('{').getSize();
+      writeFields(output, result);
+      if (output.getSize() > fieldsIndex) {
+        output.writeAscii(',');
+      }
+      output.writeRaw(STATUS_OK);
+    }
+    return output.writeAscii(']').writeAscii('}').removeBytes();
+  }
+
+  private static void writeFields(JsonOutput output, Response response) {
+    if (response instanceof Response.Appended appended) {
+      output.writeRaw(NEXT_SEQUENCE).writeNumber(appended.nextSequence());
+    } else if (response instanceof Response.Committed committed) {
+      output.writeRaw(OFFSET).writeNumber(committed.offset());
+      output.writeRaw(RECORD_COUNT).writeNumber(committed.recordCount());
+    } else if (response instanceof Response.Opened opened) {
+      output.writeRaw(PREPARED);
+      output.writeRaw(
+          opened.prepared().isEmpty()
+              ? EMPTY_ARRAY
+              : JsonReplies.serialize(JsonReplies.describeAttempts(opened.prepared())));
+    }
+  }
+}
