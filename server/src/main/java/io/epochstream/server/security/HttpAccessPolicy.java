@@ -1,18 +1,21 @@
 package io.epochstream.server.security;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.http.HttpExchange;
 import io.epochstream.gateway.http.IncomingRequest;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the token of each HTTP request, and answers cross-origin requests.
+ * Checks the token of each HTTP request, and answers cross-origin requests. Owned by one I/O loop.
  *
  * <p>A node without token keys trusts all local programs, but not the web pages that a local
  * browser shows. It refuses other origins, and other host names, which DNS rebinding would use.
@@ -22,6 +25,10 @@ final class HttpAccessPolicy implements Access.Policy {
 
   private final @Nullable Function<String, TokenPermissions> verifier;
   private final List<String> allowedOrigins;
+  private @Nullable Verification lastVerification;
+
+  /** The permissions of an {@code Authorization} header at one time. */
+  private record Verification(String header, long timeMs, TokenPermissions permissions) {}
 
   HttpAccessPolicy(
       @Nullable Function<String, TokenPermissions> verifier, List<String> allowedOrigins) {
@@ -32,7 +39,7 @@ final class HttpAccessPolicy implements Access.Policy {
   @Override
   public Response.@Nullable Refused checkOrigin(HttpExchange exchange) {
     IncomingRequest request = exchange.getRequest();
-    String host = request.getHeader("Host");
+    String host = request.getHeader(HttpHeaderNames.HOST);
     if (verifier == null && host != null && !isLoopbackAuthority(host)) {
       return new Response.Refused(
           ErrorCode.FORBIDDEN,
@@ -42,7 +49,7 @@ final class HttpAccessPolicy implements Access.Policy {
     if (!allowedOrigins.isEmpty()) {
       exchange.getResponseHeaders().set("Vary", "Origin");
     }
-    String origin = request.getHeader("Origin");
+    String origin = request.getHeader(HttpHeaderNames.ORIGIN);
     if (origin == null || origin.equals("http://" + host) || origin.equals("https://" + host)) {
       return null;
     }
@@ -63,9 +70,9 @@ final class HttpAccessPolicy implements Access.Policy {
     if (verifier == null || access.action() == Access.Action.NONE) {
       return null;
     }
-    TokenPermissions permissions = verifier.apply(getToken(exchange.getRequest()));
-    Response.Refused failure =
-        permissions.findAuthenticationFailure(exchange.getLoop().currentTimeMillis());
+    long nowMs = exchange.getLoop().currentTimeMillis();
+    TokenPermissions permissions = verifyRequest(exchange.getRequest(), nowMs);
+    Response.Refused failure = permissions.findAuthenticationFailure(nowMs);
     if (failure != null) {
       return failure;
     }
@@ -77,19 +84,30 @@ final class HttpAccessPolicy implements Access.Policy {
 
   @Override
   public Response.@Nullable Refused findAuthenticationFailure(IncomingRequest request, long nowMs) {
-    return verifier == null
-        ? null
-        : verifier.apply(getToken(request)).findAuthenticationFailure(nowMs);
+    return verifier == null ? null : verifyRequest(request, nowMs).findAuthenticationFailure(nowMs);
   }
 
-  private static String getToken(IncomingRequest request) {
-    String header = request.getHeader("Authorization");
+  /**
+   * Looks a request's token up once per millisecond, although each operation of a batch is checked.
+   */
+  @SuppressWarnings(
+      "ReferenceEquality") // The time of equals would depend on another client's token.
+  private TokenPermissions verifyRequest(IncomingRequest request, long nowMs) {
+    requireNonNull(verifier);
+    String header = request.getHeader(HttpHeaderNames.AUTHORIZATION);
+    Verification last = lastVerification;
+    if (last != null && last.header() == header && last.timeMs() == nowMs) {
+      return last.permissions();
+    }
     if (header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      return header.substring(BEARER_PREFIX.length()).strip();
+      TokenPermissions permissions =
+          verifier.apply(header.substring(BEARER_PREFIX.length()).strip());
+      lastVerification = new Verification(header, nowMs, permissions);
+      return permissions;
     }
     String parameter =
         request.getMethod().equals(HttpMethod.GET) ? request.getParameter("access_token") : null;
-    return parameter == null ? "" : parameter;
+    return verifier.apply(parameter == null ? "" : parameter);
   }
 
   private static boolean isLoopbackAuthority(String authority) {

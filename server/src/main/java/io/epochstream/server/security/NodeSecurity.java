@@ -44,12 +44,13 @@ public final class NodeSecurity implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setNameFormat("key-reload").setDaemon(true).build());
   private volatile Keys keys;
+  private volatile TokenVerifier tokenVerifier;
   private volatile Supplier<OptionalLong> clockLagSource = () -> OptionalLong.of(0);
 
   /** Accepts no token until the cluster id is known. */
   private volatile AcceptedClaims acceptedClaims = new AcceptedClaims(List.of(), List.of());
 
-  private record Keys(List<String> clusterSecrets, TokenVerifier tokenVerifier) {}
+  private record Keys(List<String> clusterSecrets, List<String> tokenSecrets, JWKSet publicKeys) {}
 
   /** Loads the keys, or throws an {@link IllegalArgumentException} that names the option to set. */
   public NodeSecurity(SecurityOptions options, String listenHost) {
@@ -57,6 +58,7 @@ public final class NodeSecurity implements AutoCloseable {
     this.options = options;
     limits = new ConnectionLimits(options.maxConnections);
     keys = readKeys();
+    tokenVerifier = createVerifier(keys);
     boolean hasSecrets = options.clusterSecretFile != null;
     transport =
         new TransportSecurity(
@@ -96,6 +98,7 @@ public final class NodeSecurity implements AutoCloseable {
     clockLagSource = source;
   }
 
+  /** Returns a policy for one I/O loop. */
   public Access.Policy createHttpPolicy() {
     return new HttpAccessPolicy(
         options.hasTokenKeys() ? this::verifyToken : null, options.allowedOrigins);
@@ -113,12 +116,17 @@ public final class NodeSecurity implements AutoCloseable {
   }
 
   private TokenPermissions verifyToken(String token) {
-    return keys.tokenVerifier().verifyToken(token).withClockLag(clockLagSource.get());
+    return tokenVerifier.verifyToken(token).withClockLag(clockLagSource.get());
   }
 
   private void reloadKeys() {
     try {
-      keys = readKeys();
+      Keys newKeys = readKeys();
+      // A new verifier checks the signature of every token in use again.
+      if (!newKeys.equals(keys)) {
+        tokenVerifier = createVerifier(newKeys);
+        keys = newKeys;
+      }
     } catch (RuntimeException e) {
       LOG.warn("Keeping the previous keys: {}", e.getMessage());
     }
@@ -130,10 +138,12 @@ public final class NodeSecurity implements AutoCloseable {
     checkArgument(
         Collections.disjoint(clusterSecrets, tokenSecrets),
         "--cluster-secret-file and --token-secret-file share a secret, which would let a token issuer act as a node");
-    return new Keys(
-        clusterSecrets,
-        new TokenVerifier(
-            tokenSecrets, readPublicKeys(options.tokenJwksFile), this::getAcceptedClaims));
+    return new Keys(clusterSecrets, tokenSecrets, readPublicKeys(options.tokenJwksFile));
+  }
+
+  private TokenVerifier createVerifier(Keys currentKeys) {
+    return new TokenVerifier(
+        currentKeys.tokenSecrets(), currentKeys.publicKeys(), this::getAcceptedClaims);
   }
 
   private static List<String> readOptionalSecrets(@Nullable Path file) {
