@@ -39,6 +39,12 @@
       <groupId>com.fasterxml.jackson.datatype</groupId>
       <artifactId>jackson-datatype-guava</artifactId>
     </dependency>
+    <!-- The TLS provider of accepted connections. Where it does not load, Netty uses the JDK's. See journal/tls-provider.md. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>
       <artifactId>epochstream-test-support</artifactId>

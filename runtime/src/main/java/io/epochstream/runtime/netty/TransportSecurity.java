@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,8 +30,11 @@ public record TransportSecurity(
    */
   public static TransportSecurity createTlsClient(@Nullable Path caFile) {
     try {
+      // BoringSSL refuses a server's P-521 key, and does not say why a certificate is invalid.
       SslContextBuilder builder =
-          SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .endpointIdentificationAlgorithm("HTTPS");
       if (caFile != null) {
         builder.trustManager(caFile.toFile());
       }

@@ -16,6 +16,10 @@ record TestKeys(Path directory, SSLContext clientContext) {
   static final String TOKEN_SECRET = "t".repeat(32);
 
   static TestKeys generateKeys(Path directory) throws Exception {
+    return generateKeys(directory, "EC", 256);
+  }
+
+  static TestKeys generateKeys(Path directory, String keyAlgorithm, int keyBits) throws Exception {
     Files.writeString(directory.resolve("cluster-secret-file"), CLUSTER_SECRET + "\n");
     Files.writeString(directory.resolve("token-secret-file"), TOKEN_SECRET + "\r\n");
     Path storeFile = directory.resolve("keys.p12");
@@ -26,7 +30,9 @@ record TestKeys(Path directory, SSLContext clientContext) {
                 "-alias",
                 "node",
                 "-keyalg",
-                "EC",
+                keyAlgorithm,
+                "-keysize",
+                Integer.toString(keyBits),
                 "-dname",
                 "CN=node",
                 "-ext",
