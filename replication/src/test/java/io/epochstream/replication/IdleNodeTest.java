@@ -16,10 +16,7 @@ class IdleNodeTest {
 
   @BeforeEach
   void startWithoutLoad() {
-    for (TestNode node : cluster.start().nodes) {
-      node.service.setOperationCountSource(() -> node.getStatus(0).appliedIndex());
-    }
-    cluster.runMillis(500);
+    cluster.start().runMillis(500);
     cluster.proposing = false;
     cluster.runMillis(500);
   }

@@ -68,6 +68,8 @@ final class TestNode {
               leaders.put(leader.shardId(), leader);
               cluster.getChecker(leader.shardId()).recordLeader(leader);
             });
+    service.setOperationCountSource(
+        () -> stateMachines.values().stream().mapToLong(machine -> machine.state.index()).sum());
   }
 
   Network createNetwork(TestLoop owner) {
