@@ -63,6 +63,7 @@ final class StoreWriter {
     final WriteBatch rows;
     final FragmentTable fragments;
     final HashOrderedStreams streams;
+    final UnwrittenDeadlines deadlines = new UnwrittenDeadlines();
 
     /** The attempts that were undecided when the batch captured their records. */
     final List<ActiveAttempt> attempts = new ArrayList<>();
@@ -74,7 +75,6 @@ final class StoreWriter {
     /** The value of {@link #ageMs} when the latest entry was applied. */
     long lastEntryAgeMs;
 
-    long earliestDeadlineMs = StreamState.NO_DEADLINE;
     boolean hasGarbage;
     boolean writeRequested;
 
@@ -154,8 +154,7 @@ final class StoreWriter {
   void markChanged(CachedStream stream) {
     openChanges(stream);
     stream.lastUseMs = context.getTickTimeMs();
-    openBatch.earliestDeadlineMs =
-        Math.min(openBatch.earliestDeadlineMs, stream.getState().getNextDeadlineMs());
+    openBatch.deadlines.updateStream(stream);
   }
 
   /** Returns the table for the records that the open batch stages. */
@@ -204,7 +203,7 @@ final class StoreWriter {
 
   /** Writes the open batch if the deadline index lacks a deadline before {@code timeMs}. */
   void writeDeadlinesBefore(long timeMs) {
-    if (openBatch.earliestDeadlineMs < timeMs) {
+    if (openBatch.deadlines.hasDeadlineBefore(timeMs)) {
       openBatch.writeRequested = true;
       sealIfDue();
     }
@@ -307,7 +306,8 @@ final class StoreWriter {
     writtenIndex = sealedIndex;
     batch.fragments.removePin();
     sealedMemory.releaseAll();
-    earliestWrittenDeadlineMs = Math.min(earliestWrittenDeadlineMs, batch.earliestDeadlineMs);
+    earliestWrittenDeadlineMs =
+        Math.min(earliestWrittenDeadlineMs, batch.deadlines.getEarliestDeadlineMs());
     if (batch.hasGarbage) {
       reclaimer.requestPass();
     }

@@ -20,6 +20,9 @@ final class StreamChanges {
   private @Nullable ProducerState owner;
   private @Nullable Map<String, ProducerState> otherProducers;
 
+  /** The stream's earliest entry in {@link UnwrittenDeadlines}. */
+  long queuedDeadlineMs = StreamState.NO_DEADLINE;
+
   /** The latest commit row. Most streams have no other. */
   @Nullable UnwrittenCommits lastCommits;
 

@@ -35,6 +35,19 @@ class DeadlineTest {
   }
 
   @Test
+  void supersededDeadlineForcesNoWriteAndItsSuccessorStillFires() {
+    TestAttempt retry = new TestAttempt("chat", 1, 2);
+    shard.execute(
+        attempt.open(shard.nowMs, 1_000), attempt.abort(), retry.open(shard.nowMs, 3_000));
+    shard.runFor(2_800);
+    assertThat(shard.getLeader().getCount(ShardCounters.Counter.ROW_WRITES)).isZero();
+    assertThat(shard.listAttempts(0, 9)).containsExactly(retry.id());
+
+    shard.runFor(400);
+    assertThat(shard.listAttempts(0, 9)).isEmpty();
+  }
+
+  @Test
   void coldAttemptsTimeOutAfterARestartButPreparedOnesStay() {
     for (int i = 0; i < 1_500; i++) {
       shard.execute(new TestAttempt("s" + i, 1, 1).open());
