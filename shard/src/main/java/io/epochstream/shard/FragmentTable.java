@@ -201,9 +201,6 @@ final class FragmentTable {
     private final int lastFragment;
     private final int sizeBytes;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetch.
-    private int checksum;
-
     Chain(FragmentTable table, int lastFragment, int sizeBytes) {
       this.sizeBytes = sizeBytes;
       slabs = table.slabs;
@@ -217,7 +214,6 @@ final class FragmentTable {
 
     @Override
     public void copyTo(byte[] target, int targetOffset) {
-      prefetchFragments();
       int targetEnd = targetOffset + getSizeBytes();
       for (int fragment = lastFragment;
           fragment != NO_FRAGMENT;
@@ -227,23 +223,6 @@ final class FragmentTable {
         targetEnd -= length;
         copyBytes(start, target, targetEnd, length);
       }
-    }
-
-    /** Overlaps the cache misses of the fragments, as {@link CachePrefetcher} does for streams. */
-    private void prefetchFragments() {
-      int sum = 0;
-      for (int fragment = lastFragment;
-          fragment != NO_FRAGMENT;
-          fragment = getPrevious(slabs, fragment)) {
-        long start = getSlot(slabs, fragment) & POSITION_MASK;
-        long last = start + decodeLength(getSlot(slabs, fragment)) - 1;
-        sum += getByte(start) + getByte((start + last) / 2) + getByte(last);
-      }
-      checksum = sum;
-    }
-
-    private byte getByte(long position) {
-      return slabs[(int) (position / SLAB_BYTES)][(int) (position % SLAB_BYTES)];
     }
 
     private void copyBytes(long start, byte[] target, int targetOffset, int length) {
