@@ -35,7 +35,7 @@ final class BlockCodec implements AutoCloseable {
   private static final int ROW_HEADER_BYTES = 8;
 
   /** Negative levels do not entropy-code literals. See journal/compression.md. */
-  private static final int COMPRESSION_LEVEL = -1;
+  private static final int COMPRESSION_LEVEL = -3;
 
   /**
    * Rows that do not shrink by a third cost the most CPU for the least gain, so the rows after them
