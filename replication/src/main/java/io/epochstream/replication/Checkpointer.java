@@ -33,7 +33,7 @@ final class Checkpointer {
    * A checkpoint cuts every write batch and memtable short. Within this time of the previous one,
    * the next therefore waits for {@code retainedLogBytes} instead of {@code checkpointBytes}.
    */
-  private static final long PREFERRED_INTERVAL_NANOS = 5_000_000_000L;
+  private static final long PREFERRED_INTERVAL_NANOS = 10_000_000_000L;
 
   /** Within that time, a group that writes by itself waits for this multiple of the limit. */
   private static final int REUSED_WRITE_LIMIT_FACTOR = 2;

@@ -28,6 +28,9 @@ import org.rocksdb.RocksDB;
 final class RocksDbOptions implements AutoCloseable {
   private static final int MEMTABLES_PER_TABLE = 2;
 
+  /** Checkpoints flush small files, and each compaction of them rewrites the whole next level. */
+  private static final int STATE_FLUSHES_PER_COMPACTION = 6;
+
   private final ArrayDeque<AbstractNativeReference> nativeObjects = new ArrayDeque<>();
   final DBOptions database;
 
@@ -63,6 +66,7 @@ final class RocksDbOptions implements AutoCloseable {
             .setTableFormatConfig(createTableConfig(cache));
     ColumnFamilyOptions state =
         createFamilyOptions(memtableBytes * 3 / 4)
+            .setLevel0FileNumCompactionTrigger(STATE_FLUSHES_PER_COMPACTION)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setTableFormatConfig(
