@@ -163,6 +163,10 @@ public final class ShardContext {
     return settings.memoryBudgetBytes() / 16 / Math.max(1, replicas.size());
   }
 
+  boolean hasManyUnwrittenChanges() {
+    return unwrittenMemory.getBytes() > settings.memoryBudgetBytes() / 8;
+  }
+
   boolean isCacheFull() {
     return cacheMemory.getBytes() > settings.memoryBudgetBytes() / 2;
   }

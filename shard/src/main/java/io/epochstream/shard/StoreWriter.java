@@ -35,6 +35,12 @@ final class StoreWriter {
    */
   private static final int MAX_OPEN_INTERVALS = 4;
 
+  /**
+   * Applies once the node has many unwritten changes. It leaves memory for the backlog of a slow
+   * write thread, and shortens the replay after a crash.
+   */
+  private static final int BUSY_OPEN_INTERVALS = 2;
+
   private final ShardContext context;
   private final ShardRoute route;
   private final long rangeIndex;
@@ -220,10 +226,12 @@ final class StoreWriter {
     if (!openBatch.streams.isEmpty()) {
       openBatch.ageMs += ShardContext.TICK_MS;
       long intervalMs = context.settings.writeIntervalMs();
+      int intervalCount =
+          context.hasManyUnwrittenChanges() ? BUSY_OPEN_INTERVALS : MAX_OPEN_INTERVALS;
       // Busy shards take turns, because capturing all their batches at once would delay commits.
       openBatch.writeRequested |=
           openBatch.ageMs - openBatch.lastEntryAgeMs >= intervalMs
-              || (openBatch.ageMs / MAX_OPEN_INTERVALS >= intervalMs
+              || (openBatch.ageMs / intervalCount >= intervalMs
                   && context.sealedMemory.getBytes() == 0);
       sealIfDue();
     }

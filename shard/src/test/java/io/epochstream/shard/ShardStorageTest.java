@@ -109,6 +109,19 @@ class ShardStorageTest {
   }
 
   @Test
+  void changingBatchIsWrittenAfterTenSecondsAboveAnEighthOfTheBudget() {
+    shard.execute(attempt.open(), attempt.append(0, "x".repeat(BUDGET_BYTES / 8)));
+    for (int sequence = 1; sequence <= 9; sequence++) {
+      shard.execute(attempt.append(sequence, "record"));
+      shard.runFor(1_000);
+    }
+    assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).isEmpty();
+
+    shard.runFor(2_000);
+    assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).isNotEmpty();
+  }
+
+  @Test
   void readOfBufferedRecordsOutlastsTheirWriteBatch() {
     shard.execute(attempt.writeAll("first"));
     shard.getLeader().loop.readsStalled = true;
