@@ -20,23 +20,18 @@ public final class DelayBudget {
 
   private static final long NANOS_PER_MS = 1_000_000;
 
-  /** {@code prepare} and {@code commit} each wait for the leader's round and for a follower's. */
-  private static final int LOG_ROUNDS_PER_COMMIT = 4;
+  /** {@code prepare} and {@code commit} each wait for one round. */
+  private static final int LOG_ROUNDS_PER_COMMIT = 2;
 
   /** The time between two group commits of the log. */
   public static final long LOG_ROUND_NANOS =
       COMMIT_LIMIT_MS * NANOS_PER_MS * 2 / 5 / LOG_ROUNDS_PER_COMMIT;
 
-  /**
-   * How long a leader holds an entry of nothing but appends, unless another request ends the wait.
-   */
-  public static final long APPEND_ENTRY_NANOS = ACK_LIMIT_MS * NANOS_PER_MS / 8;
-
-  /** The time between two group commits at write rates that only bulk ingest reaches. */
-  public static final long BULK_LOG_ROUND_NANOS = ACK_LIMIT_MS * NANOS_PER_MS / 10;
+  /** How long a round's fsync waits for the entries of the peers' rounds. */
+  public static final long PEER_ENTRY_WAIT_NANOS = LOG_ROUND_NANOS / 10;
 
   /** How long a client's append waits for later messages. */
-  public static final int LINGER_MS = ACK_LIMIT_MS * 3 / 5;
+  public static final int LINGER_MS = ACK_LIMIT_MS * 7 / 10;
 
   /** How long a provisional event waits for later events of its reader. */
   public static final long EVENT_HOLD_NANOS = PROVISIONAL_LIMIT_MS * NANOS_PER_MS / 2;

@@ -35,8 +35,8 @@ public interface EventLoop extends Executor {
   Cancellable schedule(long delayNanos, Runnable task);
 
   /**
-   * Allows the loop to delay input, timers and other threads' tasks by up to {@code nanos}, so that
-   * they share a wake-up.
+   * Allows the loop to delay input and other threads' tasks by up to {@code nanos}, so that they
+   * share a wake-up.
    */
   default void setMinPollInterval(long nanos) {}
 

@@ -5,9 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicaGroup;
-import io.epochstream.runtime.Cancellable;
-import io.epochstream.runtime.DelayBudget;
-import io.epochstream.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,9 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Packs a leader's accepted operations into log entries, and orders replies behind them.
  *
  * <p>An entry grows until it is full or the node's next batch is due; see {@link
- * ReplicaGroup#whenBatchDue}. While many entries are in flight it waits for a later batch. On a
- * busy node, an entry of nothing but appends also waits a few milliseconds, since no outcome
- * depends on it.
+ * ReplicaGroup#whenBatchDue}. While many entries are in flight it waits for a later batch.
  */
 final class Proposer {
   private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
@@ -53,9 +48,6 @@ final class Proposer {
   private long openedCount;
   private long proposedCount;
   private long appliedCount;
-
-  /** Non-null while the open entry has only appends, and waits for more. */
-  private @Nullable Cancellable holdTimer;
 
   private boolean flushQueued;
   private boolean closed;
@@ -87,12 +79,8 @@ final class Proposer {
   /** Adds an operation that changed the speculative state at {@link #getOperationTimeMs}. */
   void addOperation(Operation operation) {
     if (openEntry == null) {
-      if (operation.isAppend()) {
-        startHold();
-      }
+
       openEntry = startEntry(ShardEntry.NO_WALL_CLOCK);
-    } else if (!operation.isAppend()) {
-      endHold();
     }
     openEntry.operations().add(operation);
     operation.writeTo(openBuffer, state.context.settings.packsRecords());
@@ -131,7 +119,6 @@ final class Proposer {
 
   /** Ends the open entry, so that the next operation gets a fresh time. */
   void sealOpenEntry() {
-    endHold();
     if (openEntry != null) {
       boolean takesArray = openBuffer.capacity() > MAX_BUFFER_BYTES && !openBuffer.isWritable();
       byte[] encoded = takesArray ? openBuffer.array() : ByteBufUtil.getBytes(openBuffer);
@@ -149,7 +136,6 @@ final class Proposer {
    * confirmed the leadership after this call. The callback is dropped if leadership is lost first.
    */
   void awaitBarrier(Runnable callback) {
-    endHold();
     Barrier barrier = new Barrier(openedCount, callback);
     group.confirmLeadership(
         () -> {
@@ -237,28 +223,8 @@ final class Proposer {
     }
   }
 
-  private void startHold() {
-    long intervalNanos = (long) (DelayBudget.APPEND_ENTRY_NANOS * state.context.getDelayShare());
-    if (intervalNanos > 0) {
-      // Aligned to the clock, so that the entries of the node's shards share a round.
-      EventLoop loop = state.context.loop;
-      holdTimer =
-          loop.schedule(
-              intervalNanos - Math.floorMod(loop.nanoTime(), intervalNanos), this::endHold);
-    }
-  }
-
-  private void endHold() {
-    if (holdTimer != null) {
-      holdTimer.cancel();
-      holdTimer = null;
-      queueFlush();
-    }
-  }
-
   private void queueFlush() {
-    if (!flushQueued
-        && (!sealedProposals.isEmpty() || (proposedCount < openedCount && holdTimer == null))) {
+    if (!flushQueued && proposedCount < openedCount) {
       flushQueued = true;
       group.whenBatchDue(this::flushEntries);
     }

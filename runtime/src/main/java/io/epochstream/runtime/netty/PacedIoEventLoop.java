@@ -93,7 +93,10 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
 
   private void awaitPollInterval() {
     if (minPollIntervalNanos > 0 && pollContext.canBlock()) {
-      long waitNanos = lastPollNanos + minPollIntervalNanos - System.nanoTime();
+      long waitNanos =
+          Math.min(
+              lastPollNanos + minPollIntervalNanos - System.nanoTime(),
+              delayNanos(ticker().nanoTime()));
       if (waitNanos >= MIN_WAIT_NANOS) {
         LockSupport.parkNanos(waitNanos);
       }

@@ -61,6 +61,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private boolean writeOverdue;
 
   private long writeStartNanos;
+  private long segmentStartNanos;
   private long appendedPosition;
   private long durablePosition;
   private long nextWaiterSequence;
@@ -361,10 +362,10 @@ public final class WriteAheadLog implements AutoCloseable {
     if (block == null) {
       block = createBlock();
       openBlock = block;
-      pacer.requestRound();
+      pacer.requestSync();
     }
     GroupIndex.applyToGroups(groups, record, block.getNextRecordPosition());
-    pacer.countBytes(record.payload().length);
+
     block.addRecord(record);
     appendedPosition = block.getEndPosition();
     return appendedPosition;
@@ -373,12 +374,17 @@ public final class WriteAheadLog implements AutoCloseable {
   private Block createBlock() {
     Segment last = segments.findLastSegment();
     if (last != null && last.isWritable() && appendedPosition - last.basePosition < segmentBytes) {
-      if (durablePosition - last.basePosition > segmentBytes / 2
-          && pacer.getBytesPerSecond() < SpareFiles.MAX_FILL_BYTES_PER_SECOND) {
+      long writtenBytes = durablePosition - last.basePosition;
+      if (writtenBytes > segmentBytes / 2
+          && writtenBytes
+              < (loop.nanoTime() - segmentStartNanos)
+                  / 1e9
+                  * SpareFiles.MAX_FILL_BYTES_PER_SECOND) {
         spareFiles.ensureAvailable(segmentBytes);
       }
       return createBlockAt(last, appendedPosition);
     }
+    segmentStartNanos = loop.nanoTime();
     long salt = loop.getRandom().nextLong() ^ appendedPosition;
     Segment segment = segments.addSegment(appendedPosition, salt, ownerStamp);
     return createBlockAt(segment, segment.basePosition + Segment.HEADER_BYTES);

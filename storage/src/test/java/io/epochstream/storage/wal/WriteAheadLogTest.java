@@ -183,12 +183,9 @@ class WriteAheadLogTest {
   @Test
   void busyLogPacesItsSyncsAndIdleLogSyncsAtOnce() {
     openLog(disk);
-    for (int i = 1; i <= 40; i++) {
-      log.appendEntry(1, new LogEntry(i, 1, (byte) 0, new byte[100_000]));
-      loop.runUntilIdle();
-      loop.advanceTime(Duration.ofNanos(DelayBudget.BULK_LOG_ROUND_NANOS));
-    }
-    appendDurably(2, 1);
+    log.setDelayShareSource(() -> 1);
+    appendEntry(1, 1);
+    loop.advanceTime(Duration.ofNanos(DelayBudget.PEER_ENTRY_WAIT_NANOS));
     assertThat(log.getPendingBytes()).isZero();
 
     appendEntry(2, 1);
@@ -196,10 +193,11 @@ class WriteAheadLogTest {
     loop.runUntilIdle();
     assertThat(log.getPendingBytes()).isPositive();
     assertThat(log.getLastIndex(3)).isZero();
-    loop.advanceTime(Duration.ofNanos(DelayBudget.BULK_LOG_ROUND_NANOS));
+    loop.advanceTime(Duration.ofNanos(DelayBudget.LOG_ROUND_NANOS));
     assertThat(log.getLastIndex(3)).isOne();
     assertThat(log.getPendingBytes()).isZero();
 
+    log.setDelayShareSource(() -> 0);
     loop.advanceTime(Duration.ofSeconds(10));
     appendDurably(2, 3);
     assertThat(log.getPendingBytes()).isZero();
