@@ -45,30 +45,28 @@ public final class RecordValidator {
 
   /** Returns null if each record is one JSON value, and otherwise the refusal. */
   public static @Nullable Refused validateJson(RecordBatch records) {
-    JsonVisitor visitor = visitRecords(records);
-    return visitor.errorOffset == JsonSyntax.VALID
-        ? null
-        : new Refused(
-            ErrorCode.INVALID_REQUEST,
-            "record "
-                + visitor.recordIndex
-                + " is not one UTF-8 JSON value nested at most "
-                + JsonSyntax.MAX_DEPTH
-                + " deep: error at byte "
-                + visitor.errorOffset
-                + " of "
-                + visitor.recordBytes);
+    if (isJson(records)) {
+      return null;
+    }
+    JsonVisitor visitor = new JsonVisitor();
+    records.forEachRecord(visitor);
+    return new Refused(
+        ErrorCode.INVALID_REQUEST,
+        "record "
+            + visitor.recordIndex
+            + " is not one UTF-8 JSON value nested at most "
+            + JsonSyntax.MAX_DEPTH
+            + " deep: error at byte "
+            + visitor.errorOffset
+            + " of "
+            + visitor.recordBytes);
   }
 
   /** Returns whether {@link #validateJson} accepts {@code records}. */
   public static boolean isJson(RecordBatch records) {
-    return visitRecords(records).errorOffset == JsonSyntax.VALID;
-  }
-
-  private static JsonVisitor visitRecords(RecordBatch records) {
-    JsonVisitor visitor = new JsonVisitor();
-    records.forEachRecord(visitor);
-    return visitor;
+    return records.allMatch(
+        (array, offset, length) ->
+            JsonSyntax.findError(array, offset, offset + length) == JsonSyntax.VALID);
   }
 
   /** Describes the first invalid record. */

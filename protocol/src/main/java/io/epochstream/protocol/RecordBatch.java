@@ -86,14 +86,20 @@ public final class RecordBatch {
   /** Reads what {@link #writeTo} wrote, and checks each record's length. */
   @InternalApi
   public static RecordBatch readFrom(ByteBuf input) {
-    byte[] encoded = Fields.readBytes(input);
+    return readFrom(input, EMPTY.array);
+  }
+
+  /** Like {@link #readFrom(ByteBuf)}, but records that fit {@code buffer} are a view of it. */
+  @InternalApi
+  public static RecordBatch readFrom(ByteBuf input, byte[] buffer) {
+    int size = Fields.readLength(input);
+    byte[] encoded = size <= buffer.length ? buffer : new byte[size];
+    input.readBytes(encoded, 0, size);
     int recordCount = 0;
-    for (Cursor cursor = new Cursor(encoded, 0, encoded.length);
-        cursor.hasRecord();
-        cursor.skipRecord()) {
+    for (int position = 0; position < size; position = skipRecord(encoded, position, size)) {
       recordCount++;
     }
-    return new RecordBatch(encoded, recordCount);
+    return new RecordBatch(encoded, 0, size, recordCount);
   }
 
   @InternalApi
@@ -135,24 +141,36 @@ public final class RecordBatch {
     if (toIndex - fromIndex == recordCount) {
       return this;
     }
-    Cursor cursor = createCursor();
-    int start = cursor.skipRecords(fromIndex);
-    return copyRange(start, cursor.skipRecords(toIndex - fromIndex), toIndex - fromIndex);
+    int start = skipRecords(arrayOffset, fromIndex);
+    return copyRange(start, skipRecords(start, toIndex - fromIndex), toIndex - fromIndex);
   }
 
   private RecordBatch copyRange(int start, int end, int count) {
     return new RecordBatch(Arrays.copyOfRange(array, start, end), count);
   }
 
-  private Cursor createCursor() {
-    return new Cursor(array, arrayOffset, arrayOffset + sizeBytes);
+  public void forEachRecord(RecordVisitor visitor) {
+    int end = arrayOffset + sizeBytes;
+    for (int position = arrayOffset; position < end; ) {
+      int length = readRecordLength(array, position, end);
+      position += Fields.getVarLongSize(length);
+      visitor.visitRecord(array, position, length);
+      position += length;
+    }
   }
 
-  public void forEachRecord(RecordVisitor visitor) {
-    for (Cursor cursor = createCursor(); cursor.hasRecord(); ) {
-      int length = cursor.skipRecord();
-      visitor.visitRecord(array, cursor.position - length, length);
+  /** Returns whether {@code predicate} accepts every record. */
+  @InternalApi
+  public boolean allMatch(RecordPredicate predicate) {
+    int end = arrayOffset + sizeBytes;
+    for (int position = arrayOffset; position < end; ) {
+      int length = readRecordLength(array, position, end);
+      position += Fields.getVarLongSize(length) + length;
+      if (!predicate.testRecord(array, position - length, length)) {
+        return false;
+      }
     }
+    return true;
   }
 
   /** Returns a copy of each record. */
@@ -182,49 +200,36 @@ public final class RecordBatch {
     return "RecordBatch[" + recordCount + " records, " + sizeBytes + " bytes]";
   }
 
-  /** Steps through encoded records. Unlike a {@link ByteBuf}, the compiler need not allocate it. */
-  private static final class Cursor {
-    private final byte[] array;
-    private final int end;
-    int position;
-
-    Cursor(byte[] array, int position, int end) {
-      this.array = array;
-      this.position = position;
-      this.end = end;
+  /** Returns the position after {@code count} records that start at {@code start}. */
+  private int skipRecords(int start, int count) {
+    int position = start;
+    for (int i = 0; i < count; i++) {
+      position = skipRecord(array, position, arrayOffset + sizeBytes);
     }
+    return position;
+  }
 
-    boolean hasRecord() {
-      return position < end;
-    }
+  private static int skipRecord(byte[] array, int start, int end) {
+    int length = readRecordLength(array, start, end);
+    return start + Fields.getVarLongSize(length) + length;
+  }
 
-    /** Returns the length of the skipped record. */
-    int skipRecord() {
-      int start = position;
-      long length = 0;
-      byte next = -1;
-      for (int shift = 0; next < 0 && shift < Integer.SIZE && position < end; shift += 7) {
-        next = array[position++];
-        length |= (next & 0x7FL) << shift;
-      }
-      if (next < 0 || length > end - position) {
-        throw new MalformedDataException("a record overruns its batch, which ends at byte " + end);
-      }
-      if (next == 0 && position - start > 1) {
-        throw new MalformedDataException(
-            "the record length at byte " + start + " is an overlong varint");
-      }
-      position += (int) length;
-      return (int) length;
+  private static int readRecordLength(byte[] array, int start, int end) {
+    int position = start;
+    long length = 0;
+    byte next = -1;
+    for (int shift = 0; next < 0 && shift < Integer.SIZE && position < end; shift += 7) {
+      next = array[position++];
+      length |= (next & 0x7FL) << shift;
     }
-
-    /** Returns the position after the skipped records. */
-    int skipRecords(int count) {
-      for (int i = 0; i < count; i++) {
-        skipRecord();
-      }
-      return position;
+    if (next < 0 || length > end - position) {
+      throw new MalformedDataException("a record overruns its batch, which ends at byte " + end);
     }
+    if (next == 0 && position - start > 1) {
+      throw new MalformedDataException(
+          "the record length at byte " + start + " is an overlong varint");
+    }
+    return (int) length;
   }
 
   /** Packs records as they are added, without an object for each. */
@@ -251,5 +256,12 @@ public final class RecordBatch {
   @FunctionalInterface
   public interface RecordVisitor {
     void visitRecord(byte[] array, int offset, int length);
+  }
+
+  /** Tests a record, which is a range of an array that it must not modify. */
+  @InternalApi
+  @FunctionalInterface
+  public interface RecordPredicate {
+    boolean testRecord(byte[] array, int offset, int length);
   }
 }

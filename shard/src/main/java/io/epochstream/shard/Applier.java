@@ -141,7 +141,7 @@ final class Applier {
       QueuedEntry entry = undecodedEntries.remove();
       context.prefetcher.loadEntryBytes(entry.encoded);
       if (entry.decoded == null) {
-        entry.decoded = ShardEntry.decode(entry.encoded);
+        entry.decoded = ShardEntry.decode(entry.encoded, context.operationPool);
       }
 
       decodedOperationCount += entry.decoded.operations().size();
@@ -284,5 +284,8 @@ final class Applier {
     backlogBytes -= entry.encoded.length;
     writer.endEntry(entry.index);
     entry.callbacks.forEach(Runnable::run);
+    for (Operation operation : requireNonNull(entry.decoded).operations()) {
+      operation.releaseTo(context.operationPool);
+    }
   }
 }

@@ -74,17 +74,17 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
    * Records that fill most of a large log entry stay there, because a copy would delay the loop.
    */
   void addRecords(PackedRecords records) {
-    unpackedBytes += records.unpackedBytes();
-    if (records.sizeBytes() >= Math.max(RUN_BYTES, records.array().length / 4 * 3)) {
+    unpackedBytes += records.getUnpackedBytes();
+    if (records.getSizeBytes() >= Math.max(RUN_BYTES, records.getArray().length / 4 * 3)) {
       closeRun();
       addRun(RecordRun.of(records.unpack()));
-      requireNonNull(fragments).addExternalBytes(records.array().length);
+      requireNonNull(fragments).addExternalBytes(records.getArray().length);
       return;
     }
     lastFragment = requireNonNull(fragments).addFragment(records, lastFragment);
-    openRunBytes += records.sizeBytes();
-    openRunUnpackedBytes += records.unpackedBytes();
-    openRunRecordCount += records.recordCount();
+    openRunBytes += records.getSizeBytes();
+    openRunUnpackedBytes += records.getUnpackedBytes();
+    openRunRecordCount += records.getRecordCount();
     if (openRunBytes >= RUN_BYTES) {
       closeRun();
     }

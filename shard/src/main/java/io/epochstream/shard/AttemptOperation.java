@@ -7,6 +7,8 @@ import static io.epochstream.protocol.Fields.writeVarLong;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.runtime.ObjectPool;
 import io.epochstream.shard.store.PackedRecords;
 import io.epochstream.shard.store.PrefixCodec;
 import io.netty.buffer.ByteBuf;
@@ -23,30 +25,25 @@ final class AttemptOperation extends Operation {
   private static final int PREPARE_AND_CLOSE_TAG = 5;
   private static final int COMMIT_TAG = 6;
 
-  private final int tag;
-  private final int streamHash;
-  final long attemptNumber;
+  private int tag;
+  private int streamHash;
+  long attemptNumber;
 
   /** The number of records that the attempt has before this operation. */
-  final long sequence;
+  long sequence;
 
   /** Empty except in an append. Once the entry is encoded, a view of the entry's array. */
-  PackedRecords records;
-
-  // The range of the records in the entry, on the leader that encoded it.
-  private int recordsOffset;
-  private int packedBytes;
+  final PackedRecords records = new PackedRecords();
 
   /** The applier's search for the attempt's stream, if the attempt was not in memory. */
   @Nullable StreamSearch search;
 
-  private AttemptOperation(
-      int tag, int streamHash, long attemptNumber, long sequence, PackedRecords records) {
+  private AttemptOperation setHeader(int tag, int streamHash, long attemptNumber, long sequence) {
     this.tag = tag;
     this.streamHash = streamHash;
     this.attemptNumber = attemptNumber;
     this.sequence = sequence;
-    this.records = records;
+    return this;
   }
 
   /**
@@ -56,14 +53,17 @@ final class AttemptOperation extends Operation {
    * @param sequence the attempt's record count before the command
    */
   static @Nullable AttemptOperation of(
-      Command command, long streamHash, long attemptNumber, long sequence) {
+      ObjectPool<AttemptOperation> pool,
+      Command command,
+      long streamHash,
+      long attemptNumber,
+      long sequence) {
     int tag;
-    PackedRecords records = PackedRecords.EMPTY;
+    RecordBatch records = RecordBatch.EMPTY;
     if (command instanceof Command.Append append) {
       tag = APPEND_TAG;
       int storedCount = (int) (sequence - append.sequence());
-      records =
-          PackedRecords.of(append.records().slice(storedCount, append.records().getRecordCount()));
+      records = append.records().slice(storedCount, append.records().getRecordCount());
     } else if (command instanceof Command.Prepare prepare) {
       tag = prepare.close() ? PREPARE_AND_CLOSE_TAG : PREPARE_TAG;
     } else if (command instanceof Command.Commit) {
@@ -71,27 +71,37 @@ final class AttemptOperation extends Operation {
     } else {
       return null;
     }
-    return new AttemptOperation(tag, (int) streamHash, attemptNumber, sequence, records);
+    AttemptOperation operation = pool.acquireObject();
+    operation.records.setRecords(records);
+    return operation.setHeader(tag, (int) streamHash, attemptNumber, sequence);
   }
 
   /** {@code input} must wrap the whole array of an entry. */
-  static AttemptOperation readFrom(int tag, ByteBuf input) {
+  static AttemptOperation readFrom(ObjectPool<AttemptOperation> pool, int tag, ByteBuf input) {
     checkState(tag >= APPEND_TAG && tag <= COMMIT_TAG, "unknown operation tag %s", tag);
-    int streamHash = input.readInt();
-    long attemptNumber = readVarLong(input);
-    long sequence = readVarLong(input);
-    PackedRecords records = PackedRecords.EMPTY;
+    AttemptOperation operation =
+        pool.acquireObject()
+            .setHeader(tag, input.readInt(), readVarLong(input), readVarLong(input));
     if (tag == APPEND_TAG) {
       int recordCount = readVarInt(input);
       int unpackedBytes = readVarInt(input);
       int sizeBytes =
           unpackedBytes - (isPackable(recordCount, unpackedBytes) ? input.readUnsignedShort() : 0);
-      records =
-          new PackedRecords(
-              input.array(), input.readerIndex(), sizeBytes, recordCount, unpackedBytes);
+      operation.records.setContent(recordCount, unpackedBytes);
+      operation.records.setRange(input.array(), input.readerIndex(), sizeBytes);
       input.skipBytes(sizeBytes);
     }
-    return new AttemptOperation(tag, streamHash, attemptNumber, sequence, records);
+    return operation;
+  }
+
+  @Override
+  void releaseTo(ObjectPool<AttemptOperation> pool) {
+    callback = null;
+    pinnedStream = null;
+    response = null;
+    search = null;
+    records.setRecords(RecordBatch.EMPTY);
+    pool.releaseObject(this);
   }
 
   @Override
@@ -109,28 +119,29 @@ final class AttemptOperation extends Operation {
    * records.
    */
   private void writeRecords(ByteBuf output, boolean packsRecords) {
-    int sizeBytes = records.unpackedBytes();
-    writeVarLong(output, records.recordCount());
+    int sizeBytes = records.getUnpackedBytes();
+    writeVarLong(output, records.getRecordCount());
     writeVarLong(output, sizeBytes);
-    boolean packable = isPackable(records.recordCount(), sizeBytes);
+    boolean packable = isPackable(records.getRecordCount(), sizeBytes);
     if (packable) {
       output.writeShort(0);
     }
-    recordsOffset = output.writerIndex();
+    int recordsOffset = output.writerIndex();
     if (sizeBytes > Proposer.MAX_BUFFER_BYTES) {
       // The exact size, so that the proposer can take the array as the entry.
       output.capacity(recordsOffset + sizeBytes);
     }
     if (packable && packsRecords) {
-      packedBytes =
+      int packedBytes =
           PrefixCodec.packRecords(
               records.unpack(), output.ensureWritable(sizeBytes).array(), recordsOffset);
       output.setShort(recordsOffset - Short.BYTES, sizeBytes - packedBytes);
       output.writerIndex(recordsOffset + packedBytes);
     } else {
-      packedBytes = sizeBytes;
-      output.writeBytes(records.array(), records.arrayOffset(), sizeBytes);
+
+      output.writeBytes(records.getArray(), records.getArrayOffset(), sizeBytes);
     }
+    records.setRange(output.array(), recordsOffset, output.writerIndex() - recordsOffset);
   }
 
   /** A larger append stays in its entry, where reads use it without a copy. */
@@ -138,13 +149,9 @@ final class AttemptOperation extends Operation {
     return recordCount > 1 && unpackedBytes < AttemptBuffer.RUN_BYTES;
   }
 
-  /** Replaces the request's records with their copy in the entry that {@link #writeTo} wrote. */
+  /** Refers to {@code entry}, which is a copy of the buffer that {@link #writeTo} wrote to. */
   void moveRecordsTo(byte[] entry) {
-    if (isAppend()) {
-      records =
-          new PackedRecords(
-              entry, recordsOffset, packedBytes, records.recordCount(), records.unpackedBytes());
-    }
+    records.setRange(entry, records.getArrayOffset(), records.getSizeBytes());
   }
 
   @Override

@@ -76,8 +76,8 @@ final class ChangeRecorder implements StreamEffects {
             active.streamState,
             attempt,
             append.sequence,
-            append.records.recordCount(),
-            append.records.unpackedBytes(),
+            append.records.getRecordCount(),
+            append.records.getUnpackedBytes(),
             shard.getTimeMs()),
         "attempt %s differs from the leader's: it refused the logged sequence %s",
         append.attemptNumber,
@@ -86,9 +86,10 @@ final class ChangeRecorder implements StreamEffects {
     if (append.callback != null) {
       append.response = new Response.Appended(attempt.getRecordCount());
     }
-    if (subscriptions.hasSubscriber(active.stream, /* provisional= */ true)) {
+    var subscription = subscriptions.findFirst(active.stream, /* provisional= */ true);
+    if (subscription != null) {
       notifyProvisional(
-          active.stream,
+          subscription,
           new StreamChange.Staged(
               attempt.getProducer(), attempt.getEpoch(), append.sequence, append.records.unpack()));
     }
@@ -136,7 +137,8 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onAttemptHidden(StreamState state, Attempt attempt) {
     notifyProvisional(
-        getStream(), new StreamChange.Withdrawn(attempt.getProducer(), attempt.getEpoch()));
+        subscriptions.findFirst(getStream()),
+        new StreamChange.Withdrawn(attempt.getProducer(), attempt.getEpoch()));
   }
 
   @Override
@@ -246,10 +248,9 @@ final class ChangeRecorder implements StreamEffects {
     }
   }
 
-  private void notifyProvisional(CachedStream stream, StreamChange change) {
-    for (var subscription = subscriptions.findFirst(stream);
-        subscription != null;
-        subscription = subscription.next) {
+  private static void notifyProvisional(
+      Subscriptions.@Nullable Subscription first, StreamChange change) {
+    for (var subscription = first; subscription != null; subscription = subscription.next) {
       if (subscription.provisional) {
         subscription.subscriber.onChange(change);
       }

@@ -60,7 +60,7 @@ final class FragmentTable {
 
   /** Returns the new fragment, which follows {@code previous} or {@link #NO_FRAGMENT}. */
   int addFragment(PackedRecords records, int previous) {
-    return addBytes(records.array(), records.arrayOffset(), records.sizeBytes(), previous);
+    return addBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes(), previous);
   }
 
   /** Like {@link #addFragment}, for the bytes that {@code encoder} writes. */

@@ -253,7 +253,11 @@ final class Leader {
     }
     Operation operation =
         AttemptOperation.of(
-            append, stream.getHash(), handle.getAttempt().getNumber(), append.sequence());
+            context.operationPool,
+            append,
+            stream.getHash(),
+            handle.getAttempt().getNumber(),
+            append.sequence());
     proposeOperation(requireNonNull(operation), stream, append, callback);
     return true;
   }
@@ -330,7 +334,8 @@ final class Leader {
       Operation operation =
           attempt == null
               ? null
-              : AttemptOperation.of(command, stream.getHash(), attempt.getNumber(), sequence);
+              : AttemptOperation.of(
+                  context.operationPool, command, stream.getHash(), attempt.getNumber(), sequence);
       proposeOperation(
           operation != null
               ? operation

@@ -1,6 +1,7 @@
 package io.epochstream.shard;
 
 import io.epochstream.protocol.Response;
+import io.epochstream.runtime.ObjectPool;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ abstract sealed class Operation permits StreamOperation, AttemptOperation {
 
   /** Appends the encoding to {@code output}, an unpooled heap buffer. */
   abstract void writeTo(ByteBuf output, boolean packsRecords);
+
+  /** Offers an applied and answered operation for reuse. */
+  void releaseTo(ObjectPool<AttemptOperation> pool) {}
 
   /** Returns whether the operation stages records of an attempt. */
   boolean isAppend() {

@@ -4,6 +4,7 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LoadMeter;
+import io.epochstream.runtime.ObjectPool;
 import io.epochstream.shard.overload.LoopDelayProbe;
 import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class ShardContext {
   static final long TICK_MS = 100;
   private static final int DISK_POLL_TICKS = 5;
   private static final int RECLAIM_TICKS = 20;
+  private static final int MAX_SPARE_OPERATIONS = 4096;
 
   final EventLoop loop;
   final BackgroundTaskQueue backgroundTasks;
@@ -33,6 +35,8 @@ public final class ShardContext {
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
   final CachePrefetcher prefetcher = new CachePrefetcher();
+  final ObjectPool<AttemptOperation> operationPool =
+      new ObjectPool<>(AttemptOperation::new, MAX_SPARE_OPERATIONS);
   final SlabPool slabPool = new SlabPool();
   final ShardCounters counters = new ShardCounters();
 

@@ -4,6 +4,7 @@ import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Fields;
+import io.epochstream.runtime.ObjectPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ record ShardEntry(
     }
   }
 
-  static ShardEntry decode(byte[] encoded) {
+  static ShardEntry decode(byte[] encoded, ObjectPool<AttemptOperation> pool) {
     if (encoded.length == 0) {
       return new ShardEntry(0, NO_WALL_CLOCK, null, List.of());
     }
@@ -86,7 +87,7 @@ record ShardEntry(
       operations.add(
           namesStream
               ? StreamOperation.readFrom(tag, input)
-              : AttemptOperation.readFrom(tag, input));
+              : AttemptOperation.readFrom(pool, tag, input));
     }
     return new ShardEntry(timeMs, wallClockMs, settings, operations);
   }

@@ -164,14 +164,18 @@ final class Subscriptions {
   }
 
   boolean hasSubscriber(CachedStream stream, boolean provisional) {
+    return findFirst(stream, provisional) != null;
+  }
+
+  @Nullable Subscription findFirst(CachedStream stream, boolean provisional) {
     for (var subscription = findFirst(stream);
         subscription != null;
         subscription = subscription.next) {
       if (subscription.provisional == provisional) {
-        return true;
+        return subscription;
       }
     }
-    return false;
+    return null;
   }
 
   void endAllWithNotLeader() {

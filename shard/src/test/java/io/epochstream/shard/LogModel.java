@@ -10,6 +10,7 @@ import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.runtime.ObjectPool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,8 @@ final class LogModel implements StreamEffects {
   /** Runs the new entries of {@code log}, and requires each operation to change the state. */
   void catchUp(List<byte[]> log) {
     for (; entryCount < log.size(); entryCount++) {
-      ShardEntry entry = ShardEntry.decode(log.get(entryCount));
+      ShardEntry entry =
+          ShardEntry.decode(log.get(entryCount), new ObjectPool<>(AttemptOperation::new, 0));
       entry.applyHeader(shard);
       for (Operation operation : entry.operations()) {
         assertThat(entry.timeMs()).isGreaterThanOrEqualTo(shard.getTimeMs());

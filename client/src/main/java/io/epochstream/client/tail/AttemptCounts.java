@@ -23,23 +23,23 @@ final class AttemptCounts {
   private @Nullable Map<AttemptKey, Long> otherCounts;
 
   /** Returns 0 for an absent attempt. */
-  long getCount(AttemptKey key) {
-    if (isLatest(key)) {
+  long getCount(String producer, Epoch epoch) {
+    if (isLatest(producer, epoch)) {
       return latestCount;
     }
-    return otherCounts == null ? 0 : otherCounts.getOrDefault(key, 0L);
+    return otherCounts == null ? 0 : otherCounts.getOrDefault(new AttemptKey(producer, epoch), 0L);
   }
 
-  void setCount(AttemptKey key, long count) {
-    if (!isLatest(key)) {
-      replaceLatest(key);
+  void setCount(String producer, Epoch epoch, long count) {
+    if (!isLatest(producer, epoch)) {
+      replaceLatest(new AttemptKey(producer, epoch));
     }
     latestCount = count;
   }
 
   /** Returns whether the attempt was present. */
   boolean removeAttempt(AttemptKey key) {
-    if (isLatest(key)) {
+    if (isLatest(key.producer(), key.epoch())) {
       latestProducer = null;
       return true;
     }
@@ -61,12 +61,11 @@ final class AttemptCounts {
     otherCounts = null;
   }
 
-  private boolean isLatest(AttemptKey key) {
-    Epoch epoch = key.epoch();
+  private boolean isLatest(String producer, Epoch epoch) {
     return epoch.task() == latestTask
         && epoch.attempt() == latestAttempt
         && epoch.run() == latestRun
-        && key.producer().equals(latestProducer);
+        && producer.equals(latestProducer);
   }
 
   private void replaceLatest(AttemptKey key) {

@@ -1,5 +1,6 @@
 package io.epochstream.client.tail;
 
+import io.epochstream.protocol.Epoch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +42,11 @@ final class DeliveredState {
   long getReadOffset() {
     return partialCommit == null
         ? position.offset()
-        : position.offset() + getProvisionalCount(partialCommit.attemptKey());
+        : position.offset() + getProvisionalCount(partialCommit.producer(), partialCommit.epoch());
   }
 
-  long getProvisionalCount(AttemptKey key) {
-    return provisionalCounts.getCount(key);
+  long getProvisionalCount(String producer, Epoch epoch) {
+    return provisionalCounts.getCount(producer, epoch);
   }
 
   List<AttemptKey> listProvisionalAttempts() {
@@ -64,7 +65,7 @@ final class DeliveredState {
   /** Makes {@code commit} the partial commit, if it is next and its delivered prefix is long. */
   void offerPartialCommit(TailEvent.Commit commit) {
     if (position.offset() == commit.offset()
-        && getProvisionalCount(commit.attemptKey()) >= MIN_RETAINED_RECORD_COUNT) {
+        && getProvisionalCount(commit.producer(), commit.epoch()) >= MIN_RETAINED_RECORD_COUNT) {
       partialCommit = commit;
     }
   }
@@ -73,7 +74,7 @@ final class DeliveredState {
   void applyEvent(TailEvent event) {
     if (event instanceof TailEvent.Provisional staged) {
       provisionalCounts.setCount(
-          staged.attemptKey(), staged.sequence() + staged.records().getRecordCount());
+          staged.producer(), staged.epoch(), staged.sequence() + staged.records().getRecordCount());
     } else if (event instanceof TailEvent.Records committed) {
       commitAttempt(
           committed.attemptKey(), committed.offset() + committed.records().getRecordCount());

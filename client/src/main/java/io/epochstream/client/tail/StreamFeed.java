@@ -38,7 +38,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   /** A copy of {@link #cursors} to iterate over, since listeners open and cancel cursors. */
   private @Nullable List<TailCursor> cursorList;
 
-  private @Nullable StreamInfo snapshot;
+  private long incarnation;
   private long snapshotCount;
   private long nextOffset;
   private TailEvent.@Nullable End end;
@@ -67,7 +67,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
 
   /** Returns 0 before the first snapshot and while the stream does not exist. */
   long getIncarnation() {
-    return snapshot == null ? 0 : snapshot.incarnation();
+    return incarnation;
   }
 
   long getSnapshotCount() {
@@ -153,9 +153,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
           new TailEvent.Provisional(
               stream, staged.producer(), staged.epoch(), staged.sequence(), staged.records());
       stagedCounts.setCount(
-          event.attemptKey(), staged.sequence() + staged.records().getRecordCount());
+          event.producer(), event.epoch(), staged.sequence() + staged.records().getRecordCount());
       if (staged.records().getSizeBytes() <= ResponseSize.MAX_SMALL_BYTES) {
-        getCursors().forEach(cursor -> cursor.onStaged(event));
+        List<TailCursor> readers = getCursors();
+        for (int i = 0; i < readers.size(); i++) {
+          readers.get(i).onStaged(event);
+        }
       } else {
         offerLargeEvent(event);
       }
@@ -211,15 +214,14 @@ final class StreamFeed implements ClusterChannel.Subscriber {
 
   private void applySnapshot(StreamChange.Snapshot change) {
     StreamInfo info = change.stream();
-    snapshot = info;
+    incarnation = info == null ? 0 : info.incarnation();
     snapshotCount++;
     nextOffset = info == null ? 0 : info.nextOffset();
     String endReason = info == null ? null : info.endReason();
     end = endReason == null ? null : new TailEvent.End(stream, nextOffset, endReason);
     stagedCounts.clear();
     for (StreamChange.StagedAttempt attempt : change.attempts()) {
-      stagedCounts.setCount(
-          new AttemptKey(attempt.producer(), attempt.epoch()), attempt.recordCount());
+      stagedCounts.setCount(attempt.producer(), attempt.epoch(), attempt.recordCount());
     }
     getCursors().forEach(cursor -> cursor.onSnapshot(info));
   }

@@ -165,7 +165,7 @@ public final class TailCursor implements Cancellable {
 
   void onStaged(TailEvent.Provisional event) {
     if (acceptsLiveEvents()
-        && delivered.getProvisionalCount(event.attemptKey()) == event.sequence()
+        && delivered.getProvisionalCount(event.producer(), event.epoch()) == event.sequence()
         && (outcomesDelivered || event.sequence() > 0)) {
       deliverProvisional(event);
     } else {
@@ -175,7 +175,9 @@ public final class TailCursor implements Cancellable {
 
   void onCommitted(TailEvent.Commit commit, TailEvent.@Nullable Records records) {
     boolean contiguous = acceptsLiveEvents() && delivered.getOffset() == commit.offset();
-    if (contiguous && delivered.getProvisionalCount(commit.attemptKey()) == commit.recordCount()) {
+    if (contiguous
+        && delivered.getProvisionalCount(commit.producer(), commit.epoch())
+            == commit.recordCount()) {
       deliverEvent(commit);
     } else if (contiguous && records != null) {
       deliverEvent(records);
@@ -191,7 +193,7 @@ public final class TailCursor implements Cancellable {
   void onWithdrawn(TailEvent.Withdraw event) {
     if (!acceptsLiveEvents()) {
       outcomesDelivered = false;
-    } else if (delivered.getProvisionalCount(event.attemptKey()) > 0) {
+    } else if (delivered.getProvisionalCount(event.producer(), event.epoch()) > 0) {
       deliverEvent(event);
     }
   }
@@ -244,7 +246,7 @@ public final class TailCursor implements Cancellable {
     if (!outcomesDelivered) {
       outcomesDelivered = true;
       for (AttemptKey key : delivered.listProvisionalAttempts()) {
-        if (feed.getStagedCounts().getCount(key) == 0) {
+        if (feed.getStagedCounts().getCount(key.producer(), key.epoch()) == 0) {
           deliverEvent(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
         }
       }
@@ -269,8 +271,8 @@ public final class TailCursor implements Cancellable {
   private void readUnscannedAttempts() {
     while (pendingRequestCount < MAX_CONCURRENT_STAGED_READS && unscannedAttempts.hasNext()) {
       AttemptKey key = unscannedAttempts.next();
-      long stagedCount = feed.getStagedCounts().getCount(key);
-      long sequence = delivered.getProvisionalCount(key);
+      long stagedCount = feed.getStagedCounts().getCount(key.producer(), key.epoch());
+      long sequence = delivered.getProvisionalCount(key.producer(), key.epoch());
       if (sequence < stagedCount) {
         readPage(
             new Query.ReadStaged(
@@ -374,8 +376,10 @@ public final class TailCursor implements Cancellable {
         && delivered.getIncarnation() == feed.getIncarnation()) {
       AttemptKey key = staged.attemptKey();
       // Records that the feed has not announced yet are left to its live events.
-      long announcedCount = feed.getStagedCounts().getCount(key) - staged.sequence();
-      if (announcedCount > 0 && delivered.getProvisionalCount(key) == staged.sequence()) {
+      long announcedCount =
+          feed.getStagedCounts().getCount(key.producer(), key.epoch()) - staged.sequence();
+      if (announcedCount > 0
+          && delivered.getProvisionalCount(key.producer(), key.epoch()) == staged.sequence()) {
         deliverProvisional(truncateEvent(staged, announcedCount));
       }
     }

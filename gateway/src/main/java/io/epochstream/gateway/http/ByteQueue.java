@@ -2,39 +2,60 @@ package io.epochstream.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.runtime.ObjectPool;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A queue of bytes that refers to immutable arrays, which many queues may share. */
+/**
+ * A queue of bytes. It copies short-lived ranges into pooled buffers, and refers to immutable
+ * arrays, which many queues may share.
+ */
 final class ByteQueue {
   /** A smaller array is not worth a reference count. */
   private static final int MIN_SHARED_ARRAY_BYTES = 1 << 10;
 
-  private static class Node {
-    final byte[] bytes;
-    @Nullable Node next;
+  private static final int BUFFER_BYTES = 1 << 10;
+  private static final int MAX_SPARE_BUFFERS = 2048;
 
-    Node(byte[] bytes) {
-      this.bytes = bytes;
-    }
+  private enum Ownership {
+    /** The array belongs to the pool. */
+    POOLED,
+    /** The array is immutable. */
+    REFERENCED,
+    /** The array is immutable, and retained in the {@link OutputBudget}. */
+    SHARED
   }
 
-  /** A node whose array is retained in the {@link OutputBudget}. */
-  private static final class SharedNode extends Node {
-    SharedNode(byte[] bytes) {
-      super(bytes);
+  static final class Node {
+    private final byte[] bytes;
+    private final Ownership ownership;
+    private int size;
+    private @Nullable Node next;
+
+    private Node(byte[] bytes, int size, Ownership ownership) {
+      this.bytes = bytes;
+      this.size = size;
+      this.ownership = ownership;
     }
   }
 
   private final OutputBudget budget;
+  private final ObjectPool<Node> pool;
   private @Nullable Node head;
   private @Nullable Node tail;
   private int headOffset;
   private long sizeBytes;
   private long sharedBytes;
 
-  ByteQueue(OutputBudget budget) {
+  ByteQueue(OutputBudget budget, ObjectPool<Node> pool) {
     this.budget = budget;
+    this.pool = pool;
+  }
+
+  /** Returns a pool for the queues of one loop. */
+  static ObjectPool<Node> createPool() {
+    return new ObjectPool<>(
+        () -> new Node(new byte[BUFFER_BYTES], 0, Ownership.POOLED), MAX_SPARE_BUFFERS);
   }
 
   /** Returns the size without the arrays that this queue has retained in the budget. */
@@ -46,32 +67,60 @@ final class ByteQueue {
     return sizeBytes;
   }
 
+  /** Appends {@code bytes}, which must never change. */
   void addBytes(byte[] bytes) {
-    Node node =
-        bytes.length >= MIN_SHARED_ARRAY_BYTES
-                && sizeBytes + bytes.length > OutputBudget.EXEMPT_BYTES
-            ? createSharedNode(bytes)
-            : new Node(bytes);
+    if (bytes.length <= getTailCapacity()) {
+      copyBytes(bytes, bytes.length);
+      return;
+    }
+    sizeBytes += bytes.length;
+    boolean isShared =
+        bytes.length >= MIN_SHARED_ARRAY_BYTES && sizeBytes > OutputBudget.EXEMPT_BYTES;
+    if (isShared) {
+      budget.retainArray(bytes);
+      sharedBytes += bytes.length;
+    }
+    addNode(new Node(bytes, bytes.length, isShared ? Ownership.SHARED : Ownership.REFERENCED));
+  }
+
+  /** Appends a copy of the first {@code byteCount} bytes of {@code source}. */
+  void copyBytes(byte[] source, int byteCount) {
+    for (int offset = 0; offset < byteCount; ) {
+      if (getTailCapacity() == 0) {
+        addNode(pool.acquireObject());
+      }
+      Node node = requireNonNull(tail);
+      int length = Math.min(byteCount - offset, getTailCapacity());
+      System.arraycopy(source, offset, node.bytes, node.size, length);
+      node.size += length;
+      offset += length;
+    }
+    sizeBytes += byteCount;
+  }
+
+  /** Only a pooled buffer has any capacity. */
+  private int getTailCapacity() {
+    return tail == null ? 0 : tail.bytes.length - tail.size;
+  }
+
+  private void addNode(Node node) {
     if (tail == null) {
       head = node;
     } else {
       tail.next = node;
     }
     tail = node;
-    sizeBytes += bytes.length;
-  }
-
-  private Node createSharedNode(byte[] bytes) {
-    budget.retainArray(bytes);
-    sharedBytes += bytes.length;
-    return new SharedNode(bytes);
   }
 
   private void removeHead(Node node) {
     head = node.next;
     headOffset = 0;
-    if (node instanceof SharedNode) {
-      sharedBytes -= node.bytes.length;
+    if (node.ownership == Ownership.POOLED) {
+      node.next = null;
+      node.size = 0;
+      pool.releaseObject(node);
+    } else if (node.ownership == Ownership.SHARED) {
+      sharedBytes -= node.size;
       budget.releaseArray(node.bytes);
     }
   }
@@ -88,11 +137,11 @@ final class ByteQueue {
   void moveBytes(ByteBuffer output, int byteCount) {
     for (int remainingBytes = byteCount; remainingBytes > 0; ) {
       Node node = requireNonNull(head);
-      int length = Math.min(remainingBytes, node.bytes.length - headOffset);
+      int length = Math.min(remainingBytes, node.size - headOffset);
       output.put(node.bytes, headOffset, length);
       remainingBytes -= length;
       headOffset += length;
-      if (headOffset == node.bytes.length) {
+      if (headOffset == node.size) {
         removeHead(node);
       }
     }

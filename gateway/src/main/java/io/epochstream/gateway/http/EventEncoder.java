@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventEncoder {
   private static final int MAX_RETAINED_BYTES = 256 << 10;
-  private static final int MIN_LARGE_ENCODING_BYTES = 4 << 10;
+  private static final int MIN_LARGE_ENCODING_BYTES = OutputBudget.EXEMPT_BYTES;
   private static final int MANY_READERS = 16;
 
   private static final byte[] PROVISIONAL_EVENT = encodeEventStart("provisional");
@@ -41,7 +41,13 @@ final class EventEncoder {
   private final IdentityHashMap<TailEvent, byte[]> largeEncodings = new IdentityHashMap<>();
 
   private @Nullable TailEvent lastEvent;
-  private byte[] lastEncoding = {};
+
+  /**
+   * The encoding that the readers of {@link #lastEvent} share, or null while each copies it from
+   * {@link #output}.
+   */
+  private byte @Nullable [] sharedEncoding;
+
   private int lastEventReaderCount;
 
   EventEncoder(EventLoop loop) {
@@ -49,20 +55,29 @@ final class EventEncoder {
   }
 
   /**
-   * Returns an array that the caller must not modify.
+   * Appends the encoding of {@code event} to {@code writer}.
    *
    * @param quotedName the event's stream name as a JSON string
    */
   @SuppressWarnings("ReferenceEquality") // Cursors share an event by identity.
-  byte[] getEncoding(TailEvent event, byte[] quotedName, ContentKind kind) {
+  void writeEvent(SseWriter writer, TailEvent event, byte[] quotedName, ContentKind kind) {
     if (event != lastEvent) {
-      byte[] known = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
-      lastEncoding = known != null ? known : encodeEvent(event, quotedName, kind);
       lastEvent = event;
       lastEventReaderCount = 0;
+      sharedEncoding = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
+      if (sharedEncoding == null) {
+        encodeEvent(event, quotedName, kind);
+      }
     }
     lastEventReaderCount++;
-    return lastEncoding;
+    if (sharedEncoding == null && hasManyReaders()) {
+      sharedEncoding = output.toByteArray();
+    }
+    if (sharedEncoding == null) {
+      writer.writeCopy(output.getArray(), output.getSize());
+    } else {
+      writer.writeBytes(sharedEncoding);
+    }
   }
 
   /** Returns whether the last encoded event has already gone to many other readers. */
@@ -70,25 +85,26 @@ final class EventEncoder {
     return lastEventReaderCount > MANY_READERS;
   }
 
-  private byte[] encodeEvent(TailEvent event, byte[] quotedName, ContentKind kind) {
+  private void encodeEvent(TailEvent event, byte[] quotedName, ContentKind kind) {
+    output.clear();
     writeFields(event, quotedName, kind);
-    byte[] encoding = output.writeAscii('}').writeAscii('\n').removeBytes();
-    if (encoding.length > MAX_RETAINED_BYTES) {
-      output = new JsonOutput(0);
-    }
-    if (encoding.length >= MIN_LARGE_ENCODING_BYTES) {
+    output.writeAscii('}').writeAscii('\n');
+    if (output.getSize() >= MIN_LARGE_ENCODING_BYTES) {
       if (largeEncodings.isEmpty()) {
         loop.execute(this::releaseLargeEncodings);
       }
-      largeEncodings.put(event, encoding);
+      sharedEncoding = output.toByteArray();
+      largeEncodings.put(event, sharedEncoding);
     }
-    return encoding;
+    if (output.getSize() > MAX_RETAINED_BYTES) {
+      output = new JsonOutput(0);
+    }
   }
 
   private void releaseLargeEncodings() {
     largeEncodings.clear();
     lastEvent = null;
-    lastEncoding = new byte[0];
+    sharedEncoding = null;
   }
 
   private void writeFields(TailEvent event, byte[] quotedName, ContentKind kind) {

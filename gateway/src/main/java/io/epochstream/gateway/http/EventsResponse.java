@@ -192,9 +192,11 @@ final class EventsResponse {
       if (event instanceof TailEvent.CaughtUp && !reportsCaughtUp) {
         return;
       }
-      writer.writeBytes(
-          encoder.getEncoding(
-              kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event, quotedName, kind));
+      encoder.writeEvent(
+          writer,
+          kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event,
+          quotedName,
+          kind);
       if (event instanceof TailEvent.Provisional) {
         writeId();
         writer.requestCoalescedFlush(

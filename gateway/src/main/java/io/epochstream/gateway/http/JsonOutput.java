@@ -74,11 +74,17 @@ final class JsonOutput {
     return ((word - 0x2020202020202020L) & ~word & 0x8080808080808080L) != 0;
   }
 
-  /** Returns a copy of the text, and empties this output. */
-  byte[] removeBytes() {
-    byte[] text = Arrays.copyOf(bytes, size);
+  /** Returns the array whose first {@link #getSize} bytes are the text. */
+  byte[] getArray() {
+    return bytes;
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  void clear() {
     size = 0;
-    return text;
   }
 
   private void ensureSpace(int byteCount) {

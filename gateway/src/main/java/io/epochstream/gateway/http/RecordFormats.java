@@ -22,7 +22,7 @@ final class RecordFormats {
   static byte[] joinAsJsonArray(RecordBatch records) {
     JsonOutput output = new JsonOutput(records.getSizeBytes() + 2);
     writeArray(output, records, ContentKind.JSON);
-    return output.removeBytes();
+    return output.toByteArray();
   }
 
   /**

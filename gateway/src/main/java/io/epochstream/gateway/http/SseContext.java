@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.ObjectPool;
 import io.epochstream.shard.overload.SaturationMonitor;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ final class SseContext {
   final ProvisionalDelay provisionalDelay;
   final CoarseTimers keepAliveTimers;
   final OutputBudget outputBudget;
+  final ObjectPool<ByteQueue.Node> outputBuffers = ByteQueue.createPool();
   private final ByteBuffer writeBuffer =
       ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
 

@@ -80,7 +80,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     this.exchange = exchange;
     this.loop = exchange.getLoop();
     this.shared = shared;
-    this.output = new ByteQueue(shared.outputBudget);
+    this.output = new ByteQueue(shared.outputBudget, shared.outputBuffers);
     this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
     this.socket = DirectSocket.findSocket(context.channel());
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
@@ -111,6 +111,11 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   void writeBytes(byte[] bytes) {
     output.addBytes(bytes);
     endsWithProvisional = false;
+  }
+
+  /** Appends a copy of the first {@code byteCount} bytes of {@code source}. */
+  void writeCopy(byte[] source, int byteCount) {
+    output.copyBytes(source, byteCount);
   }
 
   void writeText(String text) {

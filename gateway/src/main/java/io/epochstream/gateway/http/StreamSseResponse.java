@@ -108,7 +108,7 @@ final class StreamSseResponse implements TailListener {
       case JSON -> {
         JsonOutput array = new JsonOutput(records.getSizeBytes() + 2);
         RecordFormats.writeSingleLineArray(array, records, kind);
-        writer.writeBytes(array.removeBytes());
+        writer.writeBytes(array.toByteArray());
       }
       case TEXT -> writeLines(RecordFormats.concatenate(aligner.alignRecords(records)));
       case BINARY ->

@@ -5,6 +5,8 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.shard.AttemptHandle;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,21 +16,27 @@ import org.jspecify.annotations.Nullable;
 final class BoundAttempts {
   private long[] routingHashes = {};
   private AttemptHandle[] shardHandles = {};
-  private Response.@Nullable Refused[] refusals = {};
+
+  /** Null until an attempt is refused, so that an append reads one array less. */
+  private @Nullable Map<Integer, Response.Refused> refusals;
 
   /**
-   * Binds {@code handle}. {@code refusal} explains why the attempt's names are invalid, or is null.
+   * Binds {@code handle}. {@code refusal} explains why all its commands are refused, or is null.
    */
   void bindAttempt(int handle, AttemptId id, Response.@Nullable Refused refusal) {
     if (handle >= routingHashes.length) {
       int capacity = Math.max(16, 2 * handle);
       routingHashes = Arrays.copyOf(routingHashes, capacity);
       shardHandles = Arrays.copyOf(shardHandles, capacity);
-      refusals = Arrays.copyOf(refusals, capacity);
     }
     routingHashes[handle] = StreamHash.hashName(id.stream());
     shardHandles[handle] = new AttemptHandle();
-    refusals[handle] = refusal;
+    if (refusals == null && refusal != null) {
+      refusals = new HashMap<>();
+    }
+    if (refusals != null) {
+      refusals.compute(handle, (key, previous) -> refusal);
+    }
   }
 
   long getRoutingHash(int handle) {
@@ -40,6 +48,6 @@ final class BoundAttempts {
   }
 
   Response.@Nullable Refused findRefusal(int handle) {
-    return refusals[handle];
+    return refusals == null ? null : refusals.get(handle);
   }
 }

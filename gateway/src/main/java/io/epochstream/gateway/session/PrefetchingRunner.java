@@ -13,7 +13,7 @@ final class PrefetchingRunner implements Consumer<List<Runnable>> {
     for (int start = 0; start < tasks.size(); start += CachePrefetcher.BATCH_SIZE) {
       int end = Math.min(tasks.size(), start + CachePrefetcher.BATCH_SIZE);
       for (int i = start; i < end; i++) {
-        if (tasks.get(i) instanceof SessionRequests.Call call) {
+        if (tasks.get(i) instanceof SessionCall call) {
           call.addToPrefetcher(prefetcher);
         }
       }

@@ -4,11 +4,10 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.ShardService;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one stream's changes from the local replica to an I/O loop. */
-abstract class ReplicaSubscription implements Cancellable {
+abstract class ReplicaSubscription implements Cancellable, ShardService.Subscriber {
   private final SessionGroup group;
 
   /** Owned by the I/O loop. */
@@ -38,15 +37,15 @@ abstract class ReplicaSubscription implements Cancellable {
   /** Must be called on the I/O loop. */
   final void start(String stream, boolean provisional) {
     long hash = StreamHash.hashName(stream);
-    ShardService.Subscriber subscriber = new Forwarder();
+
     group.toShardLoop.execute(
         () -> {
           ShardService replica = group.directory.findReplica(hash);
           if (replica == null) {
-            subscriber.onNotLeader();
+            onNotLeader();
           } else {
             replicaFound = true;
-            registration = replica.subscribe(stream, provisional, subscriber);
+            registration = replica.subscribe(stream, provisional, this);
           }
         });
   }
@@ -63,28 +62,23 @@ abstract class ReplicaSubscription implements Cancellable {
         });
   }
 
-  private final class Forwarder implements ShardService.Subscriber {
-    /** A copy, so that the shard loop reads one object per change. */
-    private final Executor toIoLoop = group.toIoLoop;
+  @Override
+  public void onChange(StreamChange change) {
+    group.toIoLoop.execute(
+        () -> {
+          if (!cancelled) {
+            deliverChange(change);
+          }
+        });
+  }
 
-    @Override
-    public void onChange(StreamChange change) {
-      toIoLoop.execute(
-          () -> {
-            if (!cancelled) {
-              deliverChange(change);
-            }
-          });
-    }
-
-    @Override
-    public void onNotLeader() {
-      toIoLoop.execute(
-          () -> {
-            if (!cancelled) {
-              onReplicaLost();
-            }
-          });
-    }
+  @Override
+  public void onNotLeader() {
+    group.toIoLoop.execute(
+        () -> {
+          if (!cancelled) {
+            onReplicaLost();
+          }
+        });
   }
 }

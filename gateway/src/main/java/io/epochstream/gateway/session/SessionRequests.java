@@ -1,21 +1,16 @@
 package io.epochstream.gateway.session;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import io.epochstream.core.RecordValidator;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.WireProtocol;
-import io.epochstream.shard.AttemptHandle;
-import io.epochstream.shard.CachePrefetcher;
-import io.epochstream.shard.ShardService;
 import io.epochstream.shard.overload.AttemptRateLimiter;
-import java.util.function.Consumer;
+import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +25,14 @@ final class SessionRequests {
   /** Responses for this many bytes are not delayed, because they free the client's buffer. */
   private static final int MAX_DELAYED_BYTES = 256 << 10;
 
-  /** Bounds the time for which the JSON check of one append delays the I/O loop. */
-  private static final int MAX_VALIDATED_BYTES = 16 << 10;
-
   private final SessionGroup group;
   private final SessionOutput output;
   private final Permissions permissions;
   private final BoundAttempts attempts = new BoundAttempts();
+
+  /** The call that holds the records of the request being decoded. */
+  private @Nullable SessionCall decodingCall;
+
   private int inFlightCount;
   private long inFlightBytes;
   private long delayedBytes;
@@ -61,13 +57,23 @@ final class SessionRequests {
     closed = true;
   }
 
+  /** Checks the names and the permission, which are the same for all commands of the attempt. */
   void bindAttempt(int handle, AttemptId id) {
-    attempts.bindAttempt(handle, id, group.validator.validateAttemptId(id));
+    Response.Refused refusal = group.validator.validateAttemptId(id);
+    attempts.bindAttempt(
+        handle, id, refusal != null ? refusal : permissions.findRefusal(new Command.Commit(id)));
+  }
+
+  RecordBatch readAppendRecords(ByteBuf frame) {
+    decodingCall = group.calls.acquireObject();
+    return decodingCall.readRecords(frame);
   }
 
   void submitRequest(
       long requestId, Request request, int handle, boolean relayed, long receivedNanos) {
-    Call call = new Call(requestId, request, handle, receivedNanos);
+    SessionCall call = decodingCall != null ? decodingCall : group.calls.acquireObject();
+    decodingCall = null;
+    call.setRequest(this, requestId, request, receivedNanos);
     Response.Refused refusal = findRefusal(request, handle);
     if (refusal == null && !group.budget.tryAcquireBytes(call.payloadBytes)) {
       refusal =
@@ -77,27 +83,42 @@ final class SessionRequests {
     }
     if (refusal != null) {
       output.getUrgentEncoder().writeResponse(requestId, refusal);
+      call.release();
       return;
     }
     inFlightCount++;
     inFlightBytes += call.costBytes;
     if (relayed && group.relayChannel != null) {
-      group.relayChannel.send(request, call::finishRequest);
+      group.relayChannel.send(request, call::finish);
+    } else if (handle == WireProtocol.NO_HANDLE) {
+      call.sendToShard(request.getRoutingHash(), null);
     } else {
-      group.toShardLoop.execute(call);
+      call.sendToShard(attempts.getRoutingHash(handle), attempts.getShardHandle(handle));
+    }
+  }
+
+  void finishCall(SessionCall call, Response response) {
+    inFlightCount--;
+    inFlightBytes -= call.costBytes;
+    group.budget.releaseBytes(call.payloadBytes);
+    if (!closed) {
+      writeResponse(call, response);
     }
   }
 
   private Response.@Nullable Refused findRefusal(Request request, int handle) {
-    boolean bound = handle != WireProtocol.NO_HANDLE;
     Response.Refused refusal = checkCapacity(request);
-    if (refusal == null) {
-      refusal = bound ? attempts.findRefusal(handle) : group.validator.validate(request);
+    if (refusal != null) {
+      return refusal;
     }
-    if (refusal == null && bound) {
-      refusal = group.validator.validateWithoutAttemptId((Command.AttemptCommand) request);
+    if (handle == WireProtocol.NO_HANDLE) {
+      refusal = group.validator.validate(request);
+      return refusal != null ? refusal : permissions.findRefusal(request);
     }
-    return refusal != null ? refusal : permissions.findRefusal(request);
+    refusal = attempts.findRefusal(handle);
+    return refusal != null
+        ? refusal
+        : group.validator.validateWithoutAttemptId((Command.AttemptCommand) request);
   }
 
   /** Outcomes are exempt from the byte bounds, so that they keep flowing under overload. */
@@ -121,18 +142,7 @@ final class SessionRequests {
             + " bytes in flight");
   }
 
-  /**
-   * Returns whether {@code request} is a merged append of JSON records. Clients merge for a node
-   * whose shard loop is saturated, so the I/O loop checks them, while they are in its CPU's cache.
-   */
-  private static boolean isMergedJsonAppend(Request request) {
-    return request instanceof Command.Append append
-        && append.records().getRecordCount() > 1
-        && append.records().getSizeBytes() <= MAX_VALIDATED_BYTES
-        && RecordValidator.isJson(append.records());
-  }
-
-  private void writeResponse(Call call, Response response) {
+  private void writeResponse(SessionCall call, Response response) {
     boolean isAck =
         response instanceof Response.Appended appended
             && appended.nextSequence() == call.endSequence;
@@ -159,87 +169,6 @@ final class SessionRequests {
     }
     if (response instanceof Response.Committed) {
       group.advisor.recordResponseTime(group.ioLoop.nanoTime() - call.receivedNanos);
-    }
-  }
-
-  /**
-   * One request in flight. It runs twice: on the shard loop to submit the request, and on the I/O
-   * loop once it has accepted the response.
-   */
-  final class Call implements Consumer<Response>, Runnable {
-    final long requestId;
-    final long receivedNanos;
-    final int costBytes;
-    final int payloadBytes;
-    final long endSequence;
-    private final Request request;
-    private final long routingHash;
-    private final @Nullable AttemptHandle shardHandle;
-    private final boolean isValidatedJson;
-    private @Nullable Response response;
-
-    // A copy, so that the shard loop reads no cache line that the I/O loop keeps writing.
-    private final SessionGroup sessionGroup = group;
-
-    Call(long requestId, Request request, int handle, long receivedNanos) {
-      this.requestId = requestId;
-      this.request = request;
-      this.receivedNanos = receivedNanos;
-      costBytes = WireProtocol.getCostBytes(request) + RequestBudget.REQUEST_OVERHEAD_BYTES;
-      payloadBytes = WireProtocol.getPayloadBytes(request);
-      endSequence =
-          request instanceof Command.Append append
-              ? append.sequence() + append.records().getRecordCount()
-              : -1;
-      boolean bound = handle != WireProtocol.NO_HANDLE;
-      routingHash = bound ? attempts.getRoutingHash(handle) : request.getRoutingHash();
-      shardHandle = bound ? attempts.getShardHandle(handle) : null;
-      isValidatedJson = bound && isMergedJsonAppend(request);
-    }
-
-    @Override
-    public void run() {
-      if (response == null) {
-        submitToShard();
-      } else {
-        group.responseBudget.finishHandOff(response);
-        finishRequest(response);
-      }
-    }
-
-    void addToPrefetcher(CachePrefetcher prefetcher) {
-      ShardService replica = sessionGroup.directory.findReplica(routingHash);
-      if (replica != null) {
-        replica.addToPrefetcher(request, routingHash, shardHandle, prefetcher);
-      }
-    }
-
-    private void submitToShard() {
-      ShardService replica = sessionGroup.directory.findReplica(routingHash);
-      if (replica == null) {
-        accept(ClientSession.NOT_LEADER);
-      } else {
-        replica.submit(request, routingHash, shardHandle, isValidatedJson, this);
-      }
-    }
-
-    @Override
-    public void accept(Response result) {
-      checkState(response == null, "request %s was answered twice", requestId);
-      response =
-          result instanceof Response.Appended
-              ? result
-              : sessionGroup.responseBudget.startHandOff(result);
-      sessionGroup.toIoLoop.execute(this);
-    }
-
-    private void finishRequest(Response result) {
-      inFlightCount--;
-      inFlightBytes -= costBytes;
-      group.budget.releaseBytes(payloadBytes);
-      if (!closed) {
-        writeResponse(this, result);
-      }
     }
   }
 }

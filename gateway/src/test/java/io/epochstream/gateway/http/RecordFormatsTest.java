@@ -17,7 +17,7 @@ class RecordFormatsTest {
             "[\"é" + "x".repeat(index) + "\"," + lineBreak + " ".repeat(40 - index) + "1]";
         JsonOutput output = new JsonOutput(0).writeAscii('\n');
         RecordFormats.writeSingleLineArray(output, RecordBatch.ofStrings(record), ContentKind.JSON);
-        assertThat(output.removeBytes())
+        assertThat(output.toByteArray())
             .asString(UTF_8)
             .isEqualTo("\n[" + record.replace(lineBreak, " ") + "]");
       }

@@ -61,9 +61,13 @@ public final class RequestCodec {
           Query.ListTailed.Kind.OPEN_STREAMS,
           Query.ListTailed.Kind.ABSENT_STREAMS);
 
-  /** Decodes the attempt of a command. */
+  /** Decodes the attempt of a command, and the records of an append. */
   interface AttemptReader {
     AttemptId readAttempt(ByteBuf input);
+
+    default RecordBatch readRecords(ByteBuf input) {
+      return RecordBatch.readFrom(input);
+    }
   }
 
   private RequestCodec() {}
@@ -171,7 +175,9 @@ public final class RequestCodec {
     return switch (tag) {
       case APPEND ->
           new Command.Append(
-              attemptReader.readAttempt(input), readVarLong(input), RecordBatch.readFrom(input));
+              attemptReader.readAttempt(input),
+              readVarLong(input),
+              attemptReader.readRecords(input));
       case OPEN ->
           new Command.Open(
               attemptReader.readAttempt(input),
