@@ -15,6 +15,9 @@ public final class LoadMeter {
 
   private static final int FULL_DELAY_FACTOR = 3;
 
+  /** An append with more records than this would be large without any delay. */
+  private static final int MAX_COUNTED_RECORDS = 10;
+
   private int undelayedEventsPerSecond = DEFAULT_UNDELAYED_EVENTS_PER_SECOND;
   private long windowStartNanos;
   private long eventCount;
@@ -23,6 +26,13 @@ public final class LoadMeter {
 
   public LoadMeter(long nowNanos) {
     windowStartNanos = nowNanos;
+  }
+
+  /**
+   * Returns how many events an append counts as, so that merging records does not lower the load.
+   */
+  public static int computeAppendWeight(int recordCount) {
+    return Math.max(1, Math.min(recordCount, MAX_COUNTED_RECORDS));
   }
 
   public void setUndelayedRate(int eventsPerSecond) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.ShardState;
+import io.epochstream.runtime.LoadMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -211,6 +212,7 @@ final class Applier {
     }
     recorder.applyCommand(operation, stream, streamOperation.command);
     stream.pinCount--;
+    context.operations.addEvents(1);
     return true;
   }
 
@@ -220,6 +222,7 @@ final class Applier {
       return false;
     }
     recorder.applyOperation(operation, attempt);
+    context.operations.addEvents(LoadMeter.computeAppendWeight(operation.records.getRecordCount()));
     if (operation.search != null && operation.search.removeOperation()) {
       searchesByAttempt.remove(operation.attemptNumber);
     }
@@ -277,7 +280,7 @@ final class Applier {
   private void finishEntry(QueuedEntry entry) {
     context.counters.addCount(ShardCounters.Counter.APPLIED_ENTRIES, 1);
     context.counters.addCount(ShardCounters.Counter.APPLIED_OPERATIONS, operationIndex);
-    context.operations.addEvents(operationIndex);
+
     decodedOperationCount -= operationIndex;
     appliedOperationCount += operationIndex;
     operationIndex = 0;

@@ -61,6 +61,7 @@ public final class ShardContext {
   private @Nullable Cancellable timer;
   private int tickCount;
   private long tickTimeMs;
+  private volatile double delayShare;
   private boolean pollingDisk;
   private long spareDiskBytes = Long.MAX_VALUE;
 
@@ -91,9 +92,12 @@ public final class ShardContext {
     spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
   }
 
-  /** Returns the share of the delays before a log round that the rate of operations calls for. */
+  /**
+   * Returns the share of the batching delays that the rate of operations calls for. May be called
+   * on any thread.
+   */
   public double getDelayShare() {
-    return operations.getDelayShare(loop.nanoTime());
+    return delayShare;
   }
 
   public long getAppliedOperationCount() {
@@ -192,6 +196,7 @@ public final class ShardContext {
   private void runTick() {
     timer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::runTick);
     tickTimeMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
+    delayShare = operations.getDelayShare(loop.nanoTime());
     if (tickCount % RECLAIM_TICKS == 0) {
       spaceReclaimer.ensureRunning();
     }

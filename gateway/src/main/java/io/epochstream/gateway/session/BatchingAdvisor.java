@@ -6,12 +6,13 @@ import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.LoadMeter;
 import io.epochstream.shard.overload.SaturationMonitor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
  * Adapts the {@link BatchingAdvice} of one I/O loop to its load. A frame and its reply cost as much
  * CPU as 30 appends within a frame.
  *
- * <p>The linger follows the rate of requests, and delays no outcome. The frame interval also delays
+ * <p>The linger follows the node's load, and delays no outcome. The frame interval also delays
  * outcomes. It grows only while they alone cause too many frames, and never beyond the time that a
  * request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
  *
@@ -39,7 +40,7 @@ final class BatchingAdvisor {
   final MergeWindow mergeWindow = new MergeWindow();
 
   private final SaturationMonitor saturation;
-  private final LoadMeter requests;
+  private DoubleSupplier delayShareSource = () -> 0;
 
   /** The advice that the rates alone call for. */
   private BatchingAdvice baseAdvice = BatchingAdvice.NONE;
@@ -54,13 +55,16 @@ final class BatchingAdvisor {
 
   BatchingAdvisor(SaturationMonitor saturation, long nowNanos) {
     this.saturation = saturation;
-    requests = new LoadMeter(nowNanos);
+
     windowStartNanos = nowNanos;
   }
 
   void setTargetFrameRate(int framesPerSecond) {
     targetFramesPerSecond = framesPerSecond;
-    requests.setUndelayedRate(framesPerSecond);
+  }
+
+  void setDelayShareSource(DoubleSupplier source) {
+    delayShareSource = source;
   }
 
   BatchingAdvice getAdvice() {
@@ -79,14 +83,13 @@ final class BatchingAdvisor {
   }
 
   void countAppend(int recordCount) {
-    requests.addEvents(MergeWindow.limitRecordCount(recordCount));
+
     mergeWindow.countAppend(recordCount);
   }
 
   /** Counts a received frame with a command that does not linger. */
   void countUrgentFrame() {
     urgentFrameCount++;
-    requests.addEvents(1);
   }
 
   void recordResponseTime(long nanos) {
@@ -100,7 +103,7 @@ final class BatchingAdvisor {
     if (elapsedNanos < WINDOW_NANOS) {
       return false;
     }
-    long lingerMs = (long) (requests.getDelayShare(nowNanos) * DelayBudget.LINGER_MS);
+    long lingerMs = (long) (delayShareSource.getAsDouble() * DelayBudget.LINGER_MS);
     responseMs = TimeUnit.NANOSECONDS.toMillis(totalResponseNanos / Math.max(1, responseCount));
     int mergeWindowMs =
         mergeWindow.updateWindowMs(elapsedNanos, elapsedNanos / WINDOW_NANOS, responseMs);

@@ -2,6 +2,7 @@ package io.epochstream.gateway.session;
 
 import com.google.common.primitives.Longs;
 import io.epochstream.runtime.DelayBudget;
+import io.epochstream.runtime.LoadMeter;
 
 /**
  * Adapts how long clients collect the records of an attempt into one append. Each command costs all
@@ -27,9 +28,6 @@ final class MergeWindow {
 
   private static final int OVERLOADED_RESPONSE_MS = 100;
 
-  /** An append with more records than this would be large without any window. */
-  private static final int MAX_COUNTED_RECORDS = 10;
-
   /** The rate of one-record appends on this loop above which the window opens. */
   private int targetAppendsPerSecond = SessionGroup.NODE_APPENDS_PER_SECOND;
 
@@ -46,12 +44,7 @@ final class MergeWindow {
   }
 
   void countAppend(int appendRecordCount) {
-    recordCount += limitRecordCount(appendRecordCount);
-  }
-
-  /** Returns how many one-record appends an append counts as. */
-  static int limitRecordCount(int appendRecordCount) {
-    return Math.max(1, Math.min(appendRecordCount, MAX_COUNTED_RECORDS));
+    recordCount += LoadMeter.computeAppendWeight(appendRecordCount);
   }
 
   /**

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -177,7 +178,16 @@ public final class SessionGroup {
   }
 
   /**
-   * Sets the frame rate above which clients are advised to batch. Must be called on the I/O loop.
+   * Sets the source of the share, from 0 to 1, of the longest linger. Must be called before the
+   * first connection is accepted.
+   */
+  public void setDelayShareSource(DoubleSupplier source) {
+    advisor.setDelayShareSource(source);
+  }
+
+  /**
+   * Sets the frame rate above which clients are advised to batch their outcomes. Must be called on
+   * the I/O loop.
    */
   public void setTargetFrameRate(int framesPerSecond) {
     advisor.setTargetFrameRate(framesPerSecond);

@@ -28,16 +28,12 @@ class BatchingAdvisorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0", "3000, 15", "4500, 30", "20000, 30"})
-  void lingerGrowsWithTheRateOfAppends(int appendsPerSecond, int expectedLingerMs) {
+  @CsvSource({"0, 0", "0.4, 14", "1, 35"})
+  void lingerFollowsTheDelayShare(double delayShare, int expectedLingerMs) {
     var advisor = new BatchingAdvisor(new SaturationMonitor(List.of(), 0), 0);
-    for (int window = 1; window <= 2 * WINDOWS_PER_SECOND; window++) {
-      for (int i = 0; i < appendsPerSecond / WINDOWS_PER_SECOND; i++) {
-        advisor.countAppend(1);
-      }
+    advisor.setDelayShareSource(() -> delayShare);
 
-      advisor.updateAdvice(TimeUnit.SECONDS.toNanos(window) / WINDOWS_PER_SECOND);
-    }
+    advisor.updateAdvice(TimeUnit.SECONDS.toNanos(1));
 
     assertThat(advisor.getAdvice().lingerMs()).isEqualTo(expectedLingerMs);
   }

@@ -53,6 +53,7 @@ final class IoWorker implements AutoCloseable {
     this.security = security;
     Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
+    sessions.setDelayShareSource(node.getShardContext()::getDelayShare);
     sessions.setSharedPayloadBudget(payloadBudget);
     long maxOutputBytes = NODE_OUTPUT_BYTES / options.getSocketLoopCount();
     sessions.setMaxOutputBytes(maxOutputBytes);

@@ -185,6 +185,7 @@ class WriteAheadLogTest {
     openLog(disk);
     log.setDelayShareSource(() -> 1);
     appendEntry(1, 1);
+    loop.runUntilIdle();
     loop.advanceTime(Duration.ofNanos(DelayBudget.PEER_ENTRY_WAIT_NANOS));
     assertThat(log.getPendingBytes()).isZero();
 
@@ -193,7 +194,8 @@ class WriteAheadLogTest {
     loop.runUntilIdle();
     assertThat(log.getPendingBytes()).isPositive();
     assertThat(log.getLastIndex(3)).isZero();
-    loop.advanceTime(Duration.ofNanos(DelayBudget.LOG_ROUND_NANOS));
+    loop.advanceTime(
+        Duration.ofNanos(DelayBudget.LOG_ROUND_NANOS + DelayBudget.PEER_ENTRY_WAIT_NANOS));
     assertThat(log.getLastIndex(3)).isOne();
     assertThat(log.getPendingBytes()).isZero();
 

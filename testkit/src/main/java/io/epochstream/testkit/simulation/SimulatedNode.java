@@ -241,6 +241,7 @@ final class SimulatedNode {
               new SessionGroup(ioLoop, loop, started.getDirectory(), Limits.DEFAULT);
           // Low enough for the simulated load to cause lingering, merging and relaying on some
           // nodes.
+          sessions.setDelayShareSource(started.getShardContext()::getDelayShare);
           sessions.setTargetFrameRate(scheduler.getRandom().nextInt(40));
           started.getShardContext().setUndelayedOperationRate(info.id() % 2 == 0 ? 20 : 1000);
           sessions.setTargetAppendRate(scheduler.getRandom().nextInt(1, 100));

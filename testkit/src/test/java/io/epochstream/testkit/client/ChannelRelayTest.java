@@ -21,7 +21,7 @@ class ChannelRelayTest extends ChannelFixture {
   }
 
   private int sequence;
-  private int targetFrameRate;
+  private double delayShare = 1;
 
   @BeforeEach
   void chooseRelay() {
@@ -31,7 +31,7 @@ class ChannelRelayTest extends ChannelFixture {
   private void startClient(ChannelOptions options) {
     client.close();
     client = cluster.createClient(options);
-    cluster.nodes.forEach(node -> node.sessions.setTargetFrameRate(targetFrameRate));
+    cluster.nodes.forEach(node -> node.sessions.setDelayShareSource(() -> delayShare));
     openAttempt();
     appendRecords(30);
     // Node 2 or 3 may have been the seed.
@@ -60,7 +60,7 @@ class ChannelRelayTest extends ChannelFixture {
 
   @Test
   void connectionLimitAlsoHoldsOnLightlyLoadedNodes() {
-    targetFrameRate = Integer.MAX_VALUE;
+    delayShare = 0;
     cluster.electLeader(0, 0, 1, 2);
     chooseRelay();
     appendRecords(50);
