@@ -6,6 +6,7 @@ import io.epochstream.core.StatePrefetcher;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
+import io.epochstream.runtime.Cancellable;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,7 @@ public final class CachePrefetcher {
     Arrays.fill(requests, 0, handleCount, null);
     handleCount = 0;
     namedStreams.addStates(/* needsHistory= */ true);
-    checksum = sum + finishLoads();
+    checksum = sum + finishLoads(/* notifies= */ false);
   }
 
   /** Loads the applied state that {@code operations} will change. */
@@ -115,7 +116,8 @@ public final class CachePrefetcher {
     changingStreams.addStates(/* needsHistory= */ false);
     committingStreams.addStates(/* needsHistory= */ true);
     sum += namedStreams.loadOpenChanges() + changingStreams.loadOpenChanges();
-    checksum = sum + committingStreams.loadCommitRows(/* sealed= */ false) + finishLoads();
+    checksum =
+        sum + committingStreams.loadCommitRows(/* sealed= */ false) + finishLoads(hasSubscribers);
   }
 
   /** Decoding skips from one operation to the next, and would wait for memory at each. */
@@ -132,7 +134,8 @@ public final class CachePrefetcher {
     cachedStreams.forEach(namedStreams::addStream);
     long sum = namedStreams.loadStreams();
     namedStreams.addStates(/* needsHistory= */ true);
-    checksum = sum + namedStreams.loadCommitRows(/* sealed= */ true) + finishLoads();
+    checksum =
+        sum + namedStreams.loadCommitRows(/* sealed= */ true) + finishLoads(/* notifies= */ false);
   }
 
   private long loadAttempts(int count) {
@@ -144,8 +147,11 @@ public final class CachePrefetcher {
     return sum;
   }
 
-  private long finishLoads() {
+  private long finishLoads(boolean notifies) {
     long sum = pinnedStreams.loadStreams() + namedStreams.loadNames() + states.loadState();
+    if (notifies) {
+      sum += pinnedStreams.loadSubscriptions() + committingStreams.loadSubscriptions();
+    }
     pinnedStreams.clear();
     namedStreams.clear();
     changingStreams.clear();
@@ -169,6 +175,19 @@ public final class CachePrefetcher {
       for (int i = 0; i < count; i++) {
         CachedStream stream = streams[i];
         sum += stream.key + readReference(stream.name) + readReference(stream.firstSubscription);
+      }
+      return sum;
+    }
+
+    long loadSubscriptions() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        Subscriptions.Subscription first = streams[i].firstSubscription;
+        sum += first == null ? 0 : readReference(first.subscriber);
+      }
+      for (int i = 0; i < count; i++) {
+        Subscriptions.Subscription first = streams[i].firstSubscription;
+        sum += first != null && first.subscriber instanceof Cancellable ? 1 : 0;
       }
       return sum;
     }

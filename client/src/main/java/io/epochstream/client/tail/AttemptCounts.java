@@ -1,11 +1,13 @@
 package io.epochstream.client.tail;
 
-import io.epochstream.protocol.AttemptId;
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.protocol.Epoch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AttemptCounts {
   private @Nullable String latestProducer;
-  private long latestRun;
-  private long latestTask;
-  private long latestAttempt;
+  private @Nullable Epoch latestEpoch;
   private long latestCount;
   private @Nullable Map<AttemptKey, Long> otherCounts;
 
@@ -32,8 +32,12 @@ final class AttemptCounts {
 
   void setCount(String producer, Epoch epoch, long count) {
     if (!isLatest(producer, epoch)) {
-      replaceLatest(new AttemptKey(producer, epoch));
+      vacateLatest(new AttemptKey(producer, epoch));
     }
+    // A local replica passes the same instances again, which are then compared without a cache
+    // miss.
+    latestProducer = producer;
+    latestEpoch = epoch;
     latestCount = count;
   }
 
@@ -62,13 +66,10 @@ final class AttemptCounts {
   }
 
   private boolean isLatest(String producer, Epoch epoch) {
-    return epoch.task() == latestTask
-        && epoch.attempt() == latestAttempt
-        && epoch.run() == latestRun
-        && producer.equals(latestProducer);
+    return Objects.equals(epoch, latestEpoch) && Objects.equals(producer, latestProducer);
   }
 
-  private void replaceLatest(AttemptKey key) {
+  private void vacateLatest(AttemptKey key) {
     removeAttempt(key);
     if (latestProducer != null) {
       if (otherCounts == null) {
@@ -76,17 +77,9 @@ final class AttemptCounts {
       }
       otherCounts.put(createLatestKey(latestProducer), latestCount);
     }
-    // The shared constant stays in the CPU cache.
-    latestProducer =
-        key.producer().equals(AttemptId.DEFAULT_PRODUCER)
-            ? AttemptId.DEFAULT_PRODUCER
-            : key.producer();
-    latestRun = key.epoch().run();
-    latestTask = key.epoch().task();
-    latestAttempt = key.epoch().attempt();
   }
 
   private AttemptKey createLatestKey(String producer) {
-    return new AttemptKey(producer, new Epoch(latestRun, latestTask, latestAttempt));
+    return new AttemptKey(producer, requireNonNull(latestEpoch));
   }
 }

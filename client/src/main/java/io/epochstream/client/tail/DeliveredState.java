@@ -14,35 +14,37 @@ final class DeliveredState {
   private static final int MIN_RETAINED_RECORD_COUNT = 64;
 
   private final AttemptCounts provisionalCounts = new AttemptCounts();
-  private TailPosition position;
+  private long incarnation;
+  private long offset;
   private TailEvent.@Nullable Commit partialCommit;
 
   DeliveredState(TailPosition start) {
-    position = start;
+    setPosition(start);
   }
 
   TailPosition getPosition() {
-    return position;
+    return new TailPosition(incarnation, offset);
   }
 
   /** Replaces a relative start position, before any record is delivered from it. */
   void setPosition(TailPosition resolvedPosition) {
-    position = resolvedPosition;
+    incarnation = resolvedPosition.incarnation();
+    offset = resolvedPosition.offset();
   }
 
   long getIncarnation() {
-    return position.incarnation();
+    return incarnation;
   }
 
   long getOffset() {
-    return position.offset();
+    return offset;
   }
 
   /** Returns the offset of the first committed record that was not delivered in any form. */
   long getReadOffset() {
     return partialCommit == null
-        ? position.offset()
-        : position.offset() + getProvisionalCount(partialCommit.producer(), partialCommit.epoch());
+        ? offset
+        : offset + getProvisionalCount(partialCommit.producer(), partialCommit.epoch());
   }
 
   long getProvisionalCount(String producer, Epoch epoch) {
@@ -64,7 +66,7 @@ final class DeliveredState {
 
   /** Makes {@code commit} the partial commit, if it is next and its delivered prefix is long. */
   void offerPartialCommit(TailEvent.Commit commit) {
-    if (position.offset() == commit.offset()
+    if (offset == commit.offset()
         && getProvisionalCount(commit.producer(), commit.epoch()) >= MIN_RETAINED_RECORD_COUNT) {
       partialCommit = commit;
     }
@@ -88,6 +90,6 @@ final class DeliveredState {
   private void commitAttempt(AttemptKey key, long nextOffset) {
     partialCommit = null;
     provisionalCounts.removeAttempt(key);
-    position = new TailPosition(position.incarnation(), nextOffset);
+    offset = nextOffset;
   }
 }

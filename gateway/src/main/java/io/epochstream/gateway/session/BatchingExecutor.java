@@ -22,10 +22,6 @@ final class BatchingExecutor implements Executor {
   private long maxDelayNanos;
   private long collectionNanos;
 
-  BatchingExecutor(EventLoop source, EventLoop target) {
-    this(source, target, tasks -> tasks.forEach(Runnable::run));
-  }
-
   /** {@code batchRunner} runs each batch on the target loop. */
   BatchingExecutor(EventLoop source, EventLoop target, Consumer<List<Runnable>> batchRunner) {
     this.batchRunner = batchRunner;

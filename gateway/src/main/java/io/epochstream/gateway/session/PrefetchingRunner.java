@@ -2,14 +2,31 @@ package io.epochstream.gateway.session;
 
 import io.epochstream.shard.CachePrefetcher;
 import java.util.List;
-import java.util.function.Consumer;
 
-/** Runs batches of tasks on the shard loop, after prefetching the state that they will need. */
-final class PrefetchingRunner implements Consumer<List<Runnable>> {
+/**
+ * Runs batches of tasks, after loading the state that they will need with overlapping cache misses.
+ */
+final class PrefetchingRunner {
   private final CachePrefetcher prefetcher = new CachePrefetcher();
 
-  @Override
-  public void accept(List<Runnable> tasks) {
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
+  private long checksum;
+
+  void runOnIoLoop(List<Runnable> tasks) {
+    long sum = 0;
+    for (int i = 0; i < tasks.size(); i++) {
+      Runnable task = tasks.get(i);
+      if (task instanceof SessionCall call) {
+        sum += call.loadState();
+      } else if (task instanceof ReplicaSubscription.Delivery delivery) {
+        sum += delivery.loadState();
+      }
+    }
+    checksum = sum;
+    tasks.forEach(Runnable::run);
+  }
+
+  void runOnShardLoop(List<Runnable> tasks) {
     for (int start = 0; start < tasks.size(); start += CachePrefetcher.BATCH_SIZE) {
       int end = Math.min(tasks.size(), start + CachePrefetcher.BATCH_SIZE);
       for (int i = start; i < end; i++) {

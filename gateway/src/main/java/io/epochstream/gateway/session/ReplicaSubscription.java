@@ -64,12 +64,33 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
 
   @Override
   public void onChange(StreamChange change) {
-    group.toIoLoop.execute(
-        () -> {
-          if (!cancelled) {
-            deliverChange(change);
-          }
-        });
+    group.toIoLoop.execute(new Delivery(change));
+  }
+
+  /** One change on its way to the I/O loop. */
+  final class Delivery implements Runnable {
+    private final StreamChange change;
+
+    private Delivery(StreamChange change) {
+      this.change = change;
+    }
+
+    /** Reads the first objects that {@link #run} needs; see {@link PrefetchingRunner}. */
+    long loadState() {
+      long sum = cancelled ? 1 : 0;
+      return change instanceof StreamChange.Staged staged
+          ? sum
+              + staged.epoch().task()
+              + staged.records().getArray()[staged.records().getArrayOffset()]
+          : sum;
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        deliverChange(change);
+      }
+    }
   }
 
   @Override

@@ -81,6 +81,11 @@ final class SessionCall implements Consumer<Response>, Runnable {
     }
   }
 
+  /** Reads the first object that {@link #finish} needs; see {@link PrefetchingRunner}. */
+  long loadState() {
+    return requireNonNull(owner).loadState();
+  }
+
   @Override
   public void run() {
     if (response == null) {

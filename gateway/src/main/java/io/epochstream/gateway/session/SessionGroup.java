@@ -89,8 +89,9 @@ public final class SessionGroup {
     this.flushScheduler = new FlushScheduler(ioLoop);
     this.saturation = new SaturationMonitor(List.of(ioLoop, shardLoop), ioLoop.nanoTime());
     this.advisor = new BatchingAdvisor(saturation, ioLoop.nanoTime());
-    this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, new PrefetchingRunner());
-    this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop);
+    PrefetchingRunner runner = new PrefetchingRunner();
+    this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, runner::runOnShardLoop);
+    this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop, runner::runOnIoLoop);
     shardLoop.execute(this::followDirectory);
   }
 

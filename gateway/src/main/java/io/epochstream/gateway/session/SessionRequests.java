@@ -97,6 +97,10 @@ final class SessionRequests {
     }
   }
 
+  long loadState() {
+    return inFlightCount + (output.acceptsDelay() ? 1L : 0L);
+  }
+
   void finishCall(SessionCall call, Response response) {
     inFlightCount--;
     inFlightBytes -= call.costBytes;

@@ -17,7 +17,9 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,10 @@ final class DirectReadHandler implements IoHandler {
 
   private final IoHandler delegate;
   private final IdentityHashMap<Object, Handle> handlesByChannelHandle = new IdentityHashMap<>();
+
+  /** Collected before any is read, so that the cache misses for their objects overlap. */
+  private final List<Handle> readableHandles = new ArrayList<>();
+
   private final ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(BUFFER_BYTES, BUFFER_BYTES);
   private final ByteBuffer nioBuffer = buffer.nioBuffer(0, BUFFER_BYTES);
 
@@ -70,7 +76,16 @@ final class DirectReadHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    return delegate.run(context);
+    int eventCount = delegate.run(context);
+    if (!readableHandles.isEmpty()) {
+      long startNanos = System.nanoTime();
+      for (int i = 0; i < readableHandles.size(); i++) {
+        readableHandles.get(i).readInput();
+      }
+      readableHandles.clear();
+      context.reportActiveIoTime(System.nanoTime() - startNanos);
+    }
+    return eventCount;
   }
 
   @Override
@@ -106,10 +121,18 @@ final class DirectReadHandler implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-      if (reader == null
-          || !((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)
-          || !tryRead(reader)) {
+      if (socket != null
+          && socket.isOpen()
+          && ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)) {
+        readableHandles.add(this);
+      } else {
         channelHandle.handle(registration, event);
+      }
+    }
+
+    private void readInput() {
+      if (reader != null && !tryRead(reader)) {
+        socket = null; // The channel gets the next event.
       }
     }
 
