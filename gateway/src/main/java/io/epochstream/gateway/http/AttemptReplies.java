@@ -22,7 +22,7 @@ final class AttemptReplies {
   static byte[] encodeSuccess(Response response) {
     JsonOutput output = new JsonOutput(TYPICAL_RESULT_BYTES).writeAscii('{');
     writeFields(output, response);
-    return output.writeAscii('}').removeBytes();
+    return output.writeAscii('}').toByteArray();
   }
 
   static byte[] encodeBatch(List<Response> results) {
@@ -45,7 +45,7 @@ final class AttemptReplies {
       }
       output.writeRaw(STATUS_OK);
     }
-    return output.writeAscii(']').writeAscii('}').removeBytes();
+    return output.writeAscii(']').writeAscii('}').toByteArray();
   }
 
   private static void writeFields(JsonOutput output, Response response) {

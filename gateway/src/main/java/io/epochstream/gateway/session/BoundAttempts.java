@@ -1,12 +1,10 @@
 package io.epochstream.gateway.session;
 
 import io.epochstream.protocol.AttemptId;
-import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.shard.AttemptHandle;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +16,13 @@ final class BoundAttempts {
   private AttemptHandle[] shardHandles = {};
 
   /** Null until an attempt is refused, so that an append reads one array less. */
-  private @Nullable Map<Integer, Response.Refused> refusals;
+  private @Nullable BitSet refusedHandles;
 
   /**
-   * Binds {@code handle}. {@code refusal} explains why all its commands are refused, or is null.
+   * Binds {@code handle}. {@code acceptsAppends} is whether the attempt has valid names and the
+   * permission to append.
    */
-  void bindAttempt(int handle, AttemptId id, Response.@Nullable Refused refusal) {
+  void bindAttempt(int handle, AttemptId id, boolean acceptsAppends) {
     if (handle >= routingHashes.length) {
       int capacity = Math.max(16, 2 * handle);
       routingHashes = Arrays.copyOf(routingHashes, capacity);
@@ -31,11 +30,11 @@ final class BoundAttempts {
     }
     routingHashes[handle] = StreamHash.hashName(id.stream());
     shardHandles[handle] = new AttemptHandle();
-    if (refusals == null && refusal != null) {
-      refusals = new HashMap<>();
+    if (refusedHandles == null && !acceptsAppends) {
+      refusedHandles = new BitSet();
     }
-    if (refusals != null) {
-      refusals.compute(handle, (key, previous) -> refusal);
+    if (refusedHandles != null) {
+      refusedHandles.set(handle, !acceptsAppends);
     }
   }
 
@@ -47,7 +46,7 @@ final class BoundAttempts {
     return shardHandles[handle];
   }
 
-  Response.@Nullable Refused findRefusal(int handle) {
-    return refusals == null ? null : refusals.get(handle);
+  boolean acceptsAppends(int handle) {
+    return refusedHandles == null || !refusedHandles.get(handle);
   }
 }

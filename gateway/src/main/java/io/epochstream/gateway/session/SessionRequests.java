@@ -57,11 +57,13 @@ final class SessionRequests {
     closed = true;
   }
 
-  /** Checks the names and the permission, which are the same for all commands of the attempt. */
+  /** Checks the names and the permission, which are the same for all appends of the attempt. */
   void bindAttempt(int handle, AttemptId id) {
-    Response.Refused refusal = group.validator.validateAttemptId(id);
     attempts.bindAttempt(
-        handle, id, refusal != null ? refusal : permissions.findRefusal(new Command.Commit(id)));
+        handle,
+        id,
+        group.validator.validateAttemptId(id) == null
+            && permissions.findRefusal(new Command.Append(id, 0, RecordBatch.EMPTY)) == null);
   }
 
   RecordBatch readAppendRecords(ByteBuf frame) {
@@ -115,14 +117,14 @@ final class SessionRequests {
     if (refusal != null) {
       return refusal;
     }
-    if (handle == WireProtocol.NO_HANDLE) {
-      refusal = group.validator.validate(request);
-      return refusal != null ? refusal : permissions.findRefusal(request);
-    }
-    refusal = attempts.findRefusal(handle);
-    return refusal != null
+    boolean isAttemptChecked = handle != WireProtocol.NO_HANDLE && attempts.acceptsAppends(handle);
+    refusal =
+        isAttemptChecked
+            ? group.validator.validateWithoutAttemptId((Command.AttemptCommand) request)
+            : group.validator.validate(request);
+    return refusal != null || (isAttemptChecked && request instanceof Command.Append)
         ? refusal
-        : group.validator.validateWithoutAttemptId((Command.AttemptCommand) request);
+        : permissions.findRefusal(request);
   }
 
   /** Outcomes are exempt from the byte bounds, so that they keep flowing under overload. */

@@ -1,5 +1,7 @@
 package io.epochstream.testkit.client;
 
+import io.epochstream.runtime.DelayBudget;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.AsyncClient;
@@ -29,7 +31,7 @@ class ChannelBatchingTest extends ChannelFixture {
   void underLoadAppendsLingerAndMerge() {
     openAttemptUnderLoad();
     sendRequests(createAppend(0));
-    cluster.runForMillis(25);
+    cluster.runForMillis(DelayBudget.LINGER_MS - 5);
     sendRequests(createAppend(1));
     assertThat(cluster.requests).isEmpty();
 

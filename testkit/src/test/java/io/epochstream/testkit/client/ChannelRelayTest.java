@@ -1,5 +1,7 @@
 package io.epochstream.testkit.client;
 
+import io.epochstream.runtime.DelayBudget;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ChannelOptions;
@@ -144,7 +146,7 @@ class ChannelRelayTest extends ChannelFixture {
   private void appendRecords(int count) {
     for (int i = 0; i < count; i++) {
       sendRequests(createAppend(sequence++));
-      cluster.runForMillis(40);
+      cluster.runForMillis(DelayBudget.LINGER_MS + 10);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.epochstream.testkit.client;
 
+import io.epochstream.runtime.LoadMeter;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -209,7 +211,7 @@ final class ScriptedCluster {
     final List<Subscriber> subscribers = new ArrayList<>();
     private final int id;
     private final List<Listener> listeners = new ArrayList<>();
-    private RoutingTable nodeTable;
+    private final LoadMeter load;private RoutingTable nodeTable;
     private ShardLeader leader = new ShardLeader(0, 0, 0);
 
     FakeNode(int id, RoutingTable nodeTable) {
@@ -219,7 +221,8 @@ final class ScriptedCluster {
       process = new SimulatedProcess(scheduler, host, 0);
       EventLoop ioLoop = process.createLoop();
       sessions = new SessionGroup(ioLoop, process.createLoop(), this, Limits.DEFAULT);
-      sessions.enableRelay(network.createEndpoint(process, ioLoop), HostAndPort.fromParts(host, 1));
+      load = new LoadMeter(ioLoop.nanoTime());
+sessions.setDelayShareSource(() -> load.getDelayShare(ioLoop.nanoTime()));sessions.enableRelay(network.createEndpoint(process, ioLoop), HostAndPort.fromParts(host, 1));
       network.listen(
           process,
           Service.CLIENT,
@@ -248,7 +251,7 @@ final class ScriptedCluster {
         callback.accept(new Response.NotLeader(false));
         return;
       }
-      requests.add(request);
+      requests.add(request);load.addEvents(1);
       Response scripted = script.apply(request);
       if (!NO_RESPONSE.equals(scripted)) {
         Response response = scripted != null ? scripted : applyRequest(request);
