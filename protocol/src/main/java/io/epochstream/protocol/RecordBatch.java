@@ -86,20 +86,13 @@ public final class RecordBatch {
   /** Reads what {@link #writeTo} wrote, and checks each record's length. */
   @InternalApi
   public static RecordBatch readFrom(ByteBuf input) {
-    return readFrom(input, EMPTY.array);
-  }
-
-  /** Like {@link #readFrom(ByteBuf)}, but records that fit {@code buffer} are a view of it. */
-  @InternalApi
-  public static RecordBatch readFrom(ByteBuf input, byte[] buffer) {
-    int size = Fields.readLength(input);
-    byte[] encoded = size <= buffer.length ? buffer : new byte[size];
-    input.readBytes(encoded, 0, size);
+    byte[] encoded = Fields.readBytes(input);
+    int size = encoded.length;
     int recordCount = 0;
     for (int position = 0; position < size; position = skipRecord(encoded, position, size)) {
       recordCount++;
     }
-    return new RecordBatch(encoded, 0, size, recordCount);
+    return new RecordBatch(encoded, recordCount);
   }
 
   @InternalApi

@@ -1,6 +1,5 @@
 package io.epochstream.shard;
 
-import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -21,8 +20,7 @@ public interface ShardService {
   void submit(Request request, Consumer<Response> callback);
 
   /**
-   * Like {@link #submit(Request, Consumer)}, with what the caller already knows of the request. The
-   * caller may overwrite the records of a {@link Command.Append} once it has the response.
+   * Like {@link #submit(Request, Consumer)}, with what the caller already knows of the request.
    *
    * @param routingHash the value of {@link Request#getRoutingHash}
    * @param handle the handle that the caller keeps for the request's attempt, or null

@@ -6,7 +6,6 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Query;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
@@ -157,11 +156,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   @Override
   public void onBind(int handle, AttemptId attempt) {
     requests.bindAttempt(handle, attempt);
-  }
-
-  @Override
-  public RecordBatch readAppendRecords(ByteBuf frame) {
-    return requests.readAppendRecords(frame);
   }
 
   @Override

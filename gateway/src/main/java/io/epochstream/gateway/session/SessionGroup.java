@@ -15,7 +15,6 @@ import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
-import io.epochstream.runtime.ObjectPool;
 import io.epochstream.shard.ShardService;
 import io.epochstream.shard.overload.AttemptRateLimiter;
 import io.epochstream.shard.overload.LoopDelayProbe;
@@ -44,8 +43,6 @@ public final class SessionGroup {
   /** The one-record appends that a shard loop sustains with slack, from all I/O loops together. */
   public static final int NODE_APPENDS_PER_SECOND = 70_000;
 
-  private static final int MAX_SPARE_CALLS = 2048;
-
   /** A relay has a short timeout, because its client then resends to the leader. */
   private static final ChannelOptions RELAY_OPTIONS =
       ChannelOptions.DEFAULT
@@ -63,8 +60,7 @@ public final class SessionGroup {
   final BatchingAdvisor advisor;
   final RequestBudget budget = new RequestBudget();
   final ResponseBudget responseBudget = new ResponseBudget();
-  final ObjectPool<SessionCall> calls =
-      new ObjectPool<>(() -> new SessionCall(this), MAX_SPARE_CALLS);
+
   final BatchingExecutor toShardLoop;
   final Executor toIoLoop;
 

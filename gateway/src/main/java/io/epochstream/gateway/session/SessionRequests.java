@@ -10,7 +10,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.shard.overload.AttemptRateLimiter;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +28,6 @@ final class SessionRequests {
   private final SessionOutput output;
   private final Permissions permissions;
   private final BoundAttempts attempts = new BoundAttempts();
-
-  /** The call that holds the records of the request being decoded. */
-  private @Nullable SessionCall decodingCall;
 
   private int inFlightCount;
   private long inFlightBytes;
@@ -66,16 +62,9 @@ final class SessionRequests {
             && permissions.findRefusal(new Command.Append(id, 0, RecordBatch.EMPTY)) == null);
   }
 
-  RecordBatch readAppendRecords(ByteBuf frame) {
-    decodingCall = group.calls.acquireObject();
-    return decodingCall.readRecords(frame);
-  }
-
   void submitRequest(
       long requestId, Request request, int handle, boolean relayed, long receivedNanos) {
-    SessionCall call = decodingCall != null ? decodingCall : group.calls.acquireObject();
-    decodingCall = null;
-    call.setRequest(this, requestId, request, receivedNanos);
+    SessionCall call = new SessionCall(group, this, requestId, request, receivedNanos);
     Response.Refused refusal = findRefusal(request, handle);
     if (refusal == null && !group.budget.tryAcquireBytes(call.payloadBytes)) {
       refusal =
@@ -85,7 +74,7 @@ final class SessionRequests {
     }
     if (refusal != null) {
       output.getUrgentEncoder().writeResponse(requestId, refusal);
-      call.release();
+
       return;
     }
     inFlightCount++;

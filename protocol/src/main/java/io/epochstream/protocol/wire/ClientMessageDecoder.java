@@ -7,7 +7,6 @@ import static io.epochstream.protocol.Fields.readVarLong;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.MalformedDataException;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.RoutingTable;
 import io.netty.buffer.ByteBuf;
@@ -25,13 +24,6 @@ public final class ClientMessageDecoder {
     /** Binds the next unused handle, or rebinds one. Later requests share {@code attempt}. */
     void onBind(int handle, AttemptId attempt);
 
-    /**
-     * Reads the records of the append that {@link #onRequest} receives next, unless it is relayed.
-     */
-    default RecordBatch readAppendRecords(ByteBuf frame) {
-      return RecordBatch.readFrom(frame);
-    }
-
     /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
     void onRequest(long requestId, Request request, int handle, boolean relayed);
 
@@ -47,25 +39,13 @@ public final class ClientMessageDecoder {
 
   private final Handler handler;
   private final int maxNameLength;
-  private final RequestCodec.AttemptReader attemptReader =
-      new RequestCodec.AttemptReader() {
-        @Override
-        public AttemptId readAttempt(ByteBuf input) {
-          return readBoundAttempt(input);
-        }
-
-        @Override
-        public RecordBatch readRecords(ByteBuf input) {
-          return requestRelayed ? RecordBatch.readFrom(input) : handler.readAppendRecords(input);
-        }
-      };
+  private final RequestCodec.AttemptReader attemptReader = this::readBoundAttempt;
 
   /** Not a list, whose cast would read each attempt's header and miss the cache. */
   private AttemptId[] boundAttempts = {};
 
   private int boundCount;
   private int requestHandle;
-  private boolean requestRelayed;
   private boolean helloReceived;
 
   /**
@@ -94,9 +74,9 @@ public final class ClientMessageDecoder {
         case WireProtocol.REQUEST, WireProtocol.RELAYED_REQUEST -> {
           long requestId = readVarLong(frame);
           requestHandle = WireProtocol.NO_HANDLE;
-          requestRelayed = type == WireProtocol.RELAYED_REQUEST;
           Request request = RequestCodec.readRequest(frame, attemptReader);
-          handler.onRequest(requestId, request, requestHandle, requestRelayed);
+          handler.onRequest(
+              requestId, request, requestHandle, type == WireProtocol.RELAYED_REQUEST);
         }
         case WireProtocol.SUBSCRIBE ->
             handler.onSubscribe(readVarLong(frame), readString(frame), readBoolean(frame));

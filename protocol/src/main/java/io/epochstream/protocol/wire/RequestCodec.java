@@ -61,13 +61,9 @@ public final class RequestCodec {
           Query.ListTailed.Kind.OPEN_STREAMS,
           Query.ListTailed.Kind.ABSENT_STREAMS);
 
-  /** Decodes the attempt of a command, and the records of an append. */
+  /** Decodes the attempt of a command. */
   interface AttemptReader {
     AttemptId readAttempt(ByteBuf input);
-
-    default RecordBatch readRecords(ByteBuf input) {
-      return RecordBatch.readFrom(input);
-    }
   }
 
   private RequestCodec() {}
@@ -175,9 +171,7 @@ public final class RequestCodec {
     return switch (tag) {
       case APPEND ->
           new Command.Append(
-              attemptReader.readAttempt(input),
-              readVarLong(input),
-              attemptReader.readRecords(input));
+              attemptReader.readAttempt(input), readVarLong(input), RecordBatch.readFrom(input));
       case OPEN ->
           new Command.Open(
               attemptReader.readAttempt(input),

@@ -17,7 +17,6 @@ import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.StreamChange;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -254,9 +253,6 @@ class WireFormatTest {
     return Reflection.newProxy(
         handlerType,
         (proxy, method, arguments) -> {
-          if (method.isDefault()) {
-            return InvocationHandler.invokeDefault(proxy, method, arguments);
-          }
           List<Object> call = new ArrayList<>(arguments == null ? List.of() : List.of(arguments));
           if (method.getName().equals("onBind")) {
             boundAttempts.put(call.get(0), call.get(1));

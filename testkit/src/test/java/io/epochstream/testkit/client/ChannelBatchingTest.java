@@ -1,7 +1,5 @@
 package io.epochstream.testkit.client;
 
-import io.epochstream.runtime.DelayBudget;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.AsyncClient;
@@ -11,6 +9,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.runtime.DelayBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,12 @@
 package io.epochstream.testkit.client;
 
-import io.epochstream.runtime.DelayBudget;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.runtime.DelayBudget;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

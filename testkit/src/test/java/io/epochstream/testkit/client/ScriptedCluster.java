@@ -1,7 +1,5 @@
 package io.epochstream.testkit.client;
 
-import io.epochstream.runtime.LoadMeter;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -33,6 +31,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.LoadMeter;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.epochstream.shard.ShardService;
@@ -211,7 +210,8 @@ final class ScriptedCluster {
     final List<Subscriber> subscribers = new ArrayList<>();
     private final int id;
     private final List<Listener> listeners = new ArrayList<>();
-    private final LoadMeter load;private RoutingTable nodeTable;
+    private final LoadMeter load;
+    private RoutingTable nodeTable;
     private ShardLeader leader = new ShardLeader(0, 0, 0);
 
     FakeNode(int id, RoutingTable nodeTable) {
@@ -222,7 +222,8 @@ final class ScriptedCluster {
       EventLoop ioLoop = process.createLoop();
       sessions = new SessionGroup(ioLoop, process.createLoop(), this, Limits.DEFAULT);
       load = new LoadMeter(ioLoop.nanoTime());
-sessions.setDelayShareSource(() -> load.getDelayShare(ioLoop.nanoTime()));sessions.enableRelay(network.createEndpoint(process, ioLoop), HostAndPort.fromParts(host, 1));
+      sessions.setDelayShareSource(() -> load.getDelayShare(ioLoop.nanoTime()));
+      sessions.enableRelay(network.createEndpoint(process, ioLoop), HostAndPort.fromParts(host, 1));
       network.listen(
           process,
           Service.CLIENT,
@@ -251,7 +252,8 @@ sessions.setDelayShareSource(() -> load.getDelayShare(ioLoop.nanoTime()));sessio
         callback.accept(new Response.NotLeader(false));
         return;
       }
-      requests.add(request);load.addEvents(1);
+      requests.add(request);
+      load.addEvents(1);
       Response scripted = script.apply(request);
       if (!NO_RESPONSE.equals(scripted)) {
         Response response = scripted != null ? scripted : applyRequest(request);
