@@ -4,21 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.server.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 
 /** Calls the HTTP API on the first node or proxy of {@code --url} that answers. */
 final class ClusterApi {
@@ -141,11 +145,25 @@ final class ClusterApi {
         }
         failures.add(url + ": " + refusal.getMessage());
       } catch (IOException e) {
-        failures.add(request.build().uri().getAuthority() + ": " + e);
+        failures.add(request.build().uri().getAuthority() + ": " + describeFailure(e));
       }
       urlIndex = (urlIndex + 1) % urls.size();
     }
     throw new IOException("no node answered: " + String.join("; ", failures));
+  }
+
+  /** Describes a failed request, and names the option that can correct it. */
+  static String describeFailure(IOException failure) {
+    if (Throwables.getCausalChain(failure).stream()
+        .anyMatch(CertificateException.class::isInstance)) {
+      return failure + " (--tls-ca must verify a certificate for the host in --url)";
+    }
+    if (failure instanceof SSLException) {
+      return failure + " (if the node has no TLS, use http:// in --url)";
+    }
+    return failure instanceof ConnectException
+        ? failure + " (start the node, or correct --url or EPOCHSTREAM_URL)"
+        : failure.toString();
   }
 
   private static JsonNode parseBody(InputStream body) throws IOException {

@@ -33,7 +33,9 @@ final class ClusterInitCommand implements Runnable {
         new FoundingRequest(nodeCount != null ? nodeCount : replicationFactor, replicationFactor);
     Disk disk = new FileDisk(dataDirectory);
     checkState(
-        disk.listFiles().stream().allMatch("lock"::equals), "%s is not empty", dataDirectory);
+        disk.listFiles().stream().allMatch("lock"::equals),
+        "--data-dir %s is not empty; use an empty directory, or start its node with 'epochstream server'",
+        dataDirectory);
     request.writeTo(disk);
     System.out.printf(
         "Initialized %s. Start its server; the cluster forms once it has %d nodes on %d machines.%n",

@@ -56,10 +56,12 @@ public final class RocksDbStore implements KeyValueStore {
    * @param memoryBytes the budget for memtables and the block cache together
    */
   public record Settings(long memoryBytes) {
+    public static final long MIN_MEMORY_BYTES = 1 << 20;
     public static final Settings DEFAULT = new Settings(160 << 20);
 
     public Settings {
-      checkArgument(memoryBytes >= 1 << 20, "memoryBytes must be at least 1 MiB: %s", memoryBytes);
+      checkArgument(
+          memoryBytes >= MIN_MEMORY_BYTES, "memoryBytes must be at least 1 MiB: %s", memoryBytes);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 
 import io.epochstream.cli.ExternalCommand;
 import io.epochstream.client.cluster.NodeUrl;
@@ -54,6 +55,17 @@ final class DevCommand implements Callable<Integer> {
         "dev does not support TLS; start the nodes with 'epochstream server'");
     int machines = machineCount != null ? machineCount : Math.min(3, nodeCount);
     int replicas = replicationFactor != null ? replicationFactor : (machines < 3 ? 1 : 3);
+    checkAtLeast("--nodes", nodeCount, 1);
+    checkArgument(
+        machines >= 1 && machines <= nodeCount,
+        "--machines is %s, but must be between 1 and --nodes, %s",
+        machines,
+        nodeCount);
+    checkArgument(
+        replicas >= 1 && replicas <= machines,
+        "--replication-factor is %s, but must be between 1 and --machines, %s",
+        replicas,
+        machines);
     LocalClusterSettings settings =
         LocalClusterSettings.of(dataDirectory)
             .withTopology(nodeCount, machines, replicas)

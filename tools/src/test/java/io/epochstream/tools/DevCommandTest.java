@@ -6,8 +6,11 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.epochstream.bench.measure.Json;
+import io.epochstream.server.node.CommandLines;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -17,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DevCommandTest {
   @Test
@@ -55,6 +60,28 @@ class DevCommandTest {
       command.destroyForcibly();
       nodes.forEach(ProcessHandle::destroyForcibly);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--nodes=0, --nodes is 0",
+    "--machines=5, --machines is 5",
+    "--replication-factor=5, --replication-factor is 5",
+    "--nodes=1 -- --io-threads=-1, --io-threads is -1"
+  })
+  void namesTheOptionOfAnInvalidValue(
+      String arguments, String expectedMessage, @TempDir Path directory) {
+    List<String> allArguments = new ArrayList<>(List.of("--port=0", "--data-dir=" + directory));
+    allArguments.addAll(Splitter.on(' ').splitToList(arguments));
+    StringWriter output = new StringWriter();
+
+    int exitCode =
+        CommandLines.createCommandLine(new DevCommand())
+            .setErr(new PrintWriter(output, true))
+            .execute(allArguments.toArray(String[]::new));
+
+    assertThat(exitCode).isEqualTo(1);
+    assertThat(output.toString()).contains(expectedMessage);
   }
 
   private static URLClassLoader createNodeClassLoader(Path clusterFile) throws IOException {

@@ -13,14 +13,18 @@ import java.time.Duration;
  *     that join or drain together
  */
 public record PlannerSettings(int shardsPerNode, Duration repairDelay, Duration batchDelay) {
+  /** Shards never merge, so requested splits stop at this many shards per node. */
+  public static final int MAX_SHARDS_PER_NODE = 16;
+
   public static final PlannerSettings DEFAULTS =
       new PlannerSettings(2, Duration.ofSeconds(60), Duration.ofSeconds(2));
 
   public PlannerSettings {
     checkArgument(
-        shardsPerNode >= 0 && shardsPerNode <= 16,
-        "shardsPerNode is %s, but must be between 0 and 16",
-        shardsPerNode);
+        shardsPerNode >= 0 && shardsPerNode <= MAX_SHARDS_PER_NODE,
+        "shardsPerNode is %s, but must be between 0 and %s",
+        shardsPerNode,
+        MAX_SHARDS_PER_NODE);
     checkArgument(!repairDelay.isNegative(), "repairDelay %s is negative", repairDelay);
     checkArgument(!batchDelay.isNegative(), "batchDelay %s is negative", batchDelay);
   }

@@ -13,9 +13,6 @@ import java.util.function.Consumer;
  * alternates splits with moves.
  */
 final class Splitter {
-  /** Shards never merge, so requested splits stop at this many shards per node. */
-  private static final int MAX_SHARDS_PER_NODE = 16;
-
   /**
    * One hot stream cannot be divided, so a range stops splitting for its rate at this weight per
    * hash value.
@@ -106,7 +103,8 @@ final class Splitter {
         || shard.endHash != endHash
         || !shard.isMovable()
         || !canSplit(shard)
-        || placement.shardsByDescendingWeight.size() >= MAX_SHARDS_PER_NODE * nodeCount) {
+        || placement.shardsByDescendingWeight.size()
+            >= PlannerSettings.MAX_SHARDS_PER_NODE * nodeCount) {
       return;
     }
     if (cause == SplitCause.STORED_BYTES) {

@@ -1,5 +1,8 @@
 package io.epochstream.server.node;
 
+import static io.epochstream.server.node.OptionRanges.checkAtLeast;
+import static io.epochstream.server.node.OptionRanges.checkBetween;
+
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.placement.PlannerSettings;
@@ -29,6 +32,13 @@ final class ClusterOptions {
       names = "--split-operations-per-second",
       description = "Write rate at which a shard splits.")
   long splitOperationsPerSecond = ControllerSettings.DEFAULTS.splitOperationsPerSecond();
+
+  void checkValues() {
+    checkAtLeast("--repair-delay-seconds", repairDelaySeconds, 0);
+    checkBetween("--shards-per-node", shardsPerNode, 0, PlannerSettings.MAX_SHARDS_PER_NODE);
+    checkAtLeast("--split-bytes", splitBytes, 1);
+    checkAtLeast("--split-operations-per-second", splitOperationsPerSecond, 1);
+  }
 
   ControllerSettings createSettings(List<HostAndPort> seeds) {
     return new ControllerSettings(

@@ -23,16 +23,19 @@ final class ExternalSettings {
   private static final Set<String> OTHER_VARIABLES =
       Set.of(CONFIG_VARIABLE, "EPOCHSTREAM_URL", "EPOCHSTREAM_TOKEN");
 
+  /** A value, and the variable or the file entry that it came from. */
+  record Setting(String value, String source) {}
+
   private ExternalSettings() {}
 
   /**
    * Returns values by option name. A variable overrides the file, and an unknown name is an error.
    */
-  static Map<String, String> readSettings(@Nullable Path file, Map<String, String> environment)
+  static Map<String, Setting> readSettings(@Nullable Path file, Map<String, String> environment)
       throws IOException {
     Set<String> optionNames =
         CommandSpec.forAnnotatedObject(new ServerOptions()).optionsMap().keySet();
-    Map<String, String> settings = new TreeMap<>();
+    Map<String, Setting> settings = new TreeMap<>();
     if (file != null) {
       checkArgument(Files.isRegularFile(file), "the configuration file %s does not exist", file);
       for (Map.Entry<String, JsonNode> entry : parseFile(file).properties()) {
@@ -47,7 +50,10 @@ final class ExternalSettings {
             .map(item -> checkNotEmpty(source, item.asText()))
             .forEach(
                 text ->
-                    settings.merge("--" + entry.getKey(), text, (head, next) -> head + "," + next));
+                    settings.merge(
+                        "--" + entry.getKey(),
+                        new Setting(text, source),
+                        (head, next) -> new Setting(head.value() + "," + next.value(), source)));
       }
     }
     environment.forEach(
@@ -60,7 +66,7 @@ final class ExternalSettings {
                         .replace('_', '-');
             checkArgument(
                 optionNames.contains(option), "the environment variable %s names no setting", name);
-            settings.put(option, checkNotEmpty(name, value));
+            settings.put(option, new Setting(checkNotEmpty(name, value), name));
           }
         });
     return settings;

@@ -19,11 +19,11 @@ public record FoundingRequest(int nodeCount, int replicationFactor) {
   public FoundingRequest {
     checkArgument(
         List.of(1, 3, 5).contains(replicationFactor),
-        "the replication factor is %s, but must be 1, 3 or 5",
+        "--replication-factor is %s, but must be 1, 3 or 5",
         replicationFactor);
     checkArgument(
         nodeCount >= replicationFactor,
-        "the node count is %s, but must be at least the replication factor, %s",
+        "--nodes is %s, but must be at least --replication-factor, %s",
         nodeCount,
         replicationFactor);
   }

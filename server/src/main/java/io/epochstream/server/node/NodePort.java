@@ -31,7 +31,12 @@ final class NodePort implements AutoCloseable {
   NodePort(NettyEventLoop loop, HostAndPort address, TransportSecurity security)
       throws IOException {
     this.loop = loop;
-    listener = PortListener.bind(loop, address, security, this::selectEndpoint);
+    try {
+      listener = PortListener.bind(loop, address, security, this::selectEndpoint);
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage() + "; --host must be a local address, and --port a free port", e);
+    }
   }
 
   NettyEventLoop getLoop() {

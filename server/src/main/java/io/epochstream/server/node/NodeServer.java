@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -103,10 +102,7 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void startComponents() throws IOException {
-    checkArgument(
-        options.ioThreadCount >= 0,
-        "--io-threads is %s, but must not be negative",
-        options.ioThreadCount);
+    options.checkValues();
     NodeSecurity security = new NodeSecurity(options.security, options.host);
     resources.register(security::close);
     NodeSettings settings = options.createNodeSettings();

@@ -3,10 +3,13 @@ package io.epochstream.server.node;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.server.affinity.CpuReservation;
+import io.epochstream.server.node.ExternalSettings.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Runs one node in the foreground. SIGTERM shuts it down gracefully. */
@@ -67,15 +71,34 @@ public final class ServerCommand implements Callable<Integer> {
    * Combines the command line, {@code environment} and the configuration file, in that precedence.
    */
   ServerOptions resolveOptions(Map<String, String> environment) throws IOException {
-    Map<String, String> settings = ExternalSettings.readSettings(configFile, environment);
+    Map<String, Setting> externalSettings = ExternalSettings.readSettings(configFile, environment);
+    Map<String, String> values = new TreeMap<>();
     for (OptionSpec option : requireNonNull(spec).commandLine().getParseResult().matchedOptions()) {
-      settings.put(option.longestName(), String.join(",", option.originalStringValues()));
+      values.put(option.longestName(), String.join(",", option.originalStringValues()));
+      externalSettings.remove(option.longestName());
     }
-    settings.remove("--config");
-    return ServerOptions.parse(
-        settings.entrySet().stream()
-            .map(entry -> entry.getKey() + "=" + entry.getValue())
-            .toList());
+    values.remove("--config");
+    externalSettings.forEach((option, setting) -> values.put(option, setting.value()));
+    try {
+      ServerOptions options =
+          ServerOptions.parse(
+              values.entrySet().stream()
+                  .map(entry -> entry.getKey() + "=" + entry.getValue())
+                  .toList());
+      options.checkValues();
+      return options;
+    } catch (ParameterException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          appendSources(String.valueOf(e.getMessage()), externalSettings), e);
+    }
+  }
+
+  /** Appends the source of each option in {@code settings} that {@code message} names. */
+  private static String appendSources(String message, Map<String, Setting> settings) {
+    return settings.entrySet().stream()
+        .filter(entry -> message.contains(entry.getKey()))
+        .map(entry -> "; " + entry.getKey() + " is set by " + entry.getValue().source())
+        .collect(Collectors.joining("", message, ""));
   }
 
   /** A node with a broken invariant or a failed disk must not write or answer anything more. */

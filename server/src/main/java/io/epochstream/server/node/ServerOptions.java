@@ -1,5 +1,8 @@
 package io.epochstream.server.node;
 
+import static io.epochstream.server.node.OptionRanges.checkAtLeast;
+import static io.epochstream.server.node.OptionRanges.checkBetween;
+
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.NodeUrl;
@@ -17,6 +20,8 @@ import picocli.CommandLine.Option;
 
 /** The settings of one node, as they are named on the command line. */
 public final class ServerOptions {
+  private static final int STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE = 32;
+
   @Option(names = "--data-dir", description = "Directory for the node's data.")
   Path dataDirectory = Path.of("epochstream-data");
 
@@ -98,6 +103,31 @@ public final class ServerOptions {
     return options;
   }
 
+  /** Throws an {@link IllegalArgumentException} that names an option with an invalid value. */
+  void checkValues() {
+    checkBetween("--port", port, 0, 65_535);
+    checkAdvertisedAddress();
+    checkAtLeast("--io-threads", ioThreadCount, 0);
+    checkAtLeast(
+        "--stream-memory-bytes", streamMemoryBytes, STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE);
+    checkAtLeast("--store-memory-bytes", storeMemoryBytes, RocksDbStore.Settings.MIN_MEMORY_BYTES);
+    checkAtLeast("--checkpoint-bytes", checkpointBytes, 1);
+    cluster.checkValues();
+    streams.checkValues();
+  }
+
+  private void checkAdvertisedAddress() {
+    if (advertisedAddress == null) {
+      return;
+    }
+    try {
+      NodeUrl.parse(advertisedAddress, port);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "--advertise is " + advertisedAddress + ", but must be HOST[:PORT]", e);
+    }
+  }
+
   public HostAndPort getAdvertisedAddress() {
     return advertisedAddress != null
         ? NodeUrl.parse(advertisedAddress, port).address()
@@ -123,7 +153,10 @@ public final class ServerOptions {
             checkpointBytes,
             4 * checkpointBytes,
             Math.max(4 * checkpointBytes, outageLogBytes),
-            Longs.min(checkpointBytes, defaults.logCacheBytes(), streamMemoryBytes / 32)),
+            Longs.min(
+                checkpointBytes,
+                defaults.logCacheBytes(),
+                streamMemoryBytes / STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE)),
         cluster.createSettings(seeds),
         Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES));
   }

@@ -1,8 +1,10 @@
 package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 
 import io.epochstream.core.ShardSettings;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.runtime.netty.FramedConnection;
 import picocli.CommandLine.Option;
@@ -69,6 +71,22 @@ final class StreamOptions {
       description =
           "How far ahead the nodes' clocks can be, which bounds the delay of fixed expiries after downtime. -1 assumes no bound.")
   long maxClockErrorMs = ShardSettings.DEFAULT.maxClockErrorMs();
+
+  void checkValues() {
+    checkAtLeast("--max-name-bytes", maxNameBytes, 1);
+    checkAtLeast("--max-record-bytes", maxRecordBytes, 1);
+    checkAtLeast("--max-request-bytes", maxRequestBytes, 1);
+    checkAtLeast("--max-staged-bytes", maxStagedBytes, 1);
+    checkAtLeast("--max-concurrent-tasks", maxConcurrentTasks, 1);
+    checkAtLeast("--max-prepared-attempts", maxPreparedAttempts, 1);
+    checkAtLeast("--max-active-producers", maxActiveProducers, 1);
+    checkAtLeast("--max-streams-per-connection", maxStreamsPerConnection, 1);
+    checkAtLeast("--attempt-timeout-ms", attemptTimeoutMs, 1);
+    checkAtLeast("--retention-ms", retentionMs, Expiry.UNSET);
+    checkAtLeast("--clock-skew-ms", clockSkewMs, 0);
+    checkAtLeast("--tombstone-grace-ms", tombstoneGraceMs, 0);
+    checkAtLeast("--max-clock-error-ms", maxClockErrorMs, Expiry.UNSET);
+  }
 
   Limits createLimits() {
     checkArgument(

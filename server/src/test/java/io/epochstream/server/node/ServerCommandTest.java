@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerCommandTest {
@@ -61,6 +64,64 @@ class ServerCommandTest {
 
     assertThatThrownBy(() -> resolveOptions(Map.of(), "--config=" + file))
         .hasMessageContainingAll("'data-dir'", "has no value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--port, 99999",
+    "--advertise, 127.0.0.1:x",
+    "--io-threads, -1",
+    "--stream-memory-bytes, 31",
+    "--store-memory-bytes, 1",
+    "--checkpoint-bytes, 0",
+    "--repair-delay-seconds, -1",
+    "--shards-per-node, 17",
+    "--split-bytes, 0",
+    "--split-operations-per-second, 0",
+    "--max-name-bytes, 0",
+    "--max-record-bytes, 0",
+    "--max-request-bytes, 0",
+    "--max-staged-bytes, 0",
+    "--max-concurrent-tasks, 0",
+    "--max-prepared-attempts, 0",
+    "--max-active-producers, 0",
+    "--max-streams-per-connection, 0",
+    "--attempt-timeout-ms, 0",
+    "--retention-ms, -2",
+    "--clock-skew-ms, -1",
+    "--tombstone-grace-ms, -1",
+    "--max-clock-error-ms, -2",
+  })
+  void namesTheOptionOfAnInvalidValue(String option, String value) {
+    assertThatThrownBy(() -> startNode(option + "=" + value))
+        .hasMessageStartingWith(option + " is " + value + ", but must be ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1", "x"})
+  void namesTheSourceOfAnInvalidValue(String value) throws IOException {
+    Path file = Files.writeString(directory.resolve("node.toml"), "io-threads = '" + value + "'");
+    Map<String, String> environment = Map.of("EPOCHSTREAM_IO_THREADS", value);
+
+    assertThatThrownBy(() -> resolveOptions(Map.of(), "--config=" + file))
+        .hasMessageEndingWith("; --io-threads is set by 'io-threads' in " + file);
+    assertThatThrownBy(() -> resolveOptions(environment, "--config=" + file))
+        .hasMessageEndingWith("; --io-threads is set by EPOCHSTREAM_IO_THREADS");
+    assertThatThrownBy(() -> resolveOptions(environment, "--io-threads=-2"))
+        .hasMessage("--io-threads is -2, but must be at least 0");
+  }
+
+  @Test
+  void namesTheOptionsOfAnAddressInUse() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> startNode("--port=" + socket.getLocalPort()))
+          .hasMessageContainingAll("cannot listen on", "--host", "--port");
+    }
+  }
+
+  private void startNode(String argument) throws IOException {
+    ServerOptions options = resolveOptions(Map.of(), "--data-dir=" + directory, argument);
+    NodeServer.start(options, RuntimeDecorator.NONE, failure -> {}).close();
   }
 
   @Test

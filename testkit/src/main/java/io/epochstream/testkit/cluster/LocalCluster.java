@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.server.node.LoopbackNodes;
 import io.epochstream.server.node.LoopbackPorts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -102,8 +104,9 @@ public final class LocalCluster implements AutoCloseable {
   public static void waitUntilReady(NodeProcess node) {
     long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
     while (!isReady(node)) {
-      checkState(
-          node.isAlive(), "node %s has exited; see %s", node.getInfo().id(), node.getLogFile());
+      if (!node.isAlive()) {
+        throw new IllegalStateException(describeExit(node));
+      }
       checkState(
           System.nanoTime() - deadline < 0,
           "node %s is not ready after %s s; see %s",
@@ -111,6 +114,19 @@ public final class LocalCluster implements AutoCloseable {
           READY_TIMEOUT.toSeconds(),
           node.getLogFile());
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+  }
+
+  /** Quotes the last line of the node's log if that line is the error of a refused start. */
+  private static String describeExit(NodeProcess node) {
+    String message = "node %s has exited; see %s".formatted(node.getInfo().id(), node.getLogFile());
+    try (Stream<String> lines = Files.lines(node.getLogFile())) {
+      return Streams.findLast(lines)
+          .filter(line -> line.startsWith("error: "))
+          .map(line -> message + "\n" + line)
+          .orElse(message);
+    } catch (IOException | UncheckedIOException e) {
+      return message;
     }
   }
 
