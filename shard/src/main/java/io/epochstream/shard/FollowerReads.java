@@ -27,8 +27,8 @@ final class FollowerReads {
   /** A request that has not started after this many ticks goes to the leader. */
   private static final int REQUEST_TIMEOUT_TICKS = 3;
 
-  /** Exceeds an election, so that the loss of a leader ends no subscription on its followers. */
-  private static final int MAX_STALE_TICKS = 10;
+  private static final long MAX_STALE_TICKS =
+      ShardService.STALE_FOLLOWER_TIMEOUT.toMillis() / ShardContext.TICK_MS;
 
   private static final int MAX_REQUEST_COUNT = 1 << 16;
   private static final Response NOT_LEADER = new Response.NotLeader(false);

@@ -5,6 +5,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * shard loop, and a callback may run inline.
  */
 public interface ShardService {
+  /**
+   * How long a follower that lags or has no leader keeps its subscriptions. It exceeds an election.
+   */
+  Duration STALE_FOLLOWER_TIMEOUT = Duration.ofSeconds(1);
+
   /**
    * Passes exactly one response to {@code callback}: {@link Response.NotLeader} unless this replica
    * leads. Commands for one stream take effect in call order.

@@ -7,7 +7,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.ShardService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -16,8 +15,6 @@ import java.util.function.Consumer;
  * by a change of leader. Whatever no local replica serves goes to the leader.
  */
 final class LocalReplicaChannel implements ClusterChannel {
-  /** A follower that has lost its leader keeps its subscriptions for about this long. */
-  private static final long STALE_REPLICA_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final SessionGroup group;
   private final ClusterChannel leaderChannel;
@@ -67,9 +64,11 @@ final class LocalReplicaChannel implements ClusterChannel {
     ReplicaSubscription subscription =
         new ReplicaSubscription(group) {
           private Cancellable leaderSubscription = () -> {};
+          private boolean started;
 
           @Override
           void deliverChange(StreamChange change) {
+            started = true;
             subscriber.onChange(change);
           }
 
@@ -77,7 +76,10 @@ final class LocalReplicaChannel implements ClusterChannel {
           void onReplicaLost() {
             leaderSubscription =
                 leaderChannel.resubscribe(
-                    stream, provisional, subscriber, hasFoundReplica() ? STALE_REPLICA_NANOS : 0);
+                    stream,
+                    provisional,
+                    subscriber,
+                    started ? ShardService.STALE_FOLLOWER_TIMEOUT.toNanos() : 0);
           }
 
           @Override

@@ -16,9 +16,6 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   /** Owned by the shard loop. */
   private @Nullable Cancellable registration;
 
-  /** Written on the shard loop before any callback is handed off. */
-  private boolean replicaFound;
-
   ReplicaSubscription(SessionGroup group) {
     this.group = group;
   }
@@ -28,11 +25,6 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
 
   /** Called on the I/O loop, once no local replica serves the stream. No change follows. */
   abstract void onReplicaLost();
-
-  /** Returns, in {@link #onReplicaLost}, whether the node had a replica of the stream. */
-  final boolean hasFoundReplica() {
-    return replicaFound;
-  }
 
   /** Must be called on the I/O loop. */
   final void start(String stream, boolean provisional) {
@@ -44,7 +36,7 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
           if (replica == null) {
             onNotLeader();
           } else {
-            replicaFound = true;
+
             registration = replica.subscribe(stream, provisional, this);
           }
         });
