@@ -51,7 +51,7 @@ that a later one has replaced in whole or in part.
 | Entry | Decision |
 | --- | --- |
 | [write-ahead-log](write-ahead-log.md) | Use one log per node, with a salted block per fsync and direct writes into recycled files |
-| [group-commit-pacing](group-commit-pacing.md) | Seal, send and sync all shards in rounds whose interval follows the load. **Partly replaced** by [event-loops](event-loops.md), which changes the interval |
+| [group-commit-pacing](group-commit-pacing.md) | Seal, send and sync all shards in rounds whose interval follows the load, and whose phase the nodes share |
 | [write-behind-batches](write-behind-batches.md) | Write all of a shard's applied changes as one batch |
 | [chunk-storage](chunk-storage.md) | Store records in flat segment files, with RocksDB as their index |
 | [compression](compression.md) | Compress blocks with Zstandard at level -1 when they are written, unless they shrink by less than a third |
@@ -123,6 +123,7 @@ that a later one has replaced in whole or in part.
 | [heap-size](heap-size.md) | Size the heap from the live data and the allocation rate. **Replaced** by [event-loops](event-loops.md), which uses a constant soft limit |
 | [jit-warm-up](jit-warm-up.md) | Lower the inlining limits, which halves the compiler's work |
 | [idle-cpu](idle-cpu.md) | Tick every 100 ms on an idle node |
+| [object-reuse](object-reuse.md) | Pool operations and event buffers, but nothing that crosses threads |
 | [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah |
 
 ## Testing

@@ -47,6 +47,20 @@ values would be enough was wrong.
 **Choice:** the affinity stays, and so does the I/O loop on two or more CPUs. On one CPU the shard loop serves the sockets. On
 `widening/base.toml` that took 1.71 cores instead of 1.99, in one pair of runs on a very busy machine.
 
+### A second comparison
+
+With [rounds in one phase](group-commit-pacing.md#one-phase-for-all-nodes), the two placements of the workers' sockets alternated three times on a quiet VM, each with and without
+affinity at the same time. The reserved CPU went to the loop that served the workers. All had nice values from JVM options.
+
+| Workers' sockets | Affinity | µs per append | Commit p99, ms | Runs passed |
+| --- | --- | --- | --- | --- |
+| I/O loop | Yes | 46.2, 43.7, 41.8 | 23, 21, 22 | 3 |
+| I/O loop | No | 46.4, 42.8, 41.9 | 41, 39, 33 | 0 |
+| Shard loop | Yes | 44.0, 41.4, 44.1 | 27, 25, 25 | 0 |
+| Shard loop | No | 43.3, 41.9, 43.4 | 113, 141, 98 | 0 |
+
+Running an append to completion on one loop saves at most 2%, and no variant passes without affinity.
+
 ## Delays
 
 The linger, the log round and the event hold now share `LoadMeter`. The old curve of the event hold reached only a quarter of its 40 ms at scale 0.25,
@@ -75,7 +89,7 @@ memory after five idle minutes gets small pages again. Generational Shenandoah w
 ## Where the CPU goes now
 
 The kernel takes about 47%: sends 26 to 29, receives 3, polls and wake-ups 6, and the log 3. No stage in Java exceeds 3%. Entries are still byte arrays,
-and each replica decodes them into objects. The flat state and pooled buffers of the skeleton remain unbuilt, so the prefetchers stay too.
+and each replica decodes them into objects. [Pooling them saved no CPU](object-reuse.md), and the prefetchers stay.
 
 ## Against release 0.1.0
 

@@ -47,3 +47,22 @@ The log alone, with one writer: the median time until an entry is durable, in ms
 
 The last row is the cost of measuring load in bytes: a lone writer of large records is paced although nothing can share
 its fsync.
+
+## One phase for all nodes
+
+With rounds of 2.5 ms, the log, the peer packets, Raft and their wake-ups still took an eighth of Saltgrove's CPU. Longer rounds did not fit the commit
+limit, because each node had its own phase: an entry waited for its leader's round and then for a follower's, and a commit needs two entries.
+
+| Option | Assessment |
+| --- | --- |
+| Followers sync at once | Not built: up to three fsyncs per round |
+| Rounds aligned to the wall clock | Not built: clocks differ by about as much as a round lasts |
+| A follower commits once it and the leader have synced | Not built. It saves the commit notice, but a reader could see on a follower what the leader still denies |
+| **A peer's entry in the second half of an interval starts the next round** | Chosen in `17b875c4`, with rounds of 5 ms whose fsync starts after 0.5 ms |
+
+`perf stat` then counted 210 fsyncs per second on a loaded node, so few entries miss the shared fsync. The hold of append-only entries and the interval by write rate
+went, and the linger grew from 30 to 35 ms. In three runs on a quiet VM the commit p99 stayed at 21 to 23 ms, and the acknowledgement p99 rose from 44 to 49.
+
+We expected to save 3.4 of 54 µs per append. Profiles of separate runs on a busy machine show about 1: peer sends fell from 1.4 to between 0.85 and 1.2 µs, and
+the log stayed near 2.5. A saturated loop had already been missing many of its short rounds, and much of the log's cost follows its bytes.
+The change was not timed alone on a quiet machine.
