@@ -35,6 +35,7 @@ final class Election {
   private long campaignTerm = -1;
   private int preVoteRoundCount;
   private int castVoteCount;
+  private int unsyncedVoteCount;
   private long remainingNanos;
 
   Election(NodeContext node, ReplicaLog log, Runnable onElected) {
@@ -55,8 +56,14 @@ final class Election {
     return campaignTerm == log.getCurrentTerm();
   }
 
-  /** Returns whether the current attempt, this replica's or another's, has timed out. */
+  /**
+   * Returns whether the current attempt, this replica's or another's, has timed out. The timer
+   * stops during the fsync of a vote, because a stalled disk would win pre-votes but no election.
+   */
   boolean advanceTimer() {
+    if (unsyncedVoteCount > 0) {
+      return false;
+    }
     remainingNanos -= FailureDetector.TICK_NANOS;
     return remainingNanos < 0;
   }
@@ -145,6 +152,8 @@ final class Election {
 
   private void castVote(long term, int candidateId) {
     log.saveTerm(term, candidateId);
+    unsyncedVoteCount++;
+    log.whenDurable(() -> unsyncedVoteCount--);
     preVotes.clear();
     castVoteCount++;
     restartTimer();

@@ -161,9 +161,15 @@ final class RaftConsensus implements Leadership.Listener {
     return reads;
   }
 
-  /** Returns whether another node leads, and this replica's log keeps up with it. */
+  /**
+   * Returns whether another node leads, and this replica's log keeps up with it. A leader stops
+   * sending to a member once it has received its removal.
+   */
   boolean isFollowingLeader() {
-    return leadership == null && leaderId != 0 && hasCommittedEntries;
+    return leadership == null
+        && leaderId != 0
+        && hasCommittedEntries
+        && log.getMembership().contains(node.nodeId());
   }
 
   Role getRole() {

@@ -286,9 +286,12 @@ public final class ReplicationService {
 
   /** Returns the last membership in the log of the started {@code shardId}, committed or not. */
   public Membership getLatestMembership(int shardId) {
-    Replica replica = replicas.get(shardId);
-    checkArgument(replica != null, "shard %s is not started", shardId);
-    return replica.getLog().getMembership();
+    return getStartedLog(shardId).getMembership();
+  }
+
+  /** Returns whether the started replica of {@code shardId} counts the vote of {@code nodeId}. */
+  public boolean isActiveVoter(int shardId, int nodeId) {
+    return getStartedLog(shardId).getQuorum().isActiveVoter(nodeId);
   }
 
   /** Returns the status of every local replica, by ascending shard id. */
@@ -373,6 +376,12 @@ public final class ReplicationService {
   private @Nullable Leadership getLeadership(int shardId) {
     Replica replica = replicas.get(shardId);
     return replica == null ? null : replica.getLeadership();
+  }
+
+  private ReplicaLog getStartedLog(int shardId) {
+    Replica replica = replicas.get(shardId);
+    checkArgument(replica != null, "shard %s is not started", shardId);
+    return replica.getLog();
   }
 
   private Replica addReplica(int shardId, ReplicatedStateMachine stateMachine) {

@@ -54,6 +54,19 @@ class FailoverTest {
     cluster.awaitPreferredLeaders();
   }
 
+  /** Node 2 has priority in the election, but its own vote never becomes durable. */
+  @Test
+  void candidateWhoseDiskStallsDelaysTheElectionOnlyOnce() {
+    TestCluster large = new TestCluster(1, 5, 1).start();
+    large.proposing = false;
+    large.runMillis(500);
+    large.getNode(2).diskResumeNanos = large.scheduler.getNowNanos() + 10_000 * MILLISECOND;
+    large.getNode(1).crash();
+
+    assertThat(large.waitUntil("a successor", () -> large.findLeader(0).isPresent()))
+        .isLessThan(300);
+  }
+
   @Test
   void shutdownHandsOverLeadership() {
     cluster.start().runMillis(500);

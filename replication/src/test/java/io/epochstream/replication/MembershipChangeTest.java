@@ -42,6 +42,20 @@ class MembershipChangeTest {
     assertThat(cluster.getChecker(0).abandonedProposalCount).isZero();
   }
 
+  /** Its node deletes it only once the cluster map arrives. Its tails must not wait for that. */
+  @Test
+  void removedFollowerStopsServingReaders() {
+    ReplicaGroup removed = cluster.getNode(3).stateMachines.get(0).group;
+    cluster.proposing = false;
+    cluster.runMillis(500);
+    assertThat(removed.isCurrentFollower()).isTrue();
+
+    moveGroup(List.of(1, 2));
+    cluster.runMillis(100);
+
+    assertThat(removed.isCurrentFollower()).isFalse();
+  }
+
   @Test
   void voterRemovedDuringAPartitionLearnsOfItsRemoval() {
     cluster.runMillis(500);
