@@ -35,7 +35,10 @@ final class UnlistedVoterNotifier {
           listed != null
               && listed.membership().contains(voterId)
               && listed.rangeIndex() >= actual.rangeIndex();
-      if (!isListed && address != null && context.replication().isPeerAlive(voterId)) {
+      if (!isListed
+          && address != null
+          && context.replication().isActiveVoter(status.shardId(), voterId)
+          && context.replication().isPeerAlive(voterId)) {
         context.client().sendRequest(address, new ControlMessage.StartReplica(actual), reply -> {});
       }
     }

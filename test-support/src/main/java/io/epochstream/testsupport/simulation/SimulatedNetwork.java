@@ -46,6 +46,10 @@ public final class SimulatedNetwork {
     private long frameCount;
     private long byteCount;
 
+    boolean isIntact() {
+      return lossProbability == 0 && extraDelayNanos == 0;
+    }
+
     void countFrame(int sizeBytes) {
       frameCount++;
       byteCount += sizeBytes;
@@ -117,6 +121,11 @@ public final class SimulatedNetwork {
       link.waitingSockets.forEach(SimulatedSocket::releaseHeldPackets);
       link.waitingSockets.clear();
     }
+  }
+
+  /** Returns whether packets in both directions are neither lost nor delayed. */
+  public boolean isIntact(String host, String otherHost) {
+    return getLink(host, otherHost).isIntact() && getLink(otherHost, host).isIntact();
   }
 
   public Traffic getTraffic(String host) {

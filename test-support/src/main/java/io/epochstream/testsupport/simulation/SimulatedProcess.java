@@ -78,6 +78,11 @@ public final class SimulatedProcess {
     return alive;
   }
 
+  /** Returns whether all threads run at their normal speed. */
+  public boolean isHealthy() {
+    return canRun(/* usesDisk= */ true) && cpuDelayNanos == 0;
+  }
+
   /** Suspends or resumes all threads. The clocks keep running. */
   public void setPaused(boolean paused) {
     this.paused = paused;
@@ -121,7 +126,7 @@ public final class SimulatedProcess {
     return alive && paused;
   }
 
-  String getHost() {
+  public String getHost() {
     return host;
   }
 

@@ -148,6 +148,7 @@ final class FaultScheduler {
             scheduler
                 .drawElement(cluster.nodes.stream().filter(peer -> !peer.equals(node)).toList())
                 .getHost();
+        cluster.trace.printEvent("the fault affects the links with " + peerHost);
         yield degradeLinks(
             List.of(
                 cluster.network.getLink(node.getHost(), peerHost),
@@ -250,6 +251,10 @@ final class FaultScheduler {
 
   private List<SimulatedNetwork.Link> findCrossingLinks(
       List<String> side, boolean outbound, boolean inbound) {
+    cluster.trace.printEvent(
+        "the fault affects the links "
+            + (outbound && inbound ? "of " : outbound ? "from " : "to ")
+            + side);
     List<SimulatedNetwork.Link> links = new ArrayList<>();
     for (String inside : side) {
       for (String outside : hosts) {

@@ -46,7 +46,7 @@ final class GatewayChannel implements ClusterChannel {
 
     void runOnGateway(Consumer<ClusterChannel> action) {
       if (gateway != null) {
-        ClusterChannel channel = gateway.channel();
+        ClusterChannel channel = new TimedChannel(cluster, gateway.process(), gateway.channel());
         gateway.loop().execute(() -> action.accept(channel));
       }
     }

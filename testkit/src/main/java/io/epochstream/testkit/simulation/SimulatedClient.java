@@ -47,6 +47,7 @@ final class SimulatedClient {
   }
 
   ClusterChannel openChannel(ChannelOptions options) {
-    return new RoutingChannel(loop, network, cluster.seeds, options);
+    return new TimedChannel(
+        cluster, process, new RoutingChannel(loop, network, cluster.seeds, options));
   }
 }

@@ -40,6 +40,8 @@ final class SimulatedCluster implements AutoCloseable {
   final List<MetadataRecord> foundingRecords;
   final List<HostAndPort> seeds;
   final PlacementObserver placement;
+  final WaitChecker waits = new WaitChecker(this);
+  final TailWaits tails = new TailWaits(waits);
   final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<String> clientHosts = new ArrayList<>();
   private final List<KeyValueStore> openStores = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.epochstream.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.JoinClient;
@@ -82,6 +84,11 @@ final class SimulatedNode {
 
   List<GroupStatus> getGroupStatuses() {
     return node == null ? List.of() : node.getReplication().getGroupStatuses();
+  }
+
+  /** Returns the service of the running node, for inspection between its tasks. */
+  ReplicationService getReplication() {
+    return requireNonNull(node).getReplication();
   }
 
   Optional<GroupStatus> findStatus(int groupId) {

@@ -24,14 +24,17 @@ import org.jspecify.annotations.Nullable;
  * Runs production nodes and clients under load and faults, on one thread and in virtual time. The
  * seed determines the cluster, the load, the faults and every interleaving.
  *
- * <p>A seed passes if no promise is broken, nothing throws, all work finishes after the faults end,
- * and all replicas then hold the same streams.
+ * <p>A seed passes if no promise is broken, nothing throws or stalls, all work finishes after the
+ * faults end, and all replicas then hold the same streams.
  */
 public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(6);
   private static final int MAX_AGENT_COUNT = 4;
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
+
+  /** After a link has failed for 3 s, TCP's next retransmission can be 3.2 s away. */
+  private static final Duration WAIT_LIMIT = Duration.ofMillis(3500);
 
   /** The scenario waits three times, and reports a timeout in more detail than the cluster does. */
   private static final Duration DRAIN_TIMEOUT = SimulatedCluster.PROGRESS_TIMEOUT.dividedBy(4);
@@ -148,6 +151,10 @@ public final class Simulation {
       // With a budget below one record, a node admits one per round trip, less than the offered
       // load.
       maxRecordBytes = LARGE_RECORD_BYTES;
+    }
+    if (agentCount < BUSY_AGENT_COUNT) {
+      // The busy load exceeds the smaller memory budgets, and is refused for as long as it lasts.
+      cluster.waits.enforceLimit(WAIT_LIMIT);
     }
     ClusterChannel readerChannel =
         seed % 2 == 0 ? new GatewayChannel(cluster, workers.loop) : workers.openChannel();

@@ -64,6 +64,11 @@ record PlantedBug(
             removeCalls("enforceFences")),
         NO_RECOVERY_RULE,
         new PlantedBug(
+            "followers wait for a restarted leader",
+            "replication.RaftConsensus",
+            "onSessionChange",
+            removeCalls("forgetLeader")),
+        new PlantedBug(
             "shard time follows the wall clock",
             "shard.ShardClock",
             "getTimeMs",

@@ -59,7 +59,7 @@ class SimulationTest {
         .doesNotHaveDuplicates();
   }
 
-  /** A crash or a stall does not count: a check must report a wrong answer. */
+  /** A crash or a timeout does not count: a check must report a wrong or late answer. */
   @ParameterizedTest
   @MethodSource("io.epochstream.testkit.simulation.PlantedBug#listBugs")
   void someSeedReportsAViolationForAPlantedBug(PlantedBug bug) throws Exception {
