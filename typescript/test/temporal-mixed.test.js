@@ -10,7 +10,9 @@ import { write } from "../dist/temporal/index.js";
 import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 
 const classDirectory = mkdtempSync(join(tmpdir(), "epochstream-java-worker-"));
-const classPath = [classDirectory, join(import.meta.dirname, "../../resolver/target/lib/*")].join(delimiter);
+// The manifest lists the current dependencies. target/lib may also hold the jars of earlier versions.
+const resolverJar = join(import.meta.dirname, "../../resolver/target/epochstream-resolver.jar");
+const classPath = [classDirectory, resolverJar].join(delimiter);
 const HALT_EXIT_CODE = 3;
 
 const getJdkProgram = (name) => (process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin", name) : name);
