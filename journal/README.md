@@ -65,6 +65,7 @@ that a later one has replaced in whole or in part.
 | --- | --- |
 | [tail-cursors](tail-cursors.md) | Keep a position for each reader instead of a queue, and read whatever the reader lacks |
 | [sse-write-coalescing](sse-write-coalescing.md) | Hold provisional events under load, so that several share a socket write. **Partly replaced** by [write-priorities](write-priorities.md), which changes the order of writes, and by [event-loops](event-loops.md), which changes the delay |
+| [http-request-cost](http-request-cost.md) | Trim the work of each HTTP append and new tail, and forward without a linger |
 | [read-path-sizes](read-path-sizes.md) | Let TypeScript attempts share requests, and put no limit on concurrent catch-up reads. **Partly replaced** by [reconnect-storm](reconnect-storm.md), which changes the read threads |
 | [reconnect-storm](reconnect-storm.md) | Run bulk reads on eight threads of their own, at a low priority |
 | [rolling-restart](rolling-restart.md) | End a stopping node's tails gradually |
@@ -106,6 +107,7 @@ that a later one has replaced in whole or in part.
 | [receive-budget](receive-budget.md) | Reserve memory for a whole request before reading it |
 | [response-memory](response-memory.md) | Bound unsent responses per loop, and close a stalled connection only while other reads wait |
 | [access-control](access-control.md) | Authenticate nodes with an HMAC challenge, and clients with signed tokens |
+| [tls-provider](tls-provider.md) | Accept TLS with BoringSSL, and connect with the JDK's provider |
 | [token-audience](token-audience.md) | Derive the default audience from the cluster id |
 | [listing-cursors](listing-cursors.md) | End a page at a hash boundary, so that its cursor reveals no name |
 
