@@ -54,10 +54,12 @@ that a later one has replaced in whole or in part.
 | [group-commit-pacing](group-commit-pacing.md) | Seal, send and sync all shards in rounds whose interval follows the load, and whose phase the nodes share |
 | [write-behind-batches](write-behind-batches.md) | Write all of a shard's applied changes as one batch |
 | [chunk-storage](chunk-storage.md) | Store records in flat segment files, with RocksDB as their index |
-| [compression](compression.md) | Compress blocks with Zstandard at level -1 when they are written, unless they shrink by less than a third |
+| [compression](compression.md) | Compress blocks with Zstandard at level -3 when they are written, unless they shrink by less than a third |
 | [prefix-packing](prefix-packing.md) | Omit the prefix that a record shares with the previous one |
 | [restart-and-rebuild](restart-and-rebuild.md) | Resume a snapshot after a lost connection, and give bulk reads half of the read threads. **Partly replaced** by [reconnect-storm](reconnect-storm.md), which gives bulk reads their own threads |
 | [store-cpu](store-cpu.md) | Keep write batches open for 20 s, keep segment files open, and share the work of listings |
+| [write-batch-length](write-batch-length.md) | Keep checkpoints and superseded deadlines from cutting write batches short |
+| [stream-row-cache](stream-row-cache.md) | Keep the encoded rows of evicted streams, in proportion to the active ones |
 
 ## Readers
 

@@ -81,3 +81,19 @@ took it because CPU limits the main job; where disks are the larger cost, level 
 
 Saltgrove's blocks now shrink to just under half, so the threshold for pausing compression moved to two thirds. From the tables above
 and in [prefix-packing.md](prefix-packing.md), we estimate that ingest's packed records shrink to 0.8 and stay uncompressed.
+
+## Level -3
+
+Compression later became the store's largest part. The same kind of program compressed up to 1,500 blocks of a node's segment in seven
+passes. Times are the best and the median, in ns per byte.
+
+| Codec | Saltgrove: size | Time | Token events: size | Time |
+| --- | --- | --- | --- | --- |
+| Zstandard -1 | 0.482 | 1.25, 2.31 | 0.123 | 1.29, 1.30 |
+| Zstandard -3 | 0.487 | 1.05, 1.86 | 0.143 | 1.15, 1.19 |
+| Zstandard -5 | 0.492 | 0.96, 1.52 | 0.177 | 1.13, 1.16 |
+| Zstandard -10 | 0.508 | 0.86, 1.40 | 0.239 | 1.16, 1.18 |
+| LZ4 | 0.501 | 0.74, 1.36 | 0.175 | 0.84, 0.86 |
+
+The store now uses level -3. Lower levels are faster only on Saltgrove's synthetic text, and `hashLog` 10 changed nothing. LZ4 would save
+an estimated 1% more of the servers' CPU, for a new format version, another native library and 22% more disk for token events.

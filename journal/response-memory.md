@@ -52,3 +52,10 @@ unless noted, and all readers used one node.
   it had 22 MiB after 41 s, where 0.1.0 finished in 22 s. The heap was full, and stack samples showed the stream cache evicting and
   loading streams. [A later entry](cold-staged-reads.md) has the cause and the fix.
 - A snapshot is one message, so one above the 64 MiB frame limit still cannot cross a socket.
+
+## Queued reads
+
+An I/O loop's request budget of 256 MiB counted each read with the bytes that it asked for. Eight connections with a full window of reads
+filled it, and the loop then refused every other connection. A queued read holds no records, and the budgets above bound its result, so only
+its own connection's window now counts those bytes. In one run each of Saltgrove at scale 0.25, clients logged 365 waits for that refusal
+before, and none afterwards.
