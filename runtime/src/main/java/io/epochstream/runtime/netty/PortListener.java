@@ -7,6 +7,7 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.Service;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -59,7 +60,9 @@ public final class PortListener implements AutoCloseable {
    * Answers a channel without an HTTP codec with {@code status} and ASCII {@code detail}, and
    * closes it.
    */
-  public static void refuseHttpConnection(Channel channel, String status, String detail) {
+  public static void refuseHttpConnection(
+      Channel channel, ByteBuf requestStart, String status, String detail) {
+    boolean isHead = requestStart.toString(US_ASCII).startsWith("HEAD");
     String response =
         "HTTP/1.1 "
             + status
@@ -67,8 +70,7 @@ public final class PortListener implements AutoCloseable {
             + "\r\nConnection: close\r\nContent-Type: text/plain\r\nContent-Length: "
             + (detail.length() + 1)
             + "\r\n\r\n"
-            + detail
-            + "\n";
+            + (isHead ? "" : detail + "\n");
     channel
         .writeAndFlush(Unpooled.copiedBuffer(response, US_ASCII))
         .addListener(ChannelFutureListener.CLOSE);

@@ -129,7 +129,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
         channel.close();
       } else {
         PortListener.refuseHttpConnection(
-            channel, "400 Bad Request", "this port requires TLS; use https://");
+            channel, received, "400 Bad Request", "this port requires TLS; use https://");
       }
       return;
     }

@@ -39,7 +39,7 @@ public final class UnavailableResponder extends SimpleChannelInboundHandler<Byte
         ACCEPTS_EVENTS.matcher(request).find()
             || (request.startsWith("GET /v1/events") && !request.contains("\r\n\r\n"));
     if (!mayBeEventSource) {
-      PortListener.refuseHttpConnection(channel, "503 Service Unavailable", detail);
+      PortListener.refuseHttpConnection(channel, requestStart, "503 Service Unavailable", detail);
       return;
     }
     // An EventSource stops permanently at any status but 200, and at a failed origin check. The

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The HTTP routes that report on the node itself. */
@@ -47,52 +48,58 @@ final class NodeEndpoints {
 
   void addRoutes(HttpGateway gateway) {
     gateway.addRoute(HttpMethod.GET, "/v1/node/usage", Access.Action.ADMIN, this::sendUsage);
-    addRoute(
+    addHealthRoutes(
         gateway,
         "/healthz",
-        () -> true,
-        (exchange, alive) -> exchange.sendJson(200, Map.of("alive", alive)));
-    addRoute(
+        createHandler(
+            () -> true, (exchange, alive) -> exchange.sendJson(200, Map.of("alive", alive))));
+    addHealthRoutes(
         gateway,
         "/readyz",
-        () -> Optional.ofNullable(node.findReadinessProblem()),
-        (exchange, problem) -> {
-          if (problem.isEmpty() && !gateway.isDraining()) {
-            exchange.sendJson(200, Map.of("ready", true));
-          } else {
-            exchange.sendJson(
-                503, Map.of("ready", false, "reason", problem.orElse("the node is stopping")));
-          }
-        });
-    addRoute(
-        gateway,
+        createHandler(
+            () -> Optional.ofNullable(node.findReadinessProblem()),
+            (exchange, problem) -> {
+              if (problem.isEmpty() && !gateway.isDraining()) {
+                exchange.sendJson(200, Map.of("ready", true));
+              } else {
+                exchange.sendJson(
+                    503, Map.of("ready", false, "reason", problem.orElse("the node is stopping")));
+              }
+            }));
+    gateway.addRoute(
+        HttpMethod.GET,
         "/v1/node",
-        () ->
-            new LocalNodeStatus(
-                node.getDirectory().getLocalNodeId(),
-                node.isReady(),
-                node.getShardContext()
-                    .getCounters()
-                    .getCount(ShardCounters.Counter.RECEIVED_APPENDS),
-                node.getReplication().getGroupStatuses()),
-        (exchange, status) -> exchange.sendJson(200, status));
+        Access.Action.ADMIN,
+        createHandler(
+            () ->
+                new LocalNodeStatus(
+                    node.getDirectory().getLocalNodeId(),
+                    node.isReady(),
+                    node.getShardContext()
+                        .getCounters()
+                        .getCount(ShardCounters.Counter.RECEIVED_APPENDS),
+                    node.getReplication().getGroupStatuses()),
+            (exchange, status) -> exchange.sendJson(200, status)));
     new ClusterEndpoints(node, shardLoop).addRoutes(gateway);
   }
 
+  private static void addHealthRoutes(
+      HttpGateway gateway, String path, Consumer<HttpExchange> handler) {
+    gateway.addRoute(HttpMethod.GET, path, Access.Action.NONE, handler);
+    gateway.addRoute(HttpMethod.HEAD, path, Access.Action.NONE, handler);
+  }
+
   /**
-   * Adds a route that runs {@code query} on the shard loop and {@code responder} on the gateway's.
+   * Returns a handler that runs {@code query} on the shard loop and {@code responder} on the
+   * gateway's.
    */
-  private <T> void addRoute(
-      HttpGateway gateway, String path, Supplier<T> query, BiConsumer<HttpExchange, T> responder) {
-    gateway.addRoute(
-        HttpMethod.GET,
-        path,
-        path.startsWith("/v1/") ? Access.Action.ADMIN : Access.Action.NONE,
-        exchange ->
-            shardLoop.execute(
-                () -> {
-                  T result = query.get();
-                  exchange.getLoop().execute(() -> responder.accept(exchange, result));
-                }));
+  private <T> Consumer<HttpExchange> createHandler(
+      Supplier<T> query, BiConsumer<HttpExchange, T> responder) {
+    return exchange ->
+        shardLoop.execute(
+            () -> {
+              T result = query.get();
+              exchange.getLoop().execute(() -> responder.accept(exchange, result));
+            });
   }
 }

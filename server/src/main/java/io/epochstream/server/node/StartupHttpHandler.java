@@ -16,13 +16,12 @@ import java.util.regex.Pattern;
  * tells the client to retry.
  */
 final class StartupHttpHandler extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final Pattern HEALTH_REQUEST = Pattern.compile("GET /healthz[ ?]");
+  private static final Pattern HEALTH_REQUEST = Pattern.compile("(GET|HEAD) /healthz[ ?]");
   private static final String BODY = "{\"alive\":true}";
-  private static final String RESPONSE =
+  private static final String RESPONSE_HEAD =
       "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: "
           + BODY.length()
-          + "\r\n\r\n"
-          + BODY;
+          + "\r\n\r\n";
 
   private StartupHttpHandler() {}
 
@@ -33,10 +32,12 @@ final class StartupHttpHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf requestStart) {
-    if (HEALTH_REQUEST.matcher(requestStart.toString(US_ASCII)).lookingAt()) {
+    String request = requestStart.toString(US_ASCII);
+    if (HEALTH_REQUEST.matcher(request).lookingAt()) {
+      String response = request.startsWith("HEAD") ? RESPONSE_HEAD : RESPONSE_HEAD + BODY;
       context.channel().config().setAutoRead(false);
       context
-          .writeAndFlush(Unpooled.copiedBuffer(RESPONSE, US_ASCII))
+          .writeAndFlush(Unpooled.copiedBuffer(response, US_ASCII))
           .addListener(ChannelFutureListener.CLOSE);
     } else {
       context.fireChannelRead(requestStart.retain());
