@@ -19,8 +19,7 @@ public final class LatencyBuckets {
     }
   }
 
-  public void appendPrometheusText(StringBuilder text, String name) {
-    text.append("# TYPE %s histogram\n".formatted(name));
+  public void appendPrometheusSamples(StringBuilder text, String name) {
     for (int i = 0; i < BOUNDS_SECONDS.length; i++) {
       text.append("%s_bucket{le=\"%s\"} %s\n".formatted(name, BOUNDS_SECONDS[i], bucketCounts[i]));
     }

@@ -4,23 +4,27 @@ package io.epochstream.shard;
 public final class ShardCounters {
   /** A kind of event. */
   public enum Counter {
-    /** Records that attempts sent to this node as their leader, including resent ones. */
-    RECEIVED_APPENDS,
-    /** Commands that this node refused with {@code FENCED}. */
-    FENCED_WRITES,
-    /** Outcomes that this node refused because they contradict a known one. */
-    OUTCOME_CONFLICTS,
-    /** Requests refused with {@code OVERLOADED} or {@code STORAGE_FULL}. */
-    BACKPRESSURE_REFUSALS,
-    /** Attempts withdrawn on this node's replicas, leading or not. */
-    WITHDRAWN_ATTEMPTS,
-    COMMITTED_ATTEMPTS,
-    APPLIED_ENTRIES,
-    APPLIED_OPERATIONS,
-    /** Stream and producer rows requested from the store. */
-    ROW_LOADS,
-    /** Mutations in write batches. */
-    ROW_WRITES
+    RECEIVED_APPENDS("Records that attempts sent to this node as leader, including resends."),
+    FENCED_WRITES("Commands that this node refused with FENCED."),
+    OUTCOME_CONFLICTS("Outcomes that this node refused because they contradict a known one."),
+    BACKPRESSURE_REFUSALS("Requests that a shard refused with OVERLOADED or STORAGE_FULL."),
+    WITHDRAWN_ATTEMPTS("Withdrawn attempts. Every replica counts them."),
+    COMMITTED_ATTEMPTS("Committed attempts. Every replica counts them."),
+    APPLIED_ENTRIES("Log entries that this node's shard replicas applied."),
+    APPLIED_OPERATIONS("Operations in the applied log entries."),
+    ROW_LOADS("Stream and producer rows requested from the store."),
+    ROW_WRITES("Mutations in the store's write batches.");
+
+    private final String description;
+
+    Counter(String description) {
+      this.description = description;
+    }
+
+    /** Returns the help text of the counter's metric. */
+    public String getDescription() {
+      return description;
+    }
   }
 
   private final long[] counts = new long[Counter.values().length];

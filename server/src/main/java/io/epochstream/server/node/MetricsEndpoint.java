@@ -55,7 +55,11 @@ final class MetricsEndpoint {
     appendShardMetrics(text);
     appendReplicationMetrics(text);
     appendOutageMetrics(text);
-    appendGauge(text, "log_delay_share", node.getShardContext().getDelayShare());
+    appendGauge(
+        text,
+        "log_delay_share",
+        "Share, from 0 to 1, of the log's batching delays that the node currently applies.",
+        node.getShardContext().getDelayShare());
     RoutingTable table = node.getDirectory().getRoutingTable();
     CompletableFuture<Long> maxIdleMs = CompletableFuture.completedFuture(0L);
     for (ShardRoute shard : table == null ? List.<ShardRoute>of() : table.listRoutes()) {
@@ -71,8 +75,16 @@ final class MetricsEndpoint {
     maxIdleMs.thenAcceptBothAsync(
         node.getControlPlane().countUnavailableGroups(),
         (idleMs, unavailableCount) -> {
-          appendGauge(text, "unavailable_shards", unavailableCount);
-          appendGauge(text, "oldest_undecided_attempt_idle_seconds", idleMs / 1e3);
+          appendGauge(
+              text,
+              "unavailable_shards",
+              "Shards, including the controller's, of which this node reaches no leader.",
+              unavailableCount);
+          appendGauge(
+              text,
+              "oldest_undecided_attempt_idle_seconds",
+              "Longest time since the last write of an undecided attempt, in the shards that this node leads; 0 below 10 s.",
+              idleMs / 1e3);
           exchange.sendBytes(
               200, "text/plain; version=0.0.4; charset=utf-8", text.toString().getBytes(UTF_8));
         },
@@ -113,16 +125,30 @@ final class MetricsEndpoint {
 
   /** Queries the file system, which blocks. */
   private void appendProcessMetrics(StringBuilder text) {
-    appendGauge(text, "disk_free_bytes", dataDirectory.toFile().getUsableSpace());
-    appendGauge(text, "disk_capacity_bytes", dataDirectory.toFile().getTotalSpace());
+    appendGauge(
+        text,
+        "disk_free_bytes",
+        "Usable space in the file system of the data directory.",
+        dataDirectory.toFile().getUsableSpace());
+    appendGauge(
+        text,
+        "disk_capacity_bytes",
+        "Size of the file system of the data directory.",
+        dataDirectory.toFile().getTotalSpace());
     appendGauge(
         text,
         "heap_used_bytes",
+        "Java heap in use, including uncollected garbage.",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
-    appendGauge(text, "connections", security.getLimits().getConnectionCount());
+    appendGauge(
+        text,
+        "connections",
+        "Open HTTP and client connections.",
+        security.getLimits().getConnectionCount());
     appendCounter(
         text,
         "cpu_seconds",
+        "CPU time of the node's process.",
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3);
   }
 
@@ -130,36 +156,74 @@ final class MetricsEndpoint {
     ShardContext context = node.getShardContext();
     for (ShardCounters.Counter counter : ShardCounters.Counter.values()) {
       appendCounter(
-          text, counter.name().toLowerCase(Locale.ROOT), context.getCounters().getCount(counter));
+          text,
+          counter.name().toLowerCase(Locale.ROOT),
+          counter.getDescription(),
+          context.getCounters().getCount(counter));
     }
-    appendGauge(text, "stream_cache_bytes", context.getCacheBytes());
+    appendGauge(
+        text,
+        "stream_cache_bytes",
+        "Estimated heap size of the cached streams.",
+        context.getCacheBytes());
+    String histogramName = "commit_visibility_seconds";
+    appendHeader(
+        text,
+        histogramName,
+        "histogram",
+        "Time from a commit's arrival at its shard until the records are readable, excluding delivery to readers.");
     context
         .getCounters()
         .getCommitLatency()
-        .appendPrometheusText(text, "epochstream_commit_visibility_seconds");
+        .appendPrometheusSamples(text, "epochstream_" + histogramName);
   }
 
   private void appendReplicationMetrics(StringBuilder text) {
     List<GroupStatus> groups = node.getReplication().getGroupStatuses();
-    appendGauge(text, "ready", node.isReady() ? 1 : 0);
+    appendGauge(text, "ready", "1 if the node is ready, otherwise 0.", node.isReady() ? 1 : 0);
     appendGauge(
-        text, "clock_offset_seconds", -node.getClockMonitor().getLagMs().orElse(0) / 1000.0);
-    appendGauge(text, "loop_utilization", node.getReplication().getUtilizationPercent() / 100.0);
-    appendShardGauge(text, "shard_term", groups, GroupStatus::term);
+        text,
+        "clock_offset_seconds",
+        "The node's wall clock minus the median of its own and its peers'.",
+        -node.getClockMonitor().getLagMs().orElse(0) / 1000.0);
+    appendGauge(
+        text,
+        "loop_utilization",
+        "Share of the last 3 s for which the busiest event loop had work.",
+        node.getReplication().getUtilizationPercent() / 100.0);
     appendShardGauge(
-        text, "shard_leader", groups, group -> group.role() == GroupStatus.Role.LEADER ? 1 : 0);
+        text, "shard_term", "Raft term of the local replica.", groups, GroupStatus::term);
+    appendShardGauge(
+        text,
+        "shard_leader",
+        "1 if this node leads the shard, otherwise 0.",
+        groups,
+        group -> group.role() == GroupStatus.Role.LEADER ? 1 : 0);
     appendShardGauge(
         text,
         "replica_lag_entries",
+        "On a leader, the entries that its slowest follower has not acknowledged.",
         groups,
         group -> group.followerLag().values().stream().reduce(0L, Math::max));
   }
 
   private void appendOutageMetrics(StringBuilder text) {
     ControlPlane control = node.getControlPlane();
-    appendGauge(text, "disk_full", control.getDiskState() == DiskState.FULL ? 1 : 0);
-    appendGauge(text, "storage_full_shards", control.countStorageFullShards());
-    text.append("# TYPE epochstream_http_refusals_total counter\n");
+    appendGauge(
+        text,
+        "disk_full",
+        "1 while the node's disk is full, otherwise 0.",
+        control.getDiskState() == DiskState.FULL ? 1 : 0);
+    appendGauge(
+        text,
+        "storage_full_shards",
+        "Shards that this node leads and that refuse records with STORAGE_FULL.",
+        control.countStorageFullShards());
+    appendHeader(
+        text,
+        "http_refusals_total",
+        "counter",
+        "Refusals that this node sent over HTTP, by error code, including those in batches and failure events.");
     for (ErrorCode code : ErrorCode.values()) {
       text.append(
           "epochstream_http_refusals_total{code=\"%s\"} %s\n"
@@ -170,9 +234,10 @@ final class MetricsEndpoint {
   private static void appendShardGauge(
       StringBuilder text,
       String name,
+      String help,
       List<GroupStatus> groups,
       Function<GroupStatus, Number> value) {
-    text.append("# TYPE epochstream_%s gauge\n".formatted(name));
+    appendHeader(text, name, "gauge", help);
     groups.forEach(
         group ->
             text.append(
@@ -180,13 +245,19 @@ final class MetricsEndpoint {
                     .formatted(name, group.shardId(), value.apply(group))));
   }
 
-  private static void appendGauge(StringBuilder text, String name, Number value) {
-    text.append("# TYPE epochstream_%1$s gauge\nepochstream_%1$s %2$s\n".formatted(name, value));
+  private static void appendGauge(StringBuilder text, String name, String help, Number value) {
+    appendHeader(text, name, "gauge", help);
+    text.append("epochstream_%s %s\n".formatted(name, value));
   }
 
-  private static void appendCounter(StringBuilder text, String name, Number value) {
-    text.append(
-        "# TYPE epochstream_%1$s_total counter\nepochstream_%1$s_total %2$s\n"
-            .formatted(name, value));
+  private static void appendCounter(StringBuilder text, String name, String help, Number value) {
+    appendHeader(text, name + "_total", "counter", help);
+    text.append("epochstream_%s_total %s\n".formatted(name, value));
+  }
+
+  /** {@code help} must contain no backslash or line break. */
+  private static void appendHeader(StringBuilder text, String name, String type, String help) {
+    text.append("# HELP epochstream_%s %s\n".formatted(name, help));
+    text.append("# TYPE epochstream_%s %s\n".formatted(name, type));
   }
 }

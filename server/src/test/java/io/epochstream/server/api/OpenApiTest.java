@@ -56,7 +56,10 @@ class OpenApiTest {
               "epochstream_committed_attempts_total 1",
               "epochstream_commit_visibility_seconds_count 1",
               "epochstream_ready 1")
-          .allMatch(line -> line.matches("# TYPE \\w+ \\w+|\\w+(\\{\\w+=\"[^\"]+\"})? [-0-9.E]+"));
+          .allMatch(
+              line ->
+                  line.matches(
+                      "# HELP \\w+ .+|# TYPE \\w+ \\w+|\\w+(\\{\\w+=\"[^\"]+\"})? [-0-9.E]+"));
     }
   }
 
