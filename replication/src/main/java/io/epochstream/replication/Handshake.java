@@ -7,16 +7,26 @@ import io.netty.buffer.ByteBuf;
 /**
  * The first frame in each direction of a peer connection.
  *
+ * <p>Every wire version must start the frame with these fields, so that a refusal can name the
+ * node.
+ *
  * @param bootId random for each start of the sender
  * @param sequence rises with each handshake that this boot sends, from 1
  */
-record Handshake(String clusterId, int senderId, int recipientId, long bootId, long sequence) {
+record Handshake(
+    int wireVersion, String clusterId, int senderId, int recipientId, long bootId, long sequence) {
   /** Marks a heartbeat of the {@link LoopWatchdog}, which starts no session. */
   static final long WATCHDOG_SEQUENCE = 0;
 
+  private static final int FIRST_RELEASE_WIRE_VERSION = 8;
+
+  Handshake(String clusterId, int senderId, int recipientId, long bootId, long sequence) {
+    this(MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence);
+  }
+
   void send(Connection connection) {
     ByteBuf frame = connection.allocateFrame();
-    Fields.writeVarLong(frame, MessageCodec.WIRE_VERSION);
+    Fields.writeVarLong(frame, wireVersion);
     Fields.writeString(frame, clusterId);
     for (long field : new long[] {senderId, recipientId, bootId, sequence}) {
       Fields.writeVarLong(frame, field);
@@ -25,12 +35,20 @@ record Handshake(String clusterId, int senderId, int recipientId, long bootId, l
   }
 
   static Handshake read(ByteBuf frame) {
-    Fields.checkFormatVersion(frame, "peer wire", MessageCodec.WIRE_VERSION);
     return new Handshake(
+        Fields.readVarInt(frame),
         Fields.readString(frame),
         Fields.readVarInt(frame),
         Fields.readVarInt(frame),
         Fields.readVarLong(frame),
         Fields.readVarLong(frame));
+  }
+
+  /** Names the release of a sender whose wire version differs from this node's. */
+  String describeRelease() {
+    if (wireVersion == FIRST_RELEASE_WIRE_VERSION) {
+      return "release 0.1.0";
+    }
+    return wireVersion < MessageCodec.WIRE_VERSION ? "an older release" : "a newer release";
   }
 }

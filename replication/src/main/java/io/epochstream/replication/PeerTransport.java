@@ -6,6 +6,7 @@ import io.epochstream.protocol.Fields;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.IncompatibleFrameException;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
@@ -442,7 +443,8 @@ final class PeerTransport {
     }
 
     private boolean isExpected(Handshake handshake) {
-      return handshake.clusterId().equals(clusterId)
+      return handshake.wireVersion() == MessageCodec.WIRE_VERSION
+          && handshake.clusterId().equals(clusterId)
           && handshake.recipientId() == localId
           && handshake.senderId() != localId
           && handshake.senderId() > 0
@@ -450,8 +452,19 @@ final class PeerTransport {
     }
 
     private void logRefusal(Handshake handshake) {
-      if (loop.nanoTime() - nextRefusalLogNanos >= 0) {
-        nextRefusalLogNanos = loop.nanoTime() + REFUSAL_LOG_INTERVAL_NANOS;
+      if (loop.nanoTime() - nextRefusalLogNanos < 0) {
+        return;
+      }
+      nextRefusalLogNanos = loop.nanoTime() + REFUSAL_LOG_INTERVAL_NANOS;
+      if (handshake.wireVersion() != MessageCodec.WIRE_VERSION) {
+        LOG.warn(
+            "Refused a connection: node {} has peer protocol version {} ({}), but this node has version {}. {}",
+            handshake.senderId(),
+            handshake.wireVersion(),
+            handshake.describeRelease(),
+            MessageCodec.WIRE_VERSION,
+            IncompatibleFrameException.REMEDY);
+      } else {
         LOG.warn(
             "Node {} of cluster {} refused a connection from node {} of cluster {} for node {}",
             localId,

@@ -87,9 +87,8 @@ class PeerInputTest {
   }
 
   @Test
-  void refusesAnotherWireVersion() {
+  void refusesATruncatedHandshake() {
     assertThatThrownBy(() -> Handshake.read(Unpooled.buffer().writeByte(99)))
-        .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version is 99");
+        .isInstanceOf(MalformedDataException.class);
   }
 }

@@ -12,8 +12,10 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.SplitCause;
+import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.IncompatibleFrameException;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -155,7 +157,15 @@ public sealed interface ControlMessage {
   /** A message with the id of the sender's cluster, which is empty until the sender has joined. */
   record Envelope(String clusterId, ControlMessage message) {
     public static Envelope decodeFrame(ByteBuf frame) {
-      return MetadataCodec.decodeValue(ByteBufUtil.getBytes(frame), Envelope.class);
+      try {
+        return MetadataCodec.decodeValue(ByteBufUtil.getBytes(frame), Envelope.class);
+      } catch (MalformedDataException e) {
+        String detail = String.valueOf(e.getMessage()).replaceAll("[^ -~]", " ");
+        throw new IncompatibleFrameException(
+            "cannot decode its control message (%.120s), so it probably runs another release"
+                .formatted(detail),
+            e);
+      }
     }
 
     public void sendTo(Connection connection) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.IncompatibleFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -180,7 +181,7 @@ public final class FramedConnection implements Connection {
   private final class FailureHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause instanceof DecoderException) {
+      if (cause instanceof DecoderException || cause instanceof IncompatibleFrameException) {
         ConnectionLog.logFailure(context.channel().remoteAddress(), cause.getMessage());
       } else if (!closed && !(cause instanceof IOException)) {
         LOG.warn("Closing the connection with {}", context.channel().remoteAddress(), cause);
