@@ -3,7 +3,6 @@ package io.epochstream.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.ClusterStatus;
@@ -66,7 +65,7 @@ final class ClusterApi {
   }
 
   List<String> listUrls() {
-    return Splitter.on(',').trimResults().splitToList(options.connection.url);
+    return options.connection.listUrls();
   }
 
   ClusterStatus fetchStatus() throws IOException, InterruptedException {

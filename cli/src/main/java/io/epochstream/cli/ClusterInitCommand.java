@@ -1,6 +1,7 @@
 package io.epochstream.cli;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
 import io.epochstream.server.node.FoundingRequest;
 import io.epochstream.storage.Disk;
@@ -31,6 +32,7 @@ final class ClusterInitCommand implements Runnable {
   public void run() {
     FoundingRequest request =
         new FoundingRequest(nodeCount != null ? nodeCount : replicationFactor, replicationFactor);
+    checkWritableDirectory("--data-dir", dataDirectory);
     Disk disk = new FileDisk(dataDirectory);
     checkState(
         disk.listFiles().stream().allMatch("lock"::equals),

@@ -1,8 +1,11 @@
 package io.epochstream.cli;
 
+import com.google.common.base.Splitter;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.security.Credentials;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -16,10 +19,19 @@ public final class ConnectionOptions {
 
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
 
+  /** Returns the URLs as they were given, after checking their syntax. */
+  List<String> listUrls() {
+    List<String> urls = Splitter.on(',').trimResults().splitToList(url);
+    urls.forEach(CommandLines::parseUrl);
+    return urls;
+  }
+
   public EpochStreamClient.Builder createClientBuilder() {
     Credentials credentials = credentialOptions.getCredentials();
+    // The client library's error for an invalid file cannot name the option.
+    Credentials.createTlsClient(credentials.tlsCaFile());
     return EpochStreamClient.builder()
-        .url(url)
+        .urls(listUrls())
         .token(credentials.token())
         .tlsCaFile(credentials.tlsCaFile())
         .requestTimeout(Duration.ofSeconds(10));

@@ -91,17 +91,14 @@ final class TokenCommand {
       streams.forEach(stream -> grants.add(Grant.forStream(action, stream)));
       prefixes.forEach(prefix -> grants.add(Grant.forPrefix(action, prefix)));
       checkArgument(!grants.isEmpty(), "set --stream or --prefix; --prefix '' grants all streams");
+      String secret =
+          SecretFiles.readSecrets("--token-secret-file", requireNonNull(secretFile)).get(0);
       if (audience == null) {
         useClusterClaims();
       }
       Instant expiresAt = Instant.ofEpochSecond(Instant.now().getEpochSecond() + ttlSeconds);
       String token =
-          AccessTokens.createToken(
-              SecretFiles.readSecrets(requireNonNull(secretFile)).get(0),
-              requireNonNull(audience),
-              issuer,
-              expiresAt,
-              grants);
+          AccessTokens.createToken(secret, requireNonNull(audience), issuer, expiresAt, grants);
       options.printResult(new CreatedToken(token, expiresAt.toEpochMilli()), token);
       return 0;
     }

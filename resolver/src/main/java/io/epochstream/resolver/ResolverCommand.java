@@ -1,5 +1,7 @@
 package io.epochstream.resolver;
 
+import static io.epochstream.server.option.OptionPaths.checkReadableFile;
+
 import io.epochstream.cli.ConnectionOptions;
 import io.epochstream.cli.Main;
 import io.epochstream.client.EpochStreamClient;
@@ -80,6 +82,7 @@ public final class ResolverCommand implements Callable<Integer> {
         ResolverOptions.DEFAULT.withMaxRequestsPerSecond(maxRequestsPerSecond);
     EpochStreamClient.Builder builder = cluster.createClientBuilder();
     if (tokenFile != null) {
+      checkReadableFile("--token-file", tokenFile);
       readToken(tokenFile);
       builder.tokenSupplier(() -> fileToken);
     }

@@ -1,11 +1,13 @@
 package io.epochstream.resolver;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkReadableFile;
 
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
-import java.io.File;
+import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -45,36 +47,64 @@ final class TemporalOptions {
       names = "--temporal-tls-ca",
       paramLabel = "FILE",
       description = "PEM certificates that verify Temporal.")
-  @Nullable File caFile;
+  @Nullable Path caFile;
 
   @Option(
       names = "--temporal-tls-certificate",
       paramLabel = "FILE",
       description = "PEM client certificate for mutual TLS.")
-  @Nullable File certificateFile;
+  @Nullable Path certificateFile;
 
   @Option(
       names = "--temporal-tls-key",
       paramLabel = "FILE",
       description = "PKCS#8 key of the client certificate.")
-  @Nullable File keyFile;
+  @Nullable Path keyFile;
 
   WorkflowServiceStubs createService() throws SSLException {
     checkArgument(
         (certificateFile == null) == (keyFile == null),
         "--temporal-tls-certificate and --temporal-tls-key must be given together");
+    checkReadableFile("--temporal-tls-ca", caFile);
+    checkReadableFile("--temporal-tls-certificate", certificateFile);
+    checkReadableFile("--temporal-tls-key", keyFile);
     var options = WorkflowServiceStubsOptions.newBuilder().setTarget(address);
     String key = apiKey == null ? "" : apiKey.strip();
     if (!key.isEmpty()) {
       options.addApiKey(() -> key);
     }
     if (usesTls || !key.isEmpty() || caFile != null || certificateFile != null) {
-      options.setSslContext(
-          GrpcSslContexts.forClient()
-              .trustManager(caFile)
-              .keyManager(certificateFile, keyFile)
-              .build());
+      options.setSslContext(createTlsContext());
     }
-    return WorkflowServiceStubs.newServiceStubs(options.build());
+    try {
+      return WorkflowServiceStubs.newServiceStubs(options.build());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "--temporal-address is %s, but must be HOST:PORT (%s)".formatted(address, e.getMessage()),
+          e);
+    }
+  }
+
+  private SslContext createTlsContext() throws SSLException {
+    var builder = GrpcSslContexts.forClient();
+    try {
+      if (caFile != null) {
+        builder.trustManager(caFile.toFile());
+      }
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "--temporal-tls-ca " + caFile + " must contain PEM certificates", e);
+    }
+    try {
+      if (certificateFile != null && keyFile != null) {
+        builder.keyManager(certificateFile.toFile(), keyFile.toFile());
+      }
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "--temporal-tls-certificate must be a PEM chain, and --temporal-tls-key its unencrypted PKCS #8 PEM key: "
+              + e.getMessage(),
+          e);
+    }
+    return builder.build();
   }
 }

@@ -133,9 +133,11 @@ public class ResolverCommandTest {
     "WRITE, --namespace=default, no admin grant",
     "ADMIN, --namespace=absent, refuses --namespace",
     "ADMIN, --max-requests-per-second=0, must be positive",
-    "ADMIN, --token-file=absent.token, cannot read --token-file",
+    "ADMIN, --token-file=absent.token, --token-file absent.token does not exist",
     "ADMIN, --temporal-tls-key=absent.key, must be given together",
-    "ADMIN, --temporal-tls-ca=absent.crt, absent.crt"
+    "ADMIN, --temporal-tls-ca=absent.crt, --temporal-tls-ca absent.crt does not exist",
+    "ADMIN, --temporal-tls-ca=pom.xml, --temporal-tls-ca pom.xml must contain PEM",
+    "ADMIN, --tls-ca=pom.xml, --tls-ca pom.xml has no valid certificate"
   })
   void refusesAWrongConfiguration(Grant.Action action, String argument, String expectedMessage) {
     assertThat(runCommand("--token=" + createToken(action), argument)).isEqualTo(1);

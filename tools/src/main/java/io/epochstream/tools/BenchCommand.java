@@ -1,6 +1,7 @@
 package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkReadableFile;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -117,6 +118,7 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     BenchRunOptions.checkWritable("--report", reportFile);
+    files.forEach(file -> checkReadableFile("WORKLOAD", file));
     if (merges) {
       List<RunSamples> parts = new ArrayList<>();
       for (Path file : files) {

@@ -1,6 +1,8 @@
 package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
+import static io.epochstream.server.option.OptionPaths.checkWritableFile;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.bench.backend.Target;
@@ -8,6 +10,7 @@ import io.epochstream.bench.run.RunOptions;
 import io.epochstream.bench.schedule.PartitionId;
 import io.epochstream.cli.CredentialOptions;
 import io.epochstream.client.cluster.NodeUrl;
+import io.epochstream.server.node.CommandLines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,7 +126,7 @@ final class BenchRunOptions {
     checkEmpty("--data-dir", dataDirectory);
     return new RunOptions(
         target,
-        addresses.stream().map(NodeUrl::parse).map(NodeUrl::toUri).distinct().toList(),
+        addresses.stream().map(CommandLines::parseUrl).map(NodeUrl::toUri).distinct().toList(),
         eventHosts,
         credentialOptions.getCredentials(),
         new Target.Topology(machineCount, nodeCount),
@@ -137,24 +140,23 @@ final class BenchRunOptions {
 
   static void checkWritable(String option, @Nullable Path file) throws IOException {
     if (file != null) {
-      checkArgument(!Files.isDirectory(file), "%s %s is a directory", option, file);
+      checkWritableFile(option, file);
       Path directory = requireNonNull(file.toAbsolutePath().getParent());
       if (!Files.isDirectory(directory)) {
         Files.createDirectories(directory);
       }
-      checkArgument(
-          Files.isWritable(Files.exists(file) ? file : directory),
-          "%s %s is not writable",
-          option,
-          file);
     }
   }
 
   private static void checkEmpty(String option, @Nullable Path directory) throws IOException {
+    checkWritableDirectory(option, directory);
     if (directory != null && Files.exists(directory)) {
-      checkArgument(Files.isDirectory(directory), "%s %s is not a directory", option, directory);
       try (Stream<Path> entries = Files.list(directory)) {
-        checkArgument(entries.findAny().isEmpty(), "%s %s is not empty", option, directory);
+        checkArgument(
+            entries.findAny().isEmpty(),
+            "%s %s is not empty; specify a new or empty directory",
+            option,
+            directory);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.epochstream.tools;
 
+import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.cli.ExternalCommand;
@@ -33,6 +34,7 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    checkExistingDirectory("HISTORY_DIR", requireNonNull(directory));
     CheckResult result = HistoryDirectory.check(requireNonNull(directory));
     requireNonNull(spec).commandLine().getOut().println(result.formatReport());
     return result.isPassed() ? 0 : 1;

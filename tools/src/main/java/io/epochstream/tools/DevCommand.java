@@ -2,6 +2,8 @@ package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
+import static io.epochstream.server.node.OptionRanges.checkBetween;
+import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
 import io.epochstream.cli.ExternalCommand;
 import io.epochstream.client.cluster.NodeUrl;
@@ -66,6 +68,8 @@ final class DevCommand implements Callable<Integer> {
         "--replication-factor is %s, but must be between 1 and --machines, %s",
         replicas,
         machines);
+    checkBetween("--port", port, 0, 65_536L - nodeCount);
+    checkWritableDirectory("--data-dir", dataDirectory);
     LocalClusterSettings settings =
         LocalClusterSettings.of(dataDirectory)
             .withTopology(nodeCount, machines, replicas)

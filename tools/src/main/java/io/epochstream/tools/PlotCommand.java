@@ -1,8 +1,10 @@
 package io.epochstream.tools;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkReadableFile;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.bench.measure.Json;
 import io.epochstream.bench.plot.ReportPlots;
@@ -38,7 +40,7 @@ final class PlotCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<JsonNode> reports = new ArrayList<>();
     for (Path file : files) {
-      JsonNode content = Json.MAPPER.readTree(file.toFile());
+      JsonNode content = readReportFile(file);
       for (JsonNode report : content.isArray() ? content : List.of(content)) {
         checkArgument(
             report.path("formatVersion").asInt() == Report.FORMAT_VERSION,
@@ -57,5 +59,14 @@ final class PlotCommand implements Callable<Integer> {
         drawsTimeline ? ReportPlots.plotTimeline(reports.get(0)) : ReportPlots.plotLoad(reports));
     output.flush();
     return 0;
+  }
+
+  private static JsonNode readReportFile(Path file) throws IOException {
+    checkReadableFile("REPORT", file);
+    try {
+      return Json.MAPPER.readTree(file.toFile());
+    } catch (JsonProcessingException e) {
+      throw new IOException("REPORT " + file + " is not JSON; specify a file of bench --report", e);
+    }
   }
 }

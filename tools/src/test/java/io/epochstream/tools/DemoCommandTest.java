@@ -56,7 +56,7 @@ class DemoCommandTest {
       throws IOException {
     assertThat(runCommand(1, "check", directory.resolve("absent").toString()))
         .startsWith("error: ")
-        .contains("is not a directory");
+        .contains("HISTORY_DIR", "does not exist");
 
     History history = History.record(() -> 0, directory, 0, 1);
     history.startReader("chat\033[2J", false, 0).onEnd(0);

@@ -28,7 +28,7 @@ public final class ClusterRelocation {
   /** Rewrites the identity and the map in {@code path}. An interrupted call can be repeated. */
   public static NodeIdentity relocateDirectory(
       Path path, Map<HostAndPort, HostAndPort> newAddresses) throws IOException {
-    try (DataDirectory directory = DataDirectory.openExisting(path)) {
+    try (DataDirectory directory = DataDirectory.openExisting("--data-dir", path)) {
       NodeIdentity identity = directory.readIdentity();
       ClusterMapFile.Contents mapFile = ClusterMapFile.Contents.readFrom(directory.getDisk());
       String clusterId = deriveClusterId(identity.clusterId(), newAddresses);

@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
+import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.storage.CorruptStorageException;
@@ -34,9 +35,14 @@ final class DataDirectory implements AutoCloseable {
   private final DirectoryLock lock;
 
   DataDirectory(Path path) throws IOException {
+    this("--data-dir", path);
+  }
+
+  private DataDirectory(String option, Path path) throws IOException {
+    checkWritableDirectory(option, path);
     this.path = path;
     disk = new FileDisk(path);
-    lock = DirectoryLock.acquire(path);
+    lock = DirectoryLock.acquire(option, path);
     try {
       getQuarantine().completeEntries();
     } catch (IOException | RuntimeException e) {
@@ -45,9 +51,10 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  static DataDirectory openExisting(Path path) throws IOException {
-    checkArgument(Files.isDirectory(path), "the data directory %s does not exist", path);
-    return new DataDirectory(path);
+  /** Errors name {@code option} as the source of {@code path}. */
+  static DataDirectory openExisting(String option, Path path) throws IOException {
+    checkExistingDirectory(option, path);
+    return new DataDirectory(option, path);
   }
 
   /** Durably moves single files, because {@code store/} may be a mount point or a symbolic link. */

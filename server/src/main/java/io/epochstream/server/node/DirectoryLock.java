@@ -28,15 +28,19 @@ final class DirectoryLock implements Closeable {
     file = FileChannel.open(realPath.resolve("lock"), CREATE, WRITE);
   }
 
-  static synchronized DirectoryLock acquire(Path directory) throws IOException {
+  static synchronized DirectoryLock acquire(String option, Path directory) throws IOException {
     Path realPath = directory.toRealPath();
     if (HELD_LOCKS.containsKey(realPath)) {
-      throw new IOException("the data directory " + directory + " is in use by this process");
+      throw new IOException(
+          "%s %s is in use by this process; specify another directory"
+              .formatted(option, directory));
     }
     DirectoryLock lock = new DirectoryLock(realPath);
     if (lock.file.tryLock() == null) {
       lock.close();
-      throw new IOException("the data directory " + directory + " is in use by another process");
+      throw new IOException(
+          "%s %s is in use by another process; stop that node, or specify another directory"
+              .formatted(option, directory));
     }
     HELD_LOCKS.put(realPath, lock);
     return lock;

@@ -90,7 +90,8 @@ public final class DirectorySalvage {
 
   /** Salvages the latest damaged files in quarantine, or else the current ones. Blocks. */
   public static void salvageDirectory(Request request, Consumer<String> report) throws IOException {
-    try (DataDirectory directory = DataDirectory.openExisting(request.dataDirectory())) {
+    try (DataDirectory directory =
+        DataDirectory.openExisting("--data-dir", request.dataDirectory())) {
       Quarantine quarantine = directory.getQuarantine();
       Optional<Path> damagedEntry =
           Streams.findLast(quarantine.listEntries(Quarantine.Kind.DAMAGED).stream());
@@ -188,7 +189,7 @@ public final class DirectorySalvage {
       }
       List<ScannedLog> logs = new ArrayList<>(List.of(localLog));
       for (Path peerDirectory : request.peerDirectories()) {
-        DataDirectory peer = DataDirectory.openExisting(peerDirectory);
+        DataDirectory peer = DataDirectory.openExisting("--peer-dir", peerDirectory);
         resources.register(peer::close);
         NodeIdentity peerIdentity = peer.readIdentity();
         checkArgument(

@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkReadableFile;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
@@ -37,11 +38,12 @@ final class ExternalSettings {
         CommandSpec.forAnnotatedObject(new ServerOptions()).optionsMap().keySet();
     Map<String, Setting> settings = new TreeMap<>();
     if (file != null) {
-      checkArgument(Files.isRegularFile(file), "the configuration file %s does not exist", file);
+      checkReadableFile("--config", file);
+      checkArgument(Files.isRegularFile(file), "--config %s must be a regular file", file);
       for (Map.Entry<String, JsonNode> entry : parseFile(file).properties()) {
         checkArgument(
             optionNames.contains("--" + entry.getKey()),
-            "%s has the unknown setting '%s'",
+            "--config %s has the unknown setting '%s'; 'epochstream server --help' lists the settings",
             file,
             entry.getKey());
         JsonNode value = entry.getValue();
@@ -82,7 +84,7 @@ final class ExternalSettings {
     try {
       return new TomlMapper().readTree(Files.readString(file).replaceFirst("^\\uFEFF", ""));
     } catch (IOException e) {
-      throw new IOException(file + " is not TOML in UTF-8: " + e.getMessage(), e);
+      throw new IOException("--config " + file + " must be TOML in UTF-8: " + e.getMessage(), e);
     }
   }
 }

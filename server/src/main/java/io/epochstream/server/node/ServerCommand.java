@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +31,9 @@ public final class ServerCommand implements Callable<Integer> {
   private static final int FAILURE_EXIT_CODE = 70;
 
   private final RuntimeDecorator decorator;
+
+  /** The variable or file entry that set each option that is not on the command line. */
+  private final Map<String, String> sourcesByOption = new TreeMap<>();
 
   @Spec @Nullable CommandSpec spec;
 
@@ -58,13 +60,21 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerOptions options = resolveOptions(System.getenv());
-    NodeServer server = NodeServer.start(options, decorator, ServerCommand::haltProcess);
+    NodeServer server = startServer(options);
     if (options.reservesCpus) {
       CpuReservation.start();
     }
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
     Thread.currentThread().join();
     return 0;
+  }
+
+  private NodeServer startServer(ServerOptions options) throws IOException {
+    try {
+      return NodeServer.start(options, decorator, ServerCommand::haltProcess);
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      throw new IOException(CommandLines.describeFailure(e, sourcesByOption), e);
+    }
   }
 
   /**
@@ -79,6 +89,7 @@ public final class ServerCommand implements Callable<Integer> {
     }
     values.remove("--config");
     externalSettings.forEach((option, setting) -> values.put(option, setting.value()));
+    externalSettings.forEach((option, setting) -> sourcesByOption.put(option, setting.source()));
     try {
       ServerOptions options =
           ServerOptions.parse(
@@ -88,17 +99,8 @@ public final class ServerCommand implements Callable<Integer> {
       options.checkValues();
       return options;
     } catch (ParameterException | IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          appendSources(String.valueOf(e.getMessage()), externalSettings), e);
+      throw new IllegalArgumentException(CommandLines.describeFailure(e, sourcesByOption), e);
     }
-  }
-
-  /** Appends the source of each option in {@code settings} that {@code message} names. */
-  private static String appendSources(String message, Map<String, Setting> settings) {
-    return settings.entrySet().stream()
-        .filter(entry -> message.contains(entry.getKey()))
-        .map(entry -> "; " + entry.getKey() + " is set by " + entry.getValue().source())
-        .collect(Collectors.joining("", message, ""));
   }
 
   /** A node with a broken invariant or a failed disk must not write or answer anything more. */

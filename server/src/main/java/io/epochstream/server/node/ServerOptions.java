@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
 
@@ -106,6 +107,7 @@ public final class ServerOptions {
   /** Throws an {@link IllegalArgumentException} that names an option with an invalid value. */
   void checkValues() {
     checkBetween("--port", port, 0, 65_535);
+    checkHost();
     checkAdvertisedAddress();
     checkAtLeast("--io-threads", ioThreadCount, 0);
     checkAtLeast(
@@ -114,6 +116,13 @@ public final class ServerOptions {
     checkAtLeast("--checkpoint-bytes", checkpointBytes, 1);
     cluster.checkValues();
     streams.checkValues();
+  }
+
+  private void checkHost() {
+    checkArgument(
+        !host.matches("[^:]*:[^:]*|\\[.*]:.*|.*/.*"),
+        "--host is %s, but must be a host name or IP address without a port; set the port with --port",
+        host);
   }
 
   private void checkAdvertisedAddress() {

@@ -1,7 +1,9 @@
 package io.epochstream.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkReadableFile;
 
+import io.epochstream.runtime.netty.TransportSecurity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -41,12 +44,16 @@ public record Credentials(String token, @Nullable Path tlsCaFile) {
     if (tlsCaFile == null) {
       return client;
     }
+    checkReadableFile("--tls-ca", tlsCaFile);
     try (InputStream input = Files.newInputStream(tlsCaFile)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
       for (Certificate certificate :
           CertificateFactory.getInstance("X.509").generateCertificates(input)) {
         store.setCertificateEntry("ca-" + store.size(), certificate);
+      }
+      if (store.size() == 0) {
+        throw new CertificateException("the file has no certificate");
       }
       TrustManagerFactory trust =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
@@ -55,8 +62,25 @@ public record Credentials(String token, @Nullable Path tlsCaFile) {
       context.init(null, trust.getTrustManagers(), null);
       return client.sslContext(context);
     } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalArgumentException("cannot load PEM certificates from " + tlsCaFile, e);
+      throw createCaFileError(tlsCaFile, e);
     }
+  }
+
+  /** Calls {@link TransportSecurity#createTlsClient}, with errors that name {@code --tls-ca}. */
+  public static TransportSecurity createTlsClient(@Nullable Path caFile) {
+    checkReadableFile("--tls-ca", caFile);
+    try {
+      return TransportSecurity.createTlsClient(caFile);
+    } catch (IllegalArgumentException e) {
+      throw caFile == null ? e : createCaFileError(caFile, e);
+    }
+  }
+
+  private static IllegalArgumentException createCaFileError(Path caFile, Exception cause) {
+    return new IllegalArgumentException(
+        "--tls-ca %s has no valid certificate; specify the PEM certificate of the CA that signed the nodes' certificates"
+            .formatted(caFile),
+        cause);
   }
 
   /** Omits the token, so that it cannot reach a log. */

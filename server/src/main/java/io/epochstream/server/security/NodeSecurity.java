@@ -1,6 +1,7 @@
 package io.epochstream.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkReadableFile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -60,12 +61,16 @@ public final class NodeSecurity implements AutoCloseable {
     keys = readKeys();
     tokenVerifier = createVerifier(keys);
     boolean hasSecrets = options.clusterSecretFile != null;
+    if (options.hasTls()) {
+      checkReadableFile("--tls-certificate", options.tlsCertificateFile);
+      checkReadableFile("--tls-key", options.tlsKeyFile);
+    }
+    SslContext clientTls =
+        options.hasTls() ? Credentials.createTlsClient(options.tlsCaFile).clientTls() : null;
     transport =
         new TransportSecurity(
             options.hasTls() ? createServerTls(options) : null,
-            options.hasTls()
-                ? TransportSecurity.createTlsClient(options.tlsCaFile).clientTls()
-                : null,
+            clientTls,
             hasSecrets ? () -> keys.clusterSecrets() : null);
     if (hasSecrets) {
       reloadExecutor.scheduleWithFixedDelay(
@@ -133,8 +138,9 @@ public final class NodeSecurity implements AutoCloseable {
   }
 
   private Keys readKeys() {
-    List<String> clusterSecrets = readOptionalSecrets(options.clusterSecretFile);
-    List<String> tokenSecrets = readOptionalSecrets(options.tokenSecretFile);
+    List<String> clusterSecrets =
+        readOptionalSecrets("--cluster-secret-file", options.clusterSecretFile);
+    List<String> tokenSecrets = readOptionalSecrets("--token-secret-file", options.tokenSecretFile);
     checkArgument(
         Collections.disjoint(clusterSecrets, tokenSecrets),
         "--cluster-secret-file and --token-secret-file share a secret, which would let a token issuer act as a node");
@@ -146,16 +152,19 @@ public final class NodeSecurity implements AutoCloseable {
         currentKeys.tokenSecrets(), currentKeys.publicKeys(), this::getAcceptedClaims);
   }
 
-  private static List<String> readOptionalSecrets(@Nullable Path file) {
-    return file == null ? List.of() : SecretFiles.readSecrets(file);
+  private static List<String> readOptionalSecrets(String option, @Nullable Path file) {
+    return file == null ? List.of() : SecretFiles.readSecrets(option, file);
   }
 
   private static JWKSet readPublicKeys(@Nullable Path file) {
+    checkReadableFile("--token-jwks-file", file);
     try {
       return file == null ? new JWKSet() : JWKSet.load(file.toFile()).toPublicJWKSet();
     } catch (IOException | ParseException e) {
       throw new IllegalArgumentException(
-          "cannot read --token-jwks-file=" + file + ": " + e.getMessage(), e);
+          "cannot read --token-jwks-file %s as a JSON Web Key Set (%s); download it from your identity provider's jwks_uri"
+              .formatted(file, e.getMessage()),
+          e);
     }
   }
 

@@ -39,12 +39,15 @@ final class NodeProvisioner {
     checkArgument(
         members.size() == settings.nodeCount()
             && (settings.firstPort() == 0 || settings.firstPort() == firstPort),
-        "%s holds a cluster of %s nodes from port %s; use those values or another data directory",
+        "--data-dir %s holds a cluster with --nodes %s and --port %s; use those values or another directory",
         settings.dataDirectory(),
         members.size(),
         firstPort);
     if (stored != null) {
-      reservePorts(members);
+      reservePorts(
+          members,
+          "the cluster in %s keeps its ports, so stop the process that uses this one, or specify another --data-dir"
+              .formatted(settings.dataDirectory()));
     }
     return members.stream().map(node -> createProcess(settings, members, node)).toList();
   }
@@ -56,11 +59,11 @@ final class NodeProvisioner {
         node, getNodeDirectory(settings, node.id()), createCommand(settings, members, node));
   }
 
-  private static void reservePorts(List<NodeInfo> nodes) {
+  private static void reservePorts(List<NodeInfo> nodes, String remedy) {
     for (int i = 0; i < nodes.size(); i++) {
       if (!LoopbackPorts.tryReservePort(nodes.get(i).address().getPort())) {
         nodes.subList(0, i).forEach(node -> LoopbackPorts.releasePort(node.address().getPort()));
-        throw new IllegalStateException(nodes.get(i).address() + " is already in use");
+        throw new IllegalStateException(nodes.get(i).address() + " is already in use; " + remedy);
       }
     }
   }
@@ -80,7 +83,10 @@ final class NodeProvisioner {
         LoopbackNodes.createNodes(
             settings.nodeCount(), settings.machineCount(), settings.firstPort());
     if (settings.firstPort() != 0) {
-      reservePorts(nodes);
+      reservePorts(
+          nodes,
+          "each node needs one port from --port %s on, so specify another --port, or --port 0 for free ports"
+              .formatted(settings.firstPort()));
     }
     String clusterId = UUID.randomUUID().toString();
     ClusterMap map = createClusterMap(settings, nodes);

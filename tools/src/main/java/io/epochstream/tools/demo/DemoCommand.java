@@ -1,6 +1,7 @@
 package io.epochstream.tools.demo;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.cli.ExternalCommand;
@@ -51,6 +52,7 @@ public final class DemoCommand implements Callable<Integer> {
         visibilityLimitMs >= 0,
         "--visibility-limit-ms must not be negative: %s",
         visibilityLimitMs);
+    checkWritableDirectory("--history", historyDirectory);
     CommandLine commandLine = requireNonNull(spec).commandLine();
     DemoTerminal terminal =
         new DemoTerminal(commandLine.getOut(), commandLine.getColorScheme().ansi().enabled());
