@@ -48,6 +48,9 @@ reachable nodes. These options would narrow those cases, but close none:
 | Promote a learner only once every remaining voter knows of it | Stops drains beside a failed voter. Two moves, of which the first replaces that voter, lead to the same state |
 | An erased node merges the maps of all nodes before it answers | It must either wait for every node of the cluster, or time out and miss the one that knows of the move |
 
+In the case with a move, the new voter still has the lost writes when it returns. It used to discard them with a warning, or delete its replica
+as a removed member. Both paths now keep the replica and log an error, unless the terms show a forced recovery.
+
 ## A suspended voter still cannot replace a second one
 
 We looked again for a way to remove [that cost](voter-suspension.md#the-cost-is-unavoidable-without-clocks). Let A be suspended and B

@@ -26,8 +26,7 @@ record Configuration(Membership membership, List<Integer> suspendedIds, long sus
 
   /** A forced recovery cancels all earlier suspensions, by the increment of its term. */
   boolean isSuspended(int nodeId, long currentTerm) {
-    return suspendedIds.contains(nodeId)
-        && currentTerm - suspensionTerm < Recovery.FORCED_TERM_INCREMENT / 2;
+    return suspendedIds.contains(nodeId) && !Recovery.isForcedSince(suspensionTerm, currentTerm);
   }
 
   void write(ByteBuf output) {

@@ -60,6 +60,9 @@ final class Recovery {
   private boolean lossReported;
   private long nonce;
 
+  /** A peer whose log contradicts a commit of this replica, or 0. */
+  private int divergedPeerId;
+
   /** The lowest usable state's index, which had committed before this round of probes began. */
   private long requiredIndex;
 
@@ -118,7 +121,7 @@ final class Recovery {
     if (transfer != null) {
       transfer.runTick();
     } else if (elapsedNanos % PROBE_INTERVAL_NANOS == 0) {
-      if (elapsedNanos == WARNING_DELAY_NANOS && !lossReported) {
+      if (elapsedNanos == WARNING_DELAY_NANOS && getLostNodeIds().isEmpty()) {
         LOG.warn(
             "Shard {} cannot recover yet: it needs a replica with data, and answers from nodes {}",
             log.getGroupId(),
@@ -157,6 +160,31 @@ final class Recovery {
         log.getGroupId(),
         Iterables.concat(getAwaitedNodeIds(), getLostNodeIds()));
     forced = true;
+    if (divergedPeerId != 0) {
+      discardReplica();
+      discardReplies();
+    }
+  }
+
+  /** Keeps the replica unchanged until {@link #force}, because it may hold the only copies. */
+  void recordDivergence(int peerId) {
+    if (divergedPeerId == 0) {
+      LOG.error(
+          "Shard {} has lost acknowledged writes: node {} continued without entries that this replica committed through index {}. Copy this node's data directory to keep them, then run 'epochstream cluster recover --accept-data-loss'",
+          log.getGroupId(),
+          peerId,
+          log.getCommitIndex());
+    }
+    divergedPeerId = peerId;
+    if (transfer != null) {
+      transfer.cancel();
+      transfer = null;
+    }
+  }
+
+  /** Returns whether a forced recovery lies between {@code earlierTerm} and {@code laterTerm}. */
+  static boolean isForcedSince(long earlierTerm, long laterTerm) {
+    return laterTerm - earlierTerm >= FORCED_TERM_INCREMENT / 2;
   }
 
   void setSeedNodeIds(List<Integer> nodeIds) {
@@ -191,6 +219,9 @@ final class Recovery {
 
   /** Returns the nodes whose lost logs make this replica wait for an operator. */
   List<Integer> getLostNodeIds() {
+    if (divergedPeerId != 0) {
+      return List.of(divergedPeerId);
+    }
     return transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
   }
 
@@ -222,7 +253,7 @@ final class Recovery {
   }
 
   private void evaluateReplies() {
-    if (!hasEnoughReplies()) {
+    if (divergedPeerId != 0 || !hasEnoughReplies()) {
       return;
     }
     if (!listBlockingLossIds().isEmpty()) {
@@ -248,7 +279,9 @@ final class Recovery {
       long term = received.getHighestTerm();
       log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
     }
-    transfer = new StateTransfer(node, log, driver, sourceId, target, this::finishTransfer);
+    transfer =
+        new StateTransfer(
+            node, log, driver, sourceId, target, result -> finishTransfer(sourceId, result));
     transfer.start();
   }
 
@@ -289,7 +322,7 @@ final class Recovery {
         .orElse(0);
   }
 
-  private void finishTransfer(StateTransfer.Result result) {
+  private void finishTransfer(int sourceId, StateTransfer.Result result) {
     if (result == StateTransfer.Result.COMPLETED) {
       LOG.info(
           "Shard {} has recovered to index {} in {} ms; {} bytes of snapshot took {} ms",
@@ -302,23 +335,33 @@ final class Recovery {
           .recordRecovery(
               log.getGroupId(),
               () -> {
-                if (!cancelled) {
+                if (!cancelled && transfer != null) {
                   callback.run();
                 }
               });
       return;
     }
     if (result == StateTransfer.Result.DIVERGED) {
-      LOG.warn(
-          "Shard {} discards its replica: the group's log differs at or below applied index {}",
-          log.getGroupId(),
-          driver.getAppliedIndex());
-      mayHaveLostState = true;
-      driver.invalidateState();
-      log.reset(LogPosition.ORIGIN, log.getConfiguration(), State.INSTALLING);
+      LogPosition committed = log.getPosition(log.getCommitIndex());
+      if (forced || isForcedSince(committed.term(), getReplies().getHighestTerm())) {
+        discardReplica();
+      } else {
+        recordDivergence(sourceId);
+      }
     }
     transfer = null;
     discardReplies();
+  }
+
+  private void discardReplica() {
+    LOG.warn(
+        "Shard {} discards its replica: the group's log differs at or below applied index {}",
+        log.getGroupId(),
+        driver.getAppliedIndex());
+    divergedPeerId = 0;
+    mayHaveLostState = true;
+    driver.invalidateState();
+    log.reset(LogPosition.ORIGIN, log.getConfiguration(), State.INSTALLING);
   }
 
   private void discardReplies() {

@@ -257,6 +257,15 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
+  void recordDivergence(int leaderId) {
+    if (consensus != null) {
+      onTransferRequired(leaderId);
+    }
+    if (recovery != null) {
+      recovery.recordDivergence(leaderId);
+    }
+  }
+
   boolean forceRecovery() {
     if (recovery != null) {
       recovery.force();

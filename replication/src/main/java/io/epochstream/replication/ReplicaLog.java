@@ -222,7 +222,7 @@ final class ReplicaLog {
         }
         truncateSuffix(entry.index());
       } else if (entry.index() <= appliedIndex
-          && entry.term() - getTerm(entry.index() - 1) >= Recovery.FORCED_TERM_INCREMENT / 2) {
+          && Recovery.isForcedSince(getTerm(entry.index() - 1), entry.term())) {
         // The applied entry was lost from this log, and a forced recovery may have replaced it.
         return false;
       }

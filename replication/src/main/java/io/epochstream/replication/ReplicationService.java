@@ -294,6 +294,35 @@ public final class ReplicationService {
     return getStartedLog(shardId).getQuorum().isActiveVoter(nodeId);
   }
 
+  /**
+   * Returns the last commit in the local log of {@code shardId}, or the origin without a replica.
+   */
+  public LogPosition getCommittedPosition(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica == null
+        ? LogPosition.ORIGIN
+        : replica.getLog().getPosition(replica.getLog().getCommitIndex());
+  }
+
+  /**
+   * On a confirmed leader, returns whether the retained log contradicts {@code committed}, although
+   * no operator has accepted a loss since.
+   */
+  public boolean hasLostCommit(int shardId, LogPosition committed) {
+    ReplicaLog log = getStartedLog(shardId);
+    return committed.index() >= log.getBaseIndex()
+        && !log.contains(committed)
+        && !Recovery.isForcedSince(committed.term(), log.getCurrentTerm());
+  }
+
+  /** Stops a replica, whose commits {@code leaderId} has lost, until {@link #forceRecovery}. */
+  public void recordDivergence(int shardId, int leaderId) {
+    Replica replica = replicas.get(shardId);
+    if (replica != null) {
+      replica.recordDivergence(leaderId);
+    }
+  }
+
   /** Returns the status of every local replica, by ascending shard id. */
   public List<GroupStatus> getGroupStatuses() {
     return replicas.values().stream().map(Replica::getStatus).toList();

@@ -3,6 +3,8 @@ package io.epochstream.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus.Role;
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.wal.ScannedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -256,6 +258,26 @@ class RecoveryTest {
     cluster.runMillis(5000);
 
     assertThat(cluster.findLeader(0).isEmpty()).isEqualTo(waits);
+  }
+
+  @Test
+  void logWithTheMostUncommittedEntriesProvesExactlyItsCommitIndex() {
+    TestCluster cluster = new TestCluster(5, 3, 1).start();
+    cluster.runMillis(200);
+    TestNode leader = cluster.getNode(1);
+    cluster.isolateNode(1);
+    cluster.runMillis(10);
+    for (int i = 0; i < 2 * ReplicaGroup.MAX_UNAPPLIED_PROPOSALS; i++) {
+      leader.stateMachines.get(0).proposeIfLeading(cluster.entryBytes);
+    }
+    leader.service.changeMembership(0, leader.getStatus(0).membership().withPreferredLeader(2));
+    cluster.runMillis(100);
+
+    GroupStatus status = leader.getStatus(0);
+    try (ScannedLog log = new ScannedLog(leader.copyDisk().disk(), StorageOwner.of("cluster", 1))) {
+      assertThat(GroupSalvage.findProvenCommit(log.getGroup(0)))
+          .isEqualTo(new LogPosition(status.term(), status.commitIndex()));
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.LogPosition;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.IncompatibleFrameException;
 import io.epochstream.runtime.Service;
@@ -39,6 +40,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
+  @JsonSubTypes.Type(ControlMessage.Diverged.class),
   @JsonSubTypes.Type(ControlMessage.AddNode.class),
   @JsonSubTypes.Type(ControlMessage.CheckNode.class),
   @JsonSubTypes.Type(ControlMessage.SetNodeState.class),
@@ -97,8 +99,15 @@ public sealed interface ControlMessage {
   /** Only the node {@code nodeId} answers with {@link Pong}. */
   record Ping(int nodeId) implements ControlMessage {}
 
-  /** Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member. */
-  record ConfirmRemoval(int groupId, int nodeId) implements ControlMessage {}
+  /**
+   * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.
+   *
+   * @param committed the last commit of the replica that would be deleted
+   */
+  record ConfirmRemoval(int groupId, int nodeId, LogPosition committed) implements ControlMessage {}
+
+  /** Answers a {@link ConfirmRemoval} whose commit the group has lost. */
+  record Diverged(int leaderId) implements ControlMessage {}
 
   /**
    * Tells a node that a group without a leader needs its vote.

@@ -281,18 +281,18 @@ public final class ControlPlane {
       return;
     }
     requireNonNull(replicas.findGroup(request.groupId()))
-        .confirmLeadership(
-            () -> {
-              GroupStatus confirmed =
-                  requireNonNull(context.replication().getGroupStatus(request.groupId()));
-              // followerLag also has the members whose addition has not committed yet.
-              boolean isMember =
-                  confirmed.membership().contains(request.nodeId())
-                      || confirmed.followerLag().containsKey(request.nodeId());
-              callback.accept(
-                  isMember
-                      ? new Refused("node " + request.nodeId() + " is a member")
-                      : new Accepted());
-            });
+        .confirmLeadership(() -> callback.accept(answerRemoval(request)));
+  }
+
+  private ControlMessage answerRemoval(ControlMessage.ConfirmRemoval request) {
+    if (context.replication().getLatestMembership(request.groupId()).contains(request.nodeId())
+        || requireNonNull(context.replication().getGroupStatus(request.groupId()))
+            .membership()
+            .contains(request.nodeId())) {
+      return new Refused("node " + request.nodeId() + " is a member");
+    }
+    return context.replication().hasLostCommit(request.groupId(), request.committed())
+        ? new ControlMessage.Diverged(context.nodeId())
+        : new Accepted();
   }
 }

@@ -197,9 +197,13 @@ final class ReplicaReconciler {
         groupId,
         reply -> {
           context.loop().schedule(IDLE_INTERVAL_NANOS, () -> confirmingGroupIds.remove(groupId));
-          if (reply instanceof ControlMessage.Accepted
-              && !assignedGroups.containsKey(groupId)
-              && getLastIndex(groupId) == lastIndex) {
+          if (getLastIndex(groupId) != lastIndex) {
+            return;
+          }
+          if (reply instanceof ControlMessage.Diverged diverged) {
+            context.replication().recordDivergence(groupId, diverged.leaderId());
+          } else if (reply instanceof ControlMessage.Accepted
+              && !assignedGroups.containsKey(groupId)) {
             replicas.deleteReplica(groupId);
           }
         });
@@ -211,7 +215,8 @@ final class ReplicaReconciler {
         .sendToLeader(
             context.map(),
             groupId,
-            new ControlMessage.ConfirmRemoval(groupId, context.nodeId()),
+            new ControlMessage.ConfirmRemoval(
+                groupId, context.nodeId(), context.replication().getCommittedPosition(groupId)),
             reply -> {
               if (!closed) {
                 callback.accept(reply);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard waits for an operator if acknowledged writes may be lost, and only then. */
 class LostLogTest {
@@ -126,6 +127,35 @@ class LostLogTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(client.readTailOffset()).isEqualTo(60);
+  }
+
+  /** The other nodes cannot detect this loss while the new voter is down. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void replicaKeepsAndReportsCommitsThatItsGroupHasLost(int laterRecordCount) {
+    cluster.addNode("machine4");
+    client.commitRecord(1);
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedNode nodeD = cluster.getNode(4);
+    NodeStorage backup = nodeA.getStorage().copy();
+    nodeC.cutPower();
+    ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(nodeA.getId(), nodeC.getId(), 4));
+    client.commitRecord(2);
+    nodeD.shutDown();
+    cluster.awaitCondition("the shutdown", () -> !nodeD.getProcess().isAlive());
+    nodeA.replaceStorage(backup);
+    nodeB.replaceStorage(NodeStorage.createEmpty());
+    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::start);
+    assertThat(client.readTailOffset()).isOne();
+    LongStream.range(2, 2 + laterRecordCount).forEach(client::commitRecord);
+
+    nodeD.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(nodeD.findStatus(SHARD_ID))
+        .hasValueSatisfying(status -> assertThat(status.lostNodeIds()).isNotEmpty());
+
+    nodeD.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
+    cluster.pollCondition("the placement", cluster.placement::isSettled);
   }
 
   private void eraseBothCopiesOfARecord() {

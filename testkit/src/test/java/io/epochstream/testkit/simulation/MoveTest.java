@@ -7,6 +7,8 @@ import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.ChangeResult;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.LogPosition;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.shard.ShardReplica;
 import java.time.Duration;
@@ -81,7 +83,7 @@ class MoveTest {
   /** The node may still have a replica from an earlier membership, which it would delete. */
   @Test
   void leaderConfirmsNoRemovalOfANodeWhoseAdditionIsUncommitted() {
-    assertThat(confirmRemoval()).isInstanceOf(ControlMessage.Accepted.class);
+    assertThat(confirmRemoval(LogPosition.ORIGIN)).isInstanceOf(ControlMessage.Accepted.class);
 
     List.of(nodeB, nodeC).forEach(node -> node.getProcess().setDiskStalled(true));
     nodeA.runOnReplication(
@@ -92,11 +94,21 @@ class MoveTest {
                         replication.getGroupStatus(SHARD_ID).membership().withLearner(NEW_NODE_ID)))
                 .isEqualTo(ChangeResult.ACCEPTED));
 
-    assertThat(confirmRemoval()).isInstanceOf(ControlMessage.Refused.class);
+    assertThat(confirmRemoval(LogPosition.ORIGIN)).isInstanceOf(ControlMessage.Refused.class);
     assertThat(nodeA.findStatus(SHARD_ID).orElseThrow().membership().learners()).isEmpty();
   }
 
-  private ControlMessage confirmRemoval() {
+  @Test
+  void leaderConfirmsNoRemovalOfAReplicaWithACommitThatItLacks() {
+    GroupStatus leader = nodeA.findStatus(SHARD_ID).orElseThrow();
+
+    assertThat(confirmRemoval(new LogPosition(leader.term(), leader.lastIndex())))
+        .isEqualTo(new ControlMessage.Accepted());
+    assertThat(confirmRemoval(new LogPosition(leader.term(), leader.lastIndex() + 1)))
+        .isEqualTo(new ControlMessage.Diverged(nodeA.getId()));
+  }
+
+  private ControlMessage confirmRemoval(LogPosition committed) {
     SimulatedClient sender = cluster.addClient("sender");
     return cluster.awaitResult(
         "the leader's reply",
@@ -105,7 +117,7 @@ class MoveTest {
             new ControlClient(sender.loop, sender.network, SimulatedCluster.CLUSTER_ID)
                 .sendRequest(
                     cluster.placement.map.findAddress(nodeA.getId()),
-                    new ControlMessage.ConfirmRemoval(SHARD_ID, NEW_NODE_ID),
+                    new ControlMessage.ConfirmRemoval(SHARD_ID, NEW_NODE_ID, committed),
                     callback));
   }
 }
