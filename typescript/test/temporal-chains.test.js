@@ -1,6 +1,6 @@
 import { test } from "vitest";
 import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
-import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
+import { createFixture, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 import { WORKFLOWS_PATH } from "./support/temporal-server.js";
 import { followStream } from "./support/transcript.js";
 
@@ -82,6 +82,99 @@ test.concurrent("each execution of a reused workflow id has its own stream", asy
   const second = await startWorkflow(["second"]);
   await (await followExecution(second.handle)).expectTranscript("second", "end:completed");
   await (await followExecution(first.handle)).expectTranscript("first", "end:completed");
+});
+
+/** Returns a running execution, after one that has taken the first name. */
+async function startSecondExecution({ startWorkflow }, steps) {
+  await (
+    await startWorkflow(["first"])
+  ).reader.transcript;
+  return (await startWorkflow(steps)).handle;
+}
+
+async function deleteStream(name) {
+  await plugin.client.admin.deleteStream(await plugin.client.admin.describeStream(name));
+}
+
+test.concurrent("a lookup that stalls during a delete agrees with a later lookup", async (context) => {
+  const fixture = await createFixture(context);
+  const { expect, testId, temporalClient, createLatch } = fixture;
+  const handle = await startSecondExecution(fixture, [["waitForSignal"]]);
+  const [stalled, resumed] = [createLatch(), createLatch()];
+  const stalledPlugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX });
+  stalledPlugin.client.openAttempt = (options) => {
+    stalled.release();
+    return resumed.then(() => plugin.client.openAttempt(options));
+  };
+  const stalledLookup = stalledPlugin.getStreamName(temporalClient, handle);
+  await stalled;
+  await deleteStream(STREAM_PREFIX + testId);
+  const name = await plugin.getStreamName(temporalClient, handle);
+  resumed.release();
+  expect(await stalledLookup).toBe(name);
+});
+
+test.concurrent("concurrent lookups agree on one of two unconfirmed claims", async (context) => {
+  const { expect, testId, temporalClient, startWorkflow } = await createFixture(context);
+  const { handle } = await startWorkflow([["waitForSignal"]]);
+  const runId = handle.firstExecutionRunId;
+  const names = [STREAM_PREFIX + testId, `${STREAM_PREFIX}${testId}~${runId}`];
+  const reference = `temporal2-claim/id/default/${runId}/${runId}/${testId}`;
+  for (const stream of names) {
+    await plugin.client.openAttempt({ stream, epoch: [0, 0, 1], startedAtMs: Date.now(), reference });
+  }
+  const lookups = Array.from({ length: 8 }, () => plugin.getStreamName(temporalClient, handle));
+  expect(new Set(await Promise.all(lookups))).toEqual(new Set([names[0]]));
+  expect((await plugin.client.admin.describeStream(names[1])).reference).toMatch(/^temporal2-revoked\//);
+});
+
+test.concurrent(
+  "a worker and a reader agree after all streams of a workflow id are deleted",
+  async (context) => {
+    const fixture = await createFixture(context);
+    const handle = await startSecondExecution(fixture, ["before", ["waitForSignal"], "after"]);
+    const name = await plugin.getStreamName(fixture.temporalClient, handle);
+    await fixture.expect
+      .poll(() => plugin.client.admin.describeStream(name))
+      .toMatchObject({ nextOffset: 1 });
+    await deleteStream(name);
+    await deleteStream(STREAM_PREFIX + fixture.testId);
+    const reader = await fixture.followExecution(handle);
+    await handle.signal("resume");
+    await reader.expectTranscript("after", "end:completed");
+  },
+);
+
+test.concurrent("a reset run keeps its stream when those of earlier runs are deleted", async (context) => {
+  const { expect, testId, temporalClient, startWorkflow, followExecution } = await createFixture(context);
+  const { handle, reader } = await startWorkflow(["record"]);
+  await reader.transcript;
+  const resetWorkflow = async () => ({
+    workflowId: testId,
+    runId: await resetToFirstTask(temporalClient, handle),
+  });
+  const second = await followExecution(await resetWorkflow());
+  await second.transcript;
+  const third = await resetWorkflow();
+  const thirdName = await plugin.getStreamName(temporalClient, third);
+  await deleteStream(STREAM_PREFIX + testId);
+  await deleteStream(second.stream);
+  expect(await plugin.getStreamName(temporalClient, third)).toBe(thirdName);
+});
+
+test.concurrent("a child does not recreate the deleted stream of its ended root", async (context) => {
+  const { expect, testId, temporalClient, startWorkflow } = await createFixture(context);
+  const { reader } = await startWorkflow(["root", ["abandonedChild", [["waitForSignal"], "child"]]]);
+  await reader.transcript;
+  await deleteStream(STREAM_PREFIX + testId);
+  const child = temporalClient.workflow.getHandle(`${testId}#1`);
+  await child.signal("resume");
+  await child.result();
+  expect(await plugin.client.admin.describeStream(STREAM_PREFIX + testId)).toBeUndefined();
+  await followStream(context, plugin.client, STREAM_PREFIX + child.workflowId).expectTranscript(
+    "child",
+    "end:completed",
+  );
 });
 
 test.concurrent("a workflow id that is no valid stream name gets a stream", async (context) => {

@@ -206,15 +206,36 @@ test.concurrent("neither language decides a completion whose result has lost its
   await reader.expectTranscript("released", "end:terminated");
 });
 
-test.for([
-  [1, 32, "running"],
-  [1, 33, "failed"],
-  [990, 1021, "running"],
-  [990, 1022, "failed"],
-  [40, 1, "running"],
-])(
-  "attempt %i of an activity whose pending attempt is %i is %s",
-  async ([counter, pendingAttempt, expectedOutcome], { expect }) => {
+test.concurrent.for([
+  ["is unserializable", () => 1n],
+  ["is too large", () => "x".repeat(3 << 20)],
+  ["is returned after the timeout", (retryStarted) => retryStarted],
+])("a retry whose result %s is withdrawn while its activity is pending", async ([, getResult], context) => {
+  const { expect, scripts, startWorkflow, createLatch, listAttemptStates } = await createFixture(context);
+  const [retryStarted, withdrawn] = [createLatch(), createLatch()];
+  scripts.model = async (attempt) => {
+    if (attempt === 1) {
+      throw new Error("injected failure");
+    }
+    if (attempt === 2) {
+      await write("not completed");
+      return getResult(retryStarted);
+    }
+    retryStarted.release();
+    return withdrawn;
+  };
+  const { reader } = await startWorkflow([
+    ["activity", "model", { heartbeatTimeout: FAULTY_ACTIVITY_TIMEOUT }],
+  ]);
+  await reader.waitForRecord("not completed");
+  await expect.poll(listAttemptStates, { timeout: 30_000 }).toEqual([]);
+  withdrawn.release();
+  await reader.expectTranscript("end:completed");
+});
+
+test.for([2, 33, 600])(
+  "a reset can still complete attempt 1 of an activity whose pending attempt is %i",
+  async (pendingAttempt, { expect }) => {
     const events = [{ eventId: 5, activityTaskScheduledEventAttributes: { activityId: "1" } }];
     const history = {
       readEventsInReverse: () => events,
@@ -222,10 +243,10 @@ test.for([
     };
     const attempt = {
       producer: "activity/run/5",
-      epoch: [1, 5, 7000 + counter],
+      epoch: [1, 5, 7001],
       writer: "writer",
       reference: "temporal1/default/run/workflow",
     };
-    expect(await getListedOutcome(history, attempt)).toBe(expectedOutcome);
+    expect(await getListedOutcome(history, attempt)).toBe("running");
   },
 );

@@ -5,7 +5,7 @@ import { type AttemptWriter, serializeRecord } from "../attempt-writer.js";
 import { HEADER_NAME } from "./header.js";
 import type { OutcomeDelivery } from "./outcome-delivery.js";
 import type { Run } from "./reference.js";
-import { NO_WRITER } from "./stamp.js";
+import { NO_WRITER, ResultStamp } from "./stamp.js";
 import type { WorkflowStreams } from "./workflow-streams.js";
 
 const outputs = new WeakMap<Context, ActivityOutput>();
@@ -31,7 +31,7 @@ export function getWriter(): (record: unknown) => Promise<void> {
 }
 
 /** Returns the stamp for a payload that is encoded in `serialization`, if that is an activity's result. */
-export function findStamp(serialization?: SerializationContext): string | undefined {
+export function findStamp(serialization?: SerializationContext): ResultStamp | undefined {
   return serialization?.type === "activity" ? findOutput()?.findStamp(serialization) : undefined;
 }
 
@@ -49,7 +49,7 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
   /** Opens at the first write, so an activity without output does not depend on the cluster. */
   #writer: Promise<AttemptWriter> | undefined;
   #hasReturned = false;
-  #stamp: string | undefined;
+  #stamp: ResultStamp | undefined;
 
   constructor(context: Context, streams: WorkflowStreams, delivery: OutcomeDelivery) {
     this.#context = context;
@@ -99,21 +99,29 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
     return written;
   }
 
-  findStamp({ workflowId, activityId }: { workflowId?: string; activityId?: string }): string | undefined {
+  findStamp({
+    workflowId,
+    activityId,
+  }: {
+    workflowId?: string;
+    activityId?: string;
+  }): ResultStamp | undefined {
     const { info } = this.#context;
     const isOwnPayload = workflowId === info.workflowExecution?.workflowId && activityId === info.activityId;
     return isOwnPayload && !info.isLocal ? this.#stamp : undefined;
   }
 
   /** Returns the stamp for the completion. */
-  async #prepareOutput(): Promise<string> {
+  async #prepareOutput(): Promise<ResultStamp> {
     if (this.#writer === undefined) {
-      return NO_WRITER;
+      return new ResultStamp(NO_WRITER);
     }
     const writer = await this.#writer;
+    await this.#delivery.checkAttemptIsCurrent(this.#getRun(), this.#context.info);
     await writer.prepare();
-    this.#delivery.settleAttempt(this.#getRun(), writer.id);
-    return writer.id.writer;
+    const stamp = new ResultStamp(writer.id.writer);
+    this.#delivery.settleAttempt(this.#getRun(), this.#context.info, writer.id, stamp);
+    return stamp;
   }
 
   #getRun(): Run {

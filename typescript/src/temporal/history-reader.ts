@@ -1,7 +1,7 @@
 import type { WorkflowService } from "@temporalio/client";
 import type { google, temporal } from "@temporalio/proto";
 import { PromiseCache } from "./promise-cache.js";
-import { formatReference, type Run } from "./reference.js";
+import { type ClaimState, formatReference, type Run } from "./reference.js";
 
 export type HistoryEvent = temporal.api.history.v1.IHistoryEvent;
 
@@ -68,12 +68,29 @@ export class HistoryReader {
     });
   }
 
-  async getReference(run: Run): Promise<string> {
+  /** Resolves to `Infinity` if the server does not advertise its limit. */
+  async getMaxResultBytes(namespace: string): Promise<number> {
+    const { namespaceInfo } = await this.#getService().describeNamespace({ namespace });
+    return Number(namespaceInfo?.limits?.blobSizeLimitError ?? 0) || Infinity;
+  }
+
+  /** Returns whether an activity with `activityId` is pending under another attempt counter. */
+  async hasOtherPendingAttempt(
+    run: Run,
+    { activityId, attempt }: { activityId: string; attempt: number },
+  ): Promise<boolean> {
+    const { pendingActivities } = await this.describeRun(run);
+    return pendingActivities.some(
+      (pending) => pending.activityId === activityId && pending.attempt !== attempt,
+    );
+  }
+
+  async getReference(run: Run, state: ClaimState = "confirmed"): Promise<string> {
     const [namespaceId, { firstRunId }] = await Promise.all([
       this.getNamespaceId(run.namespace),
       this.getRunInfo(run),
     ]);
-    return formatReference({ run, namespaceId, firstRunId });
+    return formatReference({ run, namespaceId, firstRunId }, state);
   }
 
   async describeRun({ namespace, ...execution }: Run): Promise<RunStatus> {

@@ -1,3 +1,4 @@
+import type { Info } from "@temporalio/activity";
 import { hasCode } from "../error.js";
 import { waitForBackoff } from "../node-pool.js";
 import type { StreamAdmin, WriterId } from "../stream-admin.js";
@@ -5,6 +6,7 @@ import type { HistoryReader } from "./history-reader.js";
 import { getOutcome } from "./outcome-reader.js";
 import type { Run } from "./reference.js";
 import { StampPoller } from "./stamp-poller.js";
+import type { ResultStamp } from "./stamp.js";
 import type { WorkflowStreams } from "./workflow-streams.js";
 
 export type Logger = Record<"warn" | "error", (message: string, attributes: Record<string, unknown>) => void>;
@@ -37,8 +39,23 @@ export class OutcomeDelivery {
     this.#poller = new StampPoller(history, this.#shutdown.signal);
   }
 
-  /** Commits or aborts a prepared attempt, once the history of `run` decides it. */
-  settleAttempt(run: Run, attempt: WriterId): void {
+  /**
+   * Rejects for a retry that Temporal has given up. Once prepared, it would stay undecided until its activity
+   * closes, so an activity that always misses its heartbeat timeout would reach the limit on prepared attempts.
+   */
+  async checkAttemptIsCurrent(run: Run, activity: Info): Promise<void> {
+    if (
+      activity.attempt > 1 &&
+      (await this.#history.hasOtherPendingAttempt(run, activity).catch(() => false))
+    ) {
+      throw new Error(
+        `attempt ${activity.attempt} of the activity ${activity.activityType} returned after its timeout or a reset`,
+      );
+    }
+  }
+
+  /** Commits or aborts a prepared attempt, once the state of `run` decides it. */
+  settleAttempt(run: Run, activity: Info, attempt: WriterId, stamp: ResultStamp): void {
     const returnedAtMs = Date.now();
     this.#startTask(run, async () => {
       for (const timeoutMs of STAMP_TIMEOUTS_MS) {
@@ -46,6 +63,9 @@ export class OutcomeDelivery {
         const outcome = isStamped ? "completed" : await getOutcome(this.#history, run, attempt);
         if (outcome !== "running" || this.#shutdown.signal.aborted) {
           return this.#admin.deliverOutcome(attempt, outcome);
+        }
+        if (await this.#revokeUnsentResult(run, activity, stamp)) {
+          return this.#admin.deliverOutcome(attempt, "failed");
         }
       }
     });
@@ -74,6 +94,14 @@ export class OutcomeDelivery {
       void Promise.all(this.#tasks).then(() => resolve(clearTimeout(timer)));
     });
     this.#shutdown.abort();
+  }
+
+  /** Returns true only if Temporal can never record `stamp`, as for an unserializable or oversized result. */
+  async #revokeUnsentResult(run: Run, activity: Info, stamp: ResultStamp): Promise<boolean> {
+    return (
+      (await this.#history.hasOtherPendingAttempt(run, activity)) &&
+      (stamp.tryRevoke() || stamp.resultBytes! > (await this.#history.getMaxResultBytes(run.namespace)))
+    );
   }
 
   #startTask(run: Run, deliver: () => Promise<void>): void {

@@ -10,11 +10,6 @@ import { readStamp } from "./stamp.js";
 /** Starts the producer of an activity without the header. Its task is the id of its scheduled event. */
 export const ACTIVITY_PRODUCER_PREFIX = "activity/";
 export const ATTEMPTS_PER_MILLISECOND = 1000;
-/**
- * An activity reset makes an old attempt's token valid again, so one retry does not prove a failure.
- * This is half of the default limit on a task's prepared attempts.
- */
-const SUPERSEDING_RETRY_COUNT = 32;
 
 /** Decides an attempt that the cluster has listed, which may belong to another engine. */
 export async function getListedOutcome(history: HistoryReader, attempt: PreparedAttempt): Promise<Outcome> {
@@ -22,29 +17,15 @@ export async function getListedOutcome(history: HistoryReader, attempt: Prepared
   return (run && (await getOutcome(history, run, attempt).catch(ignoreNotFound))) ?? "unknown";
 }
 
-export async function getOutcome(history: HistoryReader, run: Run, attempt: WriterId): Promise<Outcome> {
-  const { outcome, activityId } = await searchHistory(history, run, attempt);
-  if (outcome !== "running" || !activityId) {
-    return outcome;
-  }
-  const { pendingActivities } = await history.describeRun(run);
-  const pendingAttempt = pendingActivities.find((pending) => pending.activityId === activityId)?.attempt ?? 0;
-  const retryCount =
-    (pendingAttempt - (attempt.epoch[2] % ATTEMPTS_PER_MILLISECOND)) % ATTEMPTS_PER_MILLISECOND;
-  if (retryCount < SUPERSEDING_RETRY_COUNT) {
-    return "running";
-  }
-  // If the attempt completed after the first search, the pending activity was a later one with its id.
-  const latest = await searchHistory(history, run, attempt);
-  return latest.outcome === "running" ? "failed" : latest.outcome;
-}
-
-/** Reads from the newest event back to the start of the attempt's task. */
-async function searchHistory(
+/**
+ * Reads from the newest event back to the start of the attempt's task. No number of retries proves a failure,
+ * because an activity reset makes an old attempt's token valid again.
+ */
+export async function getOutcome(
   history: HistoryReader,
   run: Run,
   { producer, epoch: [, task], writer }: WriterId,
-): Promise<{ outcome: Outcome; activityId?: string | null }> {
+): Promise<Outcome> {
   const hasHeader = !producer.startsWith(ACTIVITY_PRODUCER_PREFIX);
   const startedEventId = hasHeader ? task % TASKS_PER_ACTIVITY : 0;
   /** The closing events of activities, by the id of their scheduled event. */
@@ -52,22 +33,21 @@ async function searchHistory(
   let isTaskClosed = false;
   for await (const event of history.readEventsInReverse(run)) {
     if (readStamp(event) === writer) {
-      return { outcome: "completed" };
+      return "completed";
     }
     const eventId = Number(event.eventId);
     isTaskClosed ||= closesRun(event);
     if (startedEventId > 0) {
       if (eventId <= startedEventId) {
-        return { outcome: isTaskClosed ? "failed" : "running" };
+        return isTaskClosed ? "failed" : "running";
       }
       isTaskClosed ||= closesWorkflowTask(event);
     } else if (hasHeader ? getScheduledTask(event) === task : eventId === task) {
       const closingEvent = closingEvents.get(eventId);
       if (closingEvent) {
-        return { outcome: readStamp(closingEvent) === undefined ? "unknown" : "failed" };
+        return readStamp(closingEvent) === undefined ? "unknown" : "failed";
       }
-      const activityId = event.activityTaskScheduledEventAttributes?.activityId;
-      return { outcome: isTaskClosed ? "failed" : "running", activityId };
+      return isTaskClosed ? "failed" : "running";
     } else {
       const closed = getClosedActivity(event);
       if (closed) {
@@ -75,7 +55,7 @@ async function searchHistory(
       }
     }
   }
-  return { outcome: "unknown" };
+  return "unknown";
 }
 
 function getScheduledTask(event: HistoryEvent): number | undefined {

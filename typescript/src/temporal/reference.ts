@@ -13,23 +13,34 @@ export interface Reference {
   firstRunId?: string;
 }
 
+/** The state of a run chain's claim on a stream name, which the stream's reference stores. */
+export type ClaimState = "tentative" | "revoked" | "confirmed";
+
+const TAGS = { tentative: "temporal2-claim", revoked: "temporal2-revoked", confirmed: "temporal2" };
 const NAMESPACE = "(?<namespace>(?:[^/%]|%[0-9A-Fa-f]{2})+)";
 const EXECUTION = "(?<runId>[^/]+)/(?<workflowId>.+)";
 const VERSION_2 = new RegExp(
-  `^temporal2/(?<namespaceId>[^/]*)/${NAMESPACE}/(?<firstRunId>[^/]+)/${EXECUTION}$`,
+  `^temporal2(?:-claim|-revoked)?/(?<namespaceId>[^/]*)/${NAMESPACE}/(?<firstRunId>[^/]+)/${EXECUTION}$`,
   "s",
 );
 const VERSION_1 = new RegExp(`^temporal1/${NAMESPACE}/${EXECUTION}$`, "s");
 
-export function formatReference({ run, namespaceId, firstRunId }: Required<Reference>): string {
+export function formatReference(
+  { run, namespaceId, firstRunId }: Required<Reference>,
+  state: ClaimState,
+): string {
   return [
-    "temporal2",
+    TAGS[state],
     namespaceId,
     encodeURIComponent(run.namespace),
     firstRunId,
     run.runId,
     run.workflowId,
   ].join("/");
+}
+
+export function getClaimState(text: string): ClaimState {
+  return (["tentative", "revoked"] as const).find((state) => text.startsWith(TAGS[state])) ?? "confirmed";
 }
 
 /** Returns `undefined` if another engine's adapter wrote `text`. */

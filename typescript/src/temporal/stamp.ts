@@ -19,16 +19,49 @@ export function readStamp(event: HistoryEvent): string | undefined {
   return / epochstream1:(\S+)$/.exec(identity)?.[1] ?? NO_WRITER;
 }
 
+/** The stamp for one attempt's result. No completion can contain it before it is issued. */
+export class ResultStamp {
+  readonly #writer: string;
+  #resultBytes: number | undefined;
+  #isRevoked = false;
+
+  constructor(writer: string) {
+    this.#writer = writer;
+  }
+
+  /** A lower bound on the size of the stamped result, or `undefined` if the stamp is not issued. */
+  get resultBytes(): number | undefined {
+    return this.#resultBytes;
+  }
+
+  /** After a revocation, the first call throws. The SDK then encodes a failure, which must succeed. */
+  issue(payloads: Payload[]): string {
+    if (this.#resultBytes === undefined) {
+      this.#resultBytes = payloads[0]?.data?.length ?? 0;
+      if (this.#isRevoked) {
+        throw new Error(`the records of writer ${this.#writer} were withdrawn after its attempt timed out`);
+      }
+    }
+    return this.#writer;
+  }
+
+  /** Returns false if the stamp has been issued. */
+  tryRevoke(): boolean {
+    this.#isRevoked ||= this.#resultBytes === undefined;
+    return this.#isRevoked;
+  }
+}
+
 /** The worker's last codec: its stamp is outside any encryption, and the other codecs never see it. */
 export class StampCodec implements PayloadCodec {
-  readonly #findStamp: (context?: SerializationContext) => string | undefined;
+  readonly #findStamp: (context?: SerializationContext) => ResultStamp | undefined;
 
-  constructor(findStamp: (context?: SerializationContext) => string | undefined) {
+  constructor(findStamp: (context?: SerializationContext) => ResultStamp | undefined) {
     this.#findStamp = findStamp;
   }
 
   encode(payloads: Payload[], context?: SerializationContext): Promise<Payload[]> {
-    const stamp = this.#findStamp(context);
+    const stamp = this.#findStamp(context)?.issue(payloads);
     const addStamp = (payload: Payload) => ({
       ...payload,
       metadata: { ...payload.metadata, [METADATA_KEY]: new TextEncoder().encode(stamp) },

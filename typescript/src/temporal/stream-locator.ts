@@ -2,44 +2,45 @@ import type { EpochStreamClient } from "../client.js";
 import { hasCode } from "../error.js";
 import type { Epoch } from "../events.js";
 import type { StreamDescription } from "../stream-admin.js";
-import { END_REASONS, type HistoryReader } from "./history-reader.js";
+import { CandidateSearch } from "./candidate-search.js";
+import type { HistoryReader } from "./history-reader.js";
 import { PromiseCache } from "./promise-cache.js";
-import { parseReference, type Reference, type Run } from "./reference.js";
+import { type ClaimState, getClaimState, type Run } from "./reference.js";
 
-/** Lower than the epoch of any real attempt, so a stream accepts it only as its owner's first attempt. */
+// Both are below the epoch of any real attempt, and a stream accepts each of them once.
 const CLAIM_EPOCH: Epoch = [0, 0, 1];
-const MAX_NAME_BYTES = 1024;
-const MAX_SUFFIX_BYTES = 48;
+const DECISION_EPOCH: Epoch = [0, 0, 2];
 
-/** `stream` is absent while `name` is unclaimed. */
-interface Candidate {
+interface Transition {
   name: string;
-  stream: StreamDescription | undefined;
+  state: ClaimState;
 }
 
-/** Finds the stream of a run chain, by the rules in docs/temporal-formats.md that Java workers follow too. */
+/** Makes all workers and readers of a run chain agree on one stream. docs/temporal-formats.md has the protocol. */
 export class StreamLocator {
   readonly #client: EpochStreamClient;
   readonly #history: HistoryReader;
-  readonly #streamPrefix: string;
+  readonly #search: CandidateSearch;
   readonly #names = new PromiseCache<string>();
 
   constructor(client: EpochStreamClient, history: HistoryReader, streamPrefix: string) {
     this.#client = client;
     this.#history = history;
-    this.#streamPrefix = streamPrefix;
+    this.#search = new CandidateSearch(client, history, streamPrefix);
   }
 
   /** Returns the stream that `run` owns, if its chain has claimed one. */
   async findStream(run: Run): Promise<StreamDescription | undefined> {
-    return (await this.#selectCandidate(run)).stream;
+    return (await this.#search.findClaims(run)).claims[0];
   }
 
   /** Claims a stream if necessary. Rejects with `FENCED` if `startedAtMs` precedes a deletion of its name. */
-  locateStream(run: Run, startedAtMs: number): Promise<string> {
-    return this.#names.getOrLoad(run.runId, async () =>
-      this.#claimCandidate(run, await this.#selectCandidate(run), startedAtMs),
-    );
+  async locateStream(run: Run, startedAtMs: number): Promise<string> {
+    let lookup: Promise<string> | undefined;
+    const lookUpOnce = () => (lookup ??= this.#claimStream(run, startedAtMs));
+    const name = await this.#names.getOrLoad(run.runId, lookUpOnce);
+    // If any other name is deleted, the next search may choose an earlier one.
+    return name === (await this.#search.getCandidateName(run, 0)) ? name : lookUpOnce();
   }
 
   /** Makes the next `locateStream` for `run` ask the cluster. */
@@ -47,105 +48,57 @@ export class StreamLocator {
     this.#names.delete(run.runId);
   }
 
-  async #claimCandidate(run: Run, { name, stream }: Candidate, startedAtMs: number): Promise<string> {
-    if (stream !== undefined) {
-      return name;
-    }
-    const reference = await this.#history.getReference(run);
-    try {
-      const claim = await this.#client.openAttempt({
-        stream: name,
-        epoch: CLAIM_EPOCH,
-        startedAtMs,
-        reference,
-      });
-      // The owner's first attempt or the resolver repeats a lost abort.
-      claim.abort().catch(() => {});
-      return name;
-    } catch (error) {
-      if (hasCode(error, "FENCED", "WRITER_CONFLICT", "STREAM_CLOSED")) {
-        const current = await this.#selectCandidate(run);
-        if (current.name !== name || current.stream !== undefined) {
-          return this.#claimCandidate(run, current, startedAtMs);
-        }
+  async #claimStream(run: Run, startedAtMs: number): Promise<string> {
+    let knownClaim = "";
+    let refused: Transition | undefined;
+    for (;;) {
+      const { claims, freeName } = await this.#search.findClaims(run);
+      // A closed stream accepts no transition, so its tentative claim competes with no other.
+      const [first, second] = claims.filter(
+        ({ closed, reference }) => !closed && getClaimState(reference) === "tentative",
+      );
+      let transition: Transition;
+      if (claims[0] === undefined) {
+        transition = { name: freeName, state: "tentative" };
+      } else if (first === undefined) {
+        return claims[0].stream;
+      } else if (second !== undefined) {
+        transition = { name: second.stream, state: "revoked" };
+      } else if (first.stream === knownClaim) {
+        transition = { name: knownClaim, state: "confirmed" };
+      } else {
+        knownClaim = first.stream;
+        continue;
       }
-      throw error;
+      try {
+        await this.#applyTransition(run, transition, startedAtMs);
+      } catch (error) {
+        // If another process had caused the first refusal, the search would have shown its change.
+        const isRepeated = transition.name === refused?.name && transition.state === refused.state;
+        if (isRepeated || !hasCode(error, "FENCED", "WRITER_CONFLICT", "STREAM_CLOSED")) {
+          throw error;
+        }
+        refused = transition;
+        continue;
+      }
+      if (transition.state === "confirmed") {
+        return transition.name;
+      }
+      knownClaim = transition.name;
     }
   }
 
-  async #selectCandidate(run: Run): Promise<Candidate> {
-    let [candidate, next] = await Promise.all([
-      this.#describeCandidate(run, 0),
-      this.#describeCandidate(run, 1),
-    ]);
-    for (let index = 2; !(await this.#isUsable(candidate.stream, run, next.stream !== undefined)); index++) {
-      [candidate, next] = [next, await this.#describeCandidate(run, index)];
+  async #applyTransition(run: Run, { name, state }: Transition, startedAtMs: number): Promise<void> {
+    const isDecision = state !== "tentative";
+    const writer = await this.#client.openAttempt({
+      stream: name,
+      epoch: isDecision ? DECISION_EPOCH : CLAIM_EPOCH,
+      startedAtMs,
+      reference: await this.#history.getReference(run, state),
+    });
+    if (isDecision) {
+      // The owner's first attempt or the resolver repeats a lost abort.
+      writer.abort().catch(() => {});
     }
-    return candidate;
   }
-
-  async #isUsable(stream: StreamDescription | undefined, run: Run, isNextClaimed: boolean): Promise<boolean> {
-    if (stream === undefined) {
-      // An unclaimed name before a claimed one has been deleted.
-      return !isNextClaimed;
-    }
-    const owner = parseReference(stream.reference);
-    return (
-      owner !== undefined &&
-      (await this.#isOwnedByChain(stream, owner, run)) &&
-      !(await this.#isClosedBeforeReset(stream, owner, run, isNextClaimed))
-    );
-  }
-
-  async #isOwnedByChain(stream: StreamDescription, owner: Reference, run: Run): Promise<boolean> {
-    if (owner.run.namespace !== run.namespace || owner.run.workflowId !== run.workflowId) {
-      return false;
-    }
-    const firstRunId = owner.firstRunId ?? (await this.#history.findRunInfo(owner.run))?.firstRunId;
-    return firstRunId ? firstRunId === (await this.#history.getRunInfo(run)).firstRunId : !stream.closed;
-  }
-
-  async #isClosedBeforeReset(
-    stream: StreamDescription,
-    owner: Reference,
-    run: Run,
-    isNextClaimed: boolean,
-  ): Promise<boolean> {
-    const info = await this.#history.getRunInfo(run);
-    if (!stream.closed || run.runId === info.firstRunId) {
-      return false;
-    }
-    const lastWriterRunNumber = (await this.#history.findRunInfo(owner.run))?.runNumber ?? 0;
-    if (info.runNumber > lastWriterRunNumber && (info.isReset || isNextClaimed)) {
-      return true;
-    }
-    // Only a reset lets a chain run after its end.
-    return (
-      Object.values(END_REASONS).includes(stream.endReason ?? "") &&
-      (await this.#history.describeRun(run)).isRunning
-    );
-  }
-
-  async #describeCandidate(run: Run, index: number): Promise<Candidate> {
-    const { firstRunId } = await this.#history.getRunInfo(run);
-    const name = formatName(this.#streamPrefix + run.workflowId, firstRunId, index);
-    const stream = await this.#client.admin.describeStream(name);
-    // An application may create a stream in advance, to set its expiry.
-    return { name, stream: stream?.closed || stream?.reference ? stream : undefined };
-  }
-}
-
-/** Returns a valid stream name for any `baseName`. The run id keeps a truncated name unique. */
-function formatName(baseName: string, firstRunId: string, index: number): string {
-  const printableName = baseName.replace(/\p{Cc}/gu, "_");
-  const isValid = printableName === baseName && Buffer.byteLength(baseName) <= MAX_NAME_BYTES;
-  const number = isValid ? index : index + 1;
-  if (number === 0) {
-    return baseName;
-  }
-  const { read } = new TextEncoder().encodeInto(
-    printableName,
-    new Uint8Array(MAX_NAME_BYTES - MAX_SUFFIX_BYTES),
-  );
-  return `${printableName.slice(0, read)}~${firstRunId}${number === 1 ? "" : `~${number}`}`;
 }

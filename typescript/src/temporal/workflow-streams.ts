@@ -6,7 +6,7 @@ import { hasCode } from "../error.js";
 import { waitForDelay } from "../node-pool.js";
 import { DEFAULT_PRODUCER } from "../stream-admin.js";
 import { decodeHeader } from "./header.js";
-import type { HistoryReader } from "./history-reader.js";
+import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
 import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
 import type { Run } from "./reference.js";
 import { StreamLocator } from "./stream-locator.js";
@@ -118,11 +118,24 @@ export class WorkflowStreams {
     if (this.#separateChildStreams || !root || !(await this.#history.findRunInfo(root))) {
       return run;
     }
-    const rootStream = await this.locator.findStream(root);
-    if (rootStream?.closed === false) {
-      return root;
+    // This process may have cached the root's history before another one found it deleted.
+    const [ownStream, rootStream] = await Promise.all([
+      this.locator.findStream(run),
+      this.locator.findStream(root),
+    ]);
+    if (ownStream !== undefined) {
+      return run;
     }
-    const outlivesRoot = rootStream !== undefined && (await this.#history.describeRun(run)).isRunning;
-    return outlivesRoot || (await this.locator.findStream(run)) ? run : root;
+    // An absent stream of an ended root may have been deleted, and a child must not recreate it.
+    const hasRootEnded = rootStream?.closed ?? (await this.#hasChainEnded(root));
+    return hasRootEnded && (await this.#history.describeRun(run)).isRunning ? run : root;
+  }
+
+  async #hasChainEnded(run: Run): Promise<boolean> {
+    const latest = await this.#history.describeRun({ ...run, runId: "" }).catch(ignoreNotFound);
+    return (
+      latest?.firstRunId !== (await this.#history.getRunInfo(run)).firstRunId ||
+      latest.endReason !== undefined
+    );
   }
 }

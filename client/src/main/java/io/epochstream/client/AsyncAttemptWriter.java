@@ -10,6 +10,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncAttemptWriter {
   private static final int IMMEDIATE_IN_DOUBT_RETRIES = 8;
+  private static final int MAX_SAME_TASK_PREDECESSORS = 8;
   private static final long MIN_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -226,14 +228,26 @@ public final class AsyncAttemptWriter {
   /**
    * Leaves out the attempts of parallel tasks. They have no order with this one, and their own
    * writers are about to commit them. If every writer asked the engine about each of them, a
-   * backlog of prepared attempts would cost quadratic work and keep growing.
+   * backlog of prepared attempts would cost quadratic work and keep growing. For the same reason,
+   * it includes only the oldest attempts of this task.
    */
   private List<AttemptInfo> selectPredecessors(List<AttemptInfo> prepared) {
     if (prepared.isEmpty()) {
       return prepared;
     }
     Set<Long> lowerTasks = new HashSet<>(open.concurrentTasks());
-    return prepared.stream().filter(other -> !isParallel(other.id(), lowerTasks)).toList();
+    List<AttemptInfo> predecessors = new ArrayList<>();
+    int sameTaskCount = 0;
+    for (AttemptInfo other : prepared) {
+      boolean isSameTask =
+          other.id().producer().equals(id.producer()) && other.id().epoch().isSameTask(id.epoch());
+      if (isSameTask
+          ? ++sameTaskCount <= MAX_SAME_TASK_PREDECESSORS
+          : !isParallel(other.id(), lowerTasks)) {
+        predecessors.add(other);
+      }
+    }
+    return predecessors;
   }
 
   private boolean isParallel(AttemptId other, Set<Long> lowerTasks) {

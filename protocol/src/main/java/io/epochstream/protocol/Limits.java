@@ -11,7 +11,7 @@ public record Limits(
     int maxActiveProducers,
     int maxStreamsPerEventsConnection) {
   public static final Limits DEFAULT =
-      new Limits(1024, 4 << 20, 16 << 20, 1L << 30, 4096, 64, 65_536, 100);
+      new Limits(1024, 4 << 20, 16 << 20, 1L << 30, 4096, 512, 65_536, 100);
 
   /**
    * A reference holds several of an engine's identifiers, each of which can be as long as a name.

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the output of one activity attempt, and prepares it before the SDK reports completion. */
 final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
-  static final int ATTEMPTS_PER_MILLISECOND = 1000;
+  private static final int ATTEMPTS_PER_MILLISECOND = 1000;
 
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
-  private final CompletionInterceptor completions;
+  private final PreparedActivities activities;
   private final Function<Object, byte[]> serializer;
   private @Nullable ActivityExecutionContext context;
 
@@ -35,12 +35,12 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       ActivityInboundCallsInterceptor next,
       WorkflowStreams streams,
       OutputRegistry outputs,
-      CompletionInterceptor completions,
+      PreparedActivities activities,
       Function<Object, byte[]> serializer) {
     super(next);
     this.streams = streams;
     this.outputs = outputs;
-    this.completions = completions;
+    this.activities = activities;
     this.serializer = serializer;
   }
 
@@ -124,7 +124,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
           "EpochStreamAsyncCompletion");
     }
     writer.prepare();
-    completions.registerActivity(
+    activities.addActivity(
         ByteString.copyFrom(info.getTaskToken()),
         getRun(info),
         writer.getId(),

@@ -17,9 +17,6 @@ record ClosedRun(
     WorkflowExecutionStatus status,
     long endedAtMs)
     implements EndedWorkflow {
-  /** Each reset of an ended workflow uses one more name. */
-  private static final int LOOKUP_NAME_COUNT = 8;
-
   @Override
   public List<String> streams() {
     return listNames(run.runId(), 2);
@@ -41,13 +38,13 @@ record ClosedRun(
   public List<String> lookUpStreams() {
     return history
         .findRunInfo(run)
-        .map(info -> listNames(info.firstRunId(), LOOKUP_NAME_COUNT))
+        .map(info -> listNames(info.firstRunId(), CandidateSearch.LATER_RUN_LOOKAHEAD))
         .orElse(List.of());
   }
 
   private List<String> listNames(String firstRunId, int count) {
     return IntStream.range(0, count)
-        .mapToObj(index -> StreamLocator.formatName(baseName, firstRunId, index))
+        .mapToObj(index -> CandidateSearch.formatName(baseName, firstRunId, index))
         .toList();
   }
 }

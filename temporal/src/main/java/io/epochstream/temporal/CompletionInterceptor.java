@@ -3,7 +3,6 @@ package io.epochstream.temporal;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
-import io.epochstream.protocol.AttemptId;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -15,14 +14,11 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,41 +32,19 @@ final class CompletionInterceptor implements ClientInterceptor {
   /** Temporal limits a workflow task's timeout to 2 minutes. */
   static final Duration WORKFLOW_TASK_RETENTION = Duration.ofMinutes(5);
 
-  private static final Duration ACTIVITY_RETENTION_AFTER_TIMEOUT = Duration.ofHours(1);
-
-  /**
-   * Temporal answers OK to a result above its size limit, but records a failure. The limit is
-   * configurable, and 2 MiB by default, so the history decides for any result above this size.
-   */
-  private static final int MAX_TRUSTED_RESULT_BYTES = 64 << 10;
-
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
+  private final PreparedActivities activities;
 
-  // Both are keyed by task token.
+  /** Keyed by task token. */
   private final Cache<ByteString, PolledWorkflowTask> workflowTasks =
       CacheBuilder.newBuilder().expireAfterWrite(WORKFLOW_TASK_RETENTION).build();
-  private final Map<ByteString, PreparedActivity> activities = new ConcurrentHashMap<>();
 
-  private record PreparedActivity(
-      RunReference run, AttemptId attempt, CompletableFuture<Void> released) {}
-
-  CompletionInterceptor(WorkflowStreams streams, OutputRegistry outputs) {
+  CompletionInterceptor(
+      WorkflowStreams streams, OutputRegistry outputs, PreparedActivities activities) {
     this.streams = streams;
     this.outputs = outputs;
-  }
-
-  /**
-   * Stamps the completion of {@code taskToken}, which Temporal accepts for at most {@code timeout}.
-   */
-  void registerActivity(
-      ByteString taskToken, RunReference run, AttemptId attempt, Duration timeout) {
-    PreparedActivity activity = new PreparedActivity(run, attempt, new CompletableFuture<>());
-    activities.put(taskToken, activity);
-    activity
-        .released()
-        .orTimeout(timeout.plus(ACTIVITY_RETENTION_AFTER_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((result, error) -> activities.remove(taskToken, activity));
+    this.activities = activities;
   }
 
   @Override
@@ -84,13 +58,7 @@ final class CompletionInterceptor implements ClientInterceptor {
       return prepareWorkflowTask(completion);
     }
     if (request instanceof RespondActivityTaskCompletedRequest completion) {
-      PreparedActivity activity = activities.get(completion.getTaskToken());
-      if (activity != null) {
-        return completion.toBuilder()
-            .setIdentity(
-                CompletionStamp.stampIdentity(completion.getIdentity(), activity.attempt()))
-            .build();
-      }
+      return activities.stampCompletion(completion);
     }
     return request;
   }
@@ -130,26 +98,17 @@ final class CompletionInterceptor implements ClientInterceptor {
       }
       registerWorkflowTask(completed.getWorkflowTask());
     } else if (request instanceof RespondActivityTaskCompletedRequest completion) {
-      PreparedActivity activity = activities.get(completion.getTaskToken());
-      if (activity != null) {
-        activity.released().complete(null);
-        if (completion.getResult().getSerializedSize() <= MAX_TRUSTED_RESULT_BYTES) {
-          streams.commitAttempt(activity.attempt());
-        } else {
-          streams.settleActivity(activity.run(), activity.attempt());
-        }
-      }
+      activities.onCompletionAccepted(completion);
     }
   }
 
-  /** The SDK never resends a completion that was answered with NOT_FOUND. */
-  private void handleNotFound(@Nullable Object request) {
-    if (request instanceof RespondActivityTaskCompletedRequest completion) {
-      PreparedActivity activity = activities.get(completion.getTaskToken());
-      if (activity != null) {
-        activity.released().complete(null);
-        streams.settleActivity(activity.run(), activity.attempt());
-      }
+  private void handleClose(@Nullable Object request, Status status) {
+    if (request instanceof RespondActivityTaskCompletedRequest completion && !status.isOk()) {
+      activities.onCompletionFailed(completion.getTaskToken(), status.getCode());
+    } else if (request instanceof RespondActivityTaskFailedRequest failure
+        && (status.isOk() || status.getCode() == Status.Code.NOT_FOUND)) {
+      // The SDK fails a prepared attempt whose result is unserializable or too large.
+      activities.onReportingEnded(failure.getTaskToken());
     }
   }
 
@@ -179,9 +138,7 @@ final class CompletionInterceptor implements ClientInterceptor {
 
             @Override
             public void onClose(Status status, Metadata trailers) {
-              if (status.getCode() == Status.Code.NOT_FOUND) {
-                handleNotFound(request);
-              }
+              handleClose(request, status);
               super.onClose(status, trailers);
             }
           },

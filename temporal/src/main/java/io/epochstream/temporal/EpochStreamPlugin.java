@@ -58,9 +58,10 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
         new WorkflowStreams(
             client, history, outcomes, builder.streamNamer, builder.separateChildStreams);
     OutputRegistry outputs = new OutputRegistry();
-    completions = new CompletionInterceptor(streams, outputs);
+    PreparedActivities activities = new PreparedActivities(streams);
+    completions = new CompletionInterceptor(streams, outputs, activities);
     outputInterceptor =
-        new OutputInterceptor(earlyResumption, streams, outputs, completions, builder.objectMapper);
+        new OutputInterceptor(earlyResumption, streams, outputs, activities, builder.objectMapper);
   }
 
   /** Starts a builder for the cluster at {@code url}, with commas between several nodes. */

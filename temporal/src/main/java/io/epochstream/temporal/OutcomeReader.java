@@ -1,18 +1,13 @@
 package io.epochstream.temporal;
 
-import static io.epochstream.temporal.ActivityInterceptor.ATTEMPTS_PER_MILLISECOND;
-
 import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.Outcome;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
-import io.epochstream.protocol.Limits;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflow.v1.PendingActivityInfo;
 import io.temporal.api.workflow.v1.PendingWorkflowTaskInfo;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -20,35 +15,37 @@ import java.util.function.Predicate;
  * Decides attempts from the state of their own run. Thread-safe. Calls block.
  *
  * <p>The absence of an event proves nothing, because Temporal buffers an activity's completion
- * while a workflow task runs. A task that is being retried has no closing event either. Its earlier
- * attempts are decided from the run's pending tasks, before they reach the limit on prepared
- * attempts.
+ * while a workflow task runs. A later attempt proves the failure of a workflow task, but not of an
+ * activity: an activity reset makes an old attempt's token valid again. See
+ * journal/activity-resets.md.
  */
 record OutcomeReader(HistoryReader history) {
-  /**
-   * An activity reset makes an old attempt's token valid again. So an attempt whose worker may
-   * still send its completion stays undecided until this many retries have followed it.
-   */
-  private static final int SUPERSEDING_RETRY_COUNT =
-      Limits.DEFAULT.maxPreparedAttemptsPerTask() / 2;
-
   /** {@code activityId} is set if the attempt belongs to an activity without a closing event. */
   private record HistoryResult(Outcome outcome, String activityId) {}
 
   Outcome findOutcome(RunReference run, AttemptInfo attempt) {
-    if (attempt.id().epoch().equals(StreamLocator.CLAIM_EPOCH)) {
+    if (StreamLocator.isClaimEpoch(attempt.id().epoch())) {
       return Outcome.FAILED;
     }
     return decideAttempt(
         run,
         attempt.id(),
-        activityId -> attempt.prepared() && isSuperseded(run, attempt.id(), activityId));
+        activityId ->
+            activityId.isEmpty() && attempt.prepared() && hasLaterWorkflowTask(run, attempt.id()));
   }
 
-  /** Returns the outcome of an activity attempt whose worker has made its last completion call. */
+  /**
+   * Returns the outcome of an activity attempt whose worker sends no more completions and has none
+   * in flight.
+   */
   Outcome findReportedOutcome(RunReference run, AttemptId attempt) {
-    return decideAttempt(
-        run, attempt, activityId -> findPendingActivity(run, activityId).isPresent());
+    return decideAttempt(run, attempt, activityId -> isActivityPending(run, activityId));
+  }
+
+  /** Returns whether Temporal may still accept a completion of {@code attempt}. */
+  boolean isTaskOpen(RunReference run, AttemptId attempt) {
+    return HistoryReader.findRetained(() -> readHistory(run, attempt).outcome() == Outcome.RUNNING)
+        .orElse(false);
   }
 
   private Outcome decideAttempt(
@@ -62,26 +59,16 @@ record OutcomeReader(HistoryReader history) {
     return outcome == Outcome.RUNNING ? Outcome.FAILED : outcome;
   }
 
-  private boolean isSuperseded(RunReference run, AttemptId attempt, String activityId) {
-    long attemptNumber = attempt.epoch().attempt();
-    if (activityId.isEmpty()) {
-      PendingWorkflowTaskInfo pending = history.describeRun(run).getPendingWorkflowTask();
-      return Timestamps.toMicros(pending.getScheduledTime()) > attemptNumber
-          && Timestamps.toMicros(pending.getStartedTime()) > attemptNumber;
-    }
-    long counter = attemptNumber % ATTEMPTS_PER_MILLISECOND;
-    return findPendingActivity(run, activityId)
-        .filter(
-            pending ->
-                (pending.getAttempt() - counter) % ATTEMPTS_PER_MILLISECOND
-                    >= SUPERSEDING_RETRY_COUNT)
-        .isPresent();
+  private boolean hasLaterWorkflowTask(RunReference run, AttemptId attempt) {
+    long startedAtMicros = attempt.epoch().attempt();
+    PendingWorkflowTaskInfo pending = history.describeRun(run).getPendingWorkflowTask();
+    return Timestamps.toMicros(pending.getScheduledTime()) > startedAtMicros
+        && Timestamps.toMicros(pending.getStartedTime()) > startedAtMicros;
   }
 
-  private Optional<PendingActivityInfo> findPendingActivity(RunReference run, String activityId) {
+  private boolean isActivityPending(RunReference run, String activityId) {
     return history.describeRun(run).getPendingActivitiesList().stream()
-        .filter(pending -> pending.getActivityId().equals(activityId))
-        .findAny();
+        .anyMatch(pending -> pending.getActivityId().equals(activityId));
   }
 
   private HistoryResult readHistory(RunReference run, AttemptId attempt) {

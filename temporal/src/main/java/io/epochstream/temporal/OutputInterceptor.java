@@ -11,19 +11,19 @@ final class OutputInterceptor extends WorkerInterceptorBase {
   private final EarlyResumption earlyResumption;
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
-  private final CompletionInterceptor completions;
+  private final PreparedActivities activities;
   private final ObjectMapper objectMapper;
 
   OutputInterceptor(
       EarlyResumption earlyResumption,
       WorkflowStreams streams,
       OutputRegistry outputs,
-      CompletionInterceptor completions,
+      PreparedActivities activities,
       ObjectMapper objectMapper) {
     this.earlyResumption = earlyResumption;
     this.streams = streams;
     this.outputs = outputs;
-    this.completions = completions;
+    this.activities = activities;
     this.objectMapper = objectMapper;
   }
 
@@ -34,7 +34,7 @@ final class OutputInterceptor extends WorkerInterceptorBase {
 
   @Override
   public ActivityInboundCallsInterceptor interceptActivity(ActivityInboundCallsInterceptor next) {
-    return new ActivityInterceptor(next, streams, outputs, completions, this::serializeRecord);
+    return new ActivityInterceptor(next, streams, outputs, activities, this::serializeRecord);
   }
 
   private byte[] serializeRecord(Object record) {

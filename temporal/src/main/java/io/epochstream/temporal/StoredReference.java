@@ -18,7 +18,7 @@ record StoredReference(RunReference run, String namespaceId, String firstRunId) 
   private static final String NAMESPACE = "(?<namespace>(?:[^/%]|%\\p{XDigit}{2})++)";
   private static final Pattern FORMAT =
       Pattern.compile(
-          "temporal2/(?<namespaceId>[^/]*)/"
+          "temporal2(?:-claim|-revoked)?/(?<namespaceId>[^/]*)/"
               + NAMESPACE
               + "/(?<firstRunId>[^/]+)/(?<runId>[^/]+)/(?<workflowId>.+)",
           Pattern.DOTALL);
@@ -47,9 +47,13 @@ record StoredReference(RunReference run, String namespaceId, String firstRunId) 
   }
 
   String toText() {
+    return toText(ClaimState.CONFIRMED);
+  }
+
+  String toText(ClaimState state) {
     return String.join(
         "/",
-        "temporal2",
+        state.tag,
         namespaceId,
         URLEncoder.encode(run.namespace(), UTF_8),
         firstRunId,

@@ -1,8 +1,5 @@
 package io.epochstream.temporal;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.CharMatcher;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.epochstream.client.AttemptSpec;
@@ -10,57 +7,55 @@ import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.FencedException;
 import io.epochstream.client.StreamClosedException;
-import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.protocol.Epoch;
-import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.StreamInfo;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the stream of a run chain. Thread-safe. Calls block.
+ * Makes all workers and readers of a run chain agree on one stream. Thread-safe. Calls block.
  *
- * <p>A chain's candidate names are {@code name}, {@code name~<first run id>}, and that with {@code
- * ~2}, {@code ~3} and so on. The chain skips a candidate that another chain has claimed, or that
- * was closed before a reset revived the chain. A claim is atomic, so workers and readers agree.
+ * <p>Two searches can find different names free, if a stream is deleted between them. A claim is
+ * therefore tentative at first. A process confirms it only after a search that started when the
+ * claim existed, and after revoking every other claim that this search found. Of two claims, the
+ * search for at least one finds the other, and a claim is confirmed or revoked but never both. So
+ * at most one is confirmed. See journal/stream-name-claims.md.
  */
 final class StreamLocator {
-  /**
-   * Lower than the epoch of any real attempt. It fences nothing, and a stream accepts it only as
-   * the first attempt of its owner.
-   */
-  static final Epoch CLAIM_EPOCH = new Epoch(0, 0, 1);
+  // Both are below the epoch of any real attempt, and a stream accepts each of them once.
+  private static final Epoch CLAIM_EPOCH = new Epoch(0, 0, 1);
+  private static final Epoch DECISION_EPOCH = new Epoch(0, 0, 2);
 
   private static final int MAX_CACHED_RUNS = 20_000;
-  private static final int MAX_SUFFIX_BYTES = 48;
-  private static final Set<String> WORKFLOW_END_REASONS =
-      Set.of("completed", "failed", "canceled", "terminated", "timed-out");
 
   private final EpochStreamClient client;
   private final HistoryReader history;
-  private final UnaryOperator<String> streamNamer;
+  private final CandidateSearch search;
+
+  /**
+   * Holds only first candidates. If another name is deleted, the next search may choose an earlier
+   * one.
+   */
   private final Cache<RunReference, String> streamNames =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
 
-  /** {@code stream} is null while {@code name} is unclaimed. */
-  private record Candidate(String name, @Nullable StreamInfo stream) {}
+  private record Transition(String name, ClaimState state) {}
 
   StreamLocator(
       EpochStreamClient client, HistoryReader history, UnaryOperator<String> streamNamer) {
     this.client = client;
     this.history = history;
-    this.streamNamer = streamNamer;
+    search = new CandidateSearch(client, history, streamNamer);
+  }
+
+  static boolean isClaimEpoch(Epoch epoch) {
+    return epoch.isSameTask(CLAIM_EPOCH);
   }
 
   /** Returns the stream that {@code run} owns, if its chain has claimed one. */
   Optional<StreamInfo> findStream(RunReference run) {
-    return Optional.ofNullable(selectCandidate(run).stream());
+    return search.findClaims(run).claims().stream().findFirst();
   }
 
   /**
@@ -71,8 +66,10 @@ final class StreamLocator {
   String locateStream(RunReference run, long startedAtMs) {
     String name = streamNames.getIfPresent(run);
     if (name == null) {
-      name = claimCandidate(run, selectCandidate(run), startedAtMs);
-      streamNames.put(run, name);
+      name = claimStream(run, startedAtMs);
+      if (name.equals(search.getCandidateName(run, 0))) {
+        streamNames.put(run, name);
+      }
     }
     return name;
   }
@@ -82,118 +79,61 @@ final class StreamLocator {
     streamNames.invalidate(run);
   }
 
-  private String claimCandidate(RunReference run, Candidate candidate, long startedAtMs) {
-    if (candidate.stream() != null) {
-      return candidate.name();
+  private String claimStream(RunReference run, long startedAtMs) {
+    String knownClaim = "";
+    Transition refused = null;
+    while (true) {
+      CandidateSearch.Result result = search.findClaims(run);
+      // A closed stream accepts no transition, so its tentative claim competes with no other.
+      List<StreamInfo> openClaims =
+          result.claims().stream()
+              .filter(
+                  claim ->
+                      !claim.closed()
+                          && ClaimState.fromReference(claim.reference()) == ClaimState.TENTATIVE)
+              .toList();
+      Transition transition;
+      if (result.claims().isEmpty()) {
+        transition = new Transition(result.freeName(), ClaimState.TENTATIVE);
+      } else if (openClaims.isEmpty()) {
+        return result.claims().get(0).name();
+      } else if (openClaims.size() > 1) {
+        transition = new Transition(openClaims.get(1).name(), ClaimState.REVOKED);
+      } else if (openClaims.get(0).name().equals(knownClaim)) {
+        transition = new Transition(knownClaim, ClaimState.CONFIRMED);
+      } else {
+        knownClaim = openClaims.get(0).name();
+        continue;
+      }
+      try {
+        applyTransition(run, transition, startedAtMs);
+      } catch (FencedException | StreamClosedException e) {
+        // If another process had caused the first refusal, the search would have shown its change.
+        if (transition.equals(refused)) {
+          throw e;
+        }
+        refused = transition;
+        continue;
+      }
+      if (transition.state() == ClaimState.CONFIRMED) {
+        return transition.name();
+      }
+      knownClaim = transition.name();
     }
-    AttemptWriter claim =
+  }
+
+  private void applyTransition(RunReference run, Transition transition, long startedAtMs) {
+    boolean isDecision = transition.state() != ClaimState.TENTATIVE;
+    AttemptWriter writer =
         client.openAttempt(
-            AttemptSpec.builder(candidate.name(), CLAIM_EPOCH, startedAtMs)
-                .reference(history.getReference(run).toText())
+            AttemptSpec.builder(
+                    transition.name(), isDecision ? DECISION_EPOCH : CLAIM_EPOCH, startedAtMs)
+                .reference(history.getReference(run).toText(transition.state()))
                 .build());
-    try {
-      claim.flush();
-    } catch (FencedException | StreamClosedException e) {
-      Candidate current = selectCandidate(run);
-      if (current.equals(candidate)) {
-        throw e;
-      }
-      return claimCandidate(run, current, startedAtMs);
+    writer.flush();
+    if (isDecision) {
+      // The owner's first attempt or the resolver repeats a lost abort.
+      var unused = client.getAdmin().abortAttempt(writer.getId(), 0);
     }
-    // The owner's first attempt or the resolver repeats a lost abort.
-    var unused = client.getAdmin().abortAttempt(claim.getId(), 0);
-    return candidate.name();
-  }
-
-  private Candidate selectCandidate(RunReference run) {
-    CompletableFuture<Candidate> request = describeCandidate(run, 0);
-    for (int index = 1; ; index++) {
-      CompletableFuture<Candidate> nextRequest = describeCandidate(run, index);
-      Candidate candidate = awaitCandidate(request);
-      boolean isNextClaimed = awaitCandidate(nextRequest).stream() != null;
-      StreamInfo stream = candidate.stream();
-      // An unclaimed name before a claimed one has been deleted.
-      if (stream == null
-          ? !isNextClaimed
-          : isOwnedByChain(stream, run) && !isClosedBeforeReset(stream, run, isNextClaimed)) {
-        return candidate;
-      }
-      request = nextRequest;
-    }
-  }
-
-  private boolean isOwnedByChain(StreamInfo stream, RunReference run) {
-    StoredReference owner = StoredReference.fromText(stream.reference()).orElse(null);
-    if (owner == null || !owner.run().withRunId(run.runId()).equals(run)) {
-      return false;
-    }
-    String firstRunId = history.getRunInfo(run).firstRunId();
-    return owner.firstRunId().isEmpty()
-        ? history
-            .findRunInfo(owner.run())
-            .map(info -> info.firstRunId().equals(firstRunId))
-            .orElse(!stream.closed())
-        : owner.firstRunId().equals(firstRunId);
-  }
-
-  private boolean isClosedBeforeReset(StreamInfo stream, RunReference run, boolean isNextClaimed) {
-    HistoryReader.RunInfo info = history.getRunInfo(run);
-    if (!stream.closed() || run.runId().equals(info.firstRunId())) {
-      return false;
-    }
-    long lastWriterRunNumber =
-        StoredReference.fromText(stream.reference())
-            .flatMap(owner -> history.findRunInfo(owner.run()))
-            .map(HistoryReader.RunInfo::runNumber)
-            .orElse(0L);
-    if (info.runNumber() > lastWriterRunNumber && (info.isReset() || isNextClaimed)) {
-      return true;
-    }
-    // Only a reset lets a chain run after its end.
-    String endReason = stream.endReason();
-    return endReason != null && WORKFLOW_END_REASONS.contains(endReason) && history.isRunning(run);
-  }
-
-  private CompletableFuture<Candidate> describeCandidate(RunReference run, int index) {
-    String name =
-        formatName(
-            streamNamer.apply(run.workflowId()), history.getRunInfo(run).firstRunId(), index);
-    return client
-        .getAdmin()
-        .describeStream(name)
-        // An application may create a stream in advance, to set its expiry.
-        .thenApply(
-            stream ->
-                new Candidate(
-                    name, stream.closed() || !stream.reference().isEmpty() ? stream : null))
-        .exceptionallyCompose(
-            error ->
-                error.getCause() instanceof StreamNotFoundException
-                    ? CompletableFuture.completedFuture(new Candidate(name, null))
-                    : CompletableFuture.failedFuture(error));
-  }
-
-  private static Candidate awaitCandidate(CompletableFuture<Candidate> request) {
-    try {
-      return request.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
-  }
-
-  /**
-   * Returns a valid stream name for any {@code baseName}. The run id keeps a truncated one unique.
-   */
-  static String formatName(String baseName, String firstRunId, int index) {
-    int maxNameBytes = Limits.DEFAULT.maxNameBytes();
-    String printable = CharMatcher.javaIsoControl().replaceFrom(baseName, '_');
-    boolean isValid = printable.equals(baseName) && baseName.getBytes(UTF_8).length <= maxNameBytes;
-    int number = isValid ? index : index + 1;
-    if (number == 0) {
-      return baseName;
-    }
-    CharBuffer prefix = CharBuffer.wrap(printable);
-    UTF_8.newEncoder().encode(prefix, ByteBuffer.allocate(maxNameBytes - MAX_SUFFIX_BYTES), true);
-    return prefix.flip() + "~" + firstRunId + (number == 1 ? "" : "~" + number);
   }
 }

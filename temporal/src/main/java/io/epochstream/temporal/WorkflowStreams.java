@@ -20,7 +20,6 @@ import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -173,15 +172,20 @@ final class WorkflowStreams implements AutoCloseable {
    */
   private RunReference getOwner(RunReference run) {
     RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
-    if (root == null || history.findRunInfo(root).isEmpty()) {
+    // This process may have cached the root's history before another one found it deleted.
+    if (root == null
+        || history.findRunInfo(root).isEmpty()
+        || locator.findStream(run).isPresent()) {
       return run;
     }
-    Optional<StreamInfo> rootStream = locator.findStream(root);
-    if (rootStream.isPresent() && !rootStream.get().closed()) {
-      return root;
-    }
-    boolean outlivesRoot = rootStream.isPresent() && history.isRunning(run);
-    return outlivesRoot || locator.findStream(run).isPresent() ? run : root;
+    // An absent stream of an ended root may have been deleted, and a child must not recreate it.
+    boolean hasRootEnded =
+        locator
+            .findStream(root)
+            .map(StreamInfo::closed)
+            .orElseGet(
+                () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
+    return hasRootEnded && history.isRunning(run) ? run : root;
   }
 
   /** Does not wait: the successor or the resolver repeats a lost commit. */
@@ -196,16 +200,35 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Delivers the outcome in the background, after the last completion call of {@code attempt}. */
   void settleActivity(RunReference run, AttemptId attempt) {
+    runInBackground(
+        run,
+        () -> {
+          switch (new OutcomeReader(history).findReportedOutcome(run, attempt)) {
+            case COMPLETED -> commitAttempt(attempt);
+            case FAILED -> abortAttempt(attempt);
+            case RUNNING, UNKNOWN -> {}
+          }
+        });
+  }
+
+  /** Runs {@code action} in the background, unless Temporal may still accept {@code attempt}. */
+  void runIfTaskClosed(RunReference run, AttemptId attempt, Runnable action) {
+    runInBackground(
+        run,
+        () -> {
+          if (!new OutcomeReader(history).isTaskOpen(run, attempt)) {
+            action.run();
+          }
+        });
+  }
+
+  private void runInBackground(RunReference run, Runnable task) {
     backgroundExecutor.execute(
         () -> {
           try {
-            switch (new OutcomeReader(history).findReportedOutcome(run, attempt)) {
-              case COMPLETED -> commitAttempt(attempt);
-              case FAILED -> abortAttempt(attempt);
-              case RUNNING, UNKNOWN -> {}
-            }
+            task.run();
           } catch (RuntimeException e) {
-            LOG.debug("The outcome of {} was not read", attempt, e);
+            LOG.debug("A background request for {} failed", run, e);
           }
         });
   }
@@ -227,24 +250,21 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Closes the stream in the background, if {@code run} owns it and has no successor run. */
   void closeIfChainEnded(RunReference run) {
-    backgroundExecutor.execute(
+    runInBackground(
+        run,
         () -> {
-          try {
-            StreamInfo stream = locator.findStream(run).orElse(null);
-            if (stream == null || stream.closed()) {
-              return;
-            }
-            outcomes
-                .getEndReason(stream.name(), stream.reference())
-                .ifPresent(
-                    reason ->
-                        client
-                            .getAdmin()
-                            .closeStream(stream.name(), stream.incarnation(), reason)
-                            .join());
-          } catch (RuntimeException e) {
-            LOG.debug("No stream was closed for {}", run, e);
+          StreamInfo stream = locator.findStream(run).orElse(null);
+          if (stream == null || stream.closed()) {
+            return;
           }
+          outcomes
+              .getEndReason(stream.name(), stream.reference())
+              .ifPresent(
+                  reason ->
+                      client
+                          .getAdmin()
+                          .closeStream(stream.name(), stream.incarnation(), reason)
+                          .join());
         });
   }
 

@@ -4,6 +4,7 @@ import static io.epochstream.temporal.TestInterceptors.rewriteRequests;
 import static io.epochstream.temporal.TestWorker.getActivityAttempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
@@ -14,6 +15,7 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import io.temporal.common.RetryOptions;
+import io.temporal.common.converter.DataConverterException;
 import io.temporal.workflow.Workflow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,11 +29,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** More attempts of one task fail after {@code prepare} than a stream keeps undecided. */
+/** Many attempts of one task fail after {@code prepare}. */
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class PreparedFailuresTest extends TemporalTestBase {
+  /** By default, Temporal delays each retry timer by up to a second. */
+  static final String FAST_TIMERS = "history.timerProcessorMaxTimeShift=\"10ms\"";
+
   private static final int FAILURE_COUNT = 66;
 
   @TempDir private static Path directory;
@@ -39,12 +44,9 @@ class PreparedFailuresTest extends TemporalTestBase {
 
   private final AtomicInteger completionCount = new AtomicInteger();
 
-  /** By default, Temporal delays each retry timer by up to a second. */
   @BeforeAll
   static void startTemporal() throws IOException {
-    temporal =
-        TemporalDevServer.start(
-            directory.resolve("temporal.log"), "history.timerProcessorMaxTimeShift=\"10ms\"");
+    temporal = TemporalDevServer.start(directory.resolve("temporal.log"), FAST_TIMERS);
   }
 
   /** A sent completion gets NOT_FOUND, as after a heartbeat timeout. A dead worker sends none. */
@@ -68,7 +70,14 @@ class PreparedFailuresTest extends TemporalTestBase {
               }
               return request;
             }));
-    worker.addScript("model", () -> EpochStream.write("attempt " + getActivityAttempt()));
+    worker.addScript(
+        "model",
+        () -> {
+          if (sendCompletion && getActivityAttempt() > FAILURE_COUNT) {
+            waitUntilAllAttemptsAreDecided();
+          }
+          EpochStream.write("attempt " + getActivityAttempt());
+        });
     var retries =
         RetryOptions.newBuilder()
             .setInitialInterval(Duration.ofMillis(1))
@@ -92,11 +101,13 @@ class PreparedFailuresTest extends TemporalTestBase {
   /** The retries of a workflow task share their event ids, and leave no events. */
   @Test
   void workflowTaskRecovers() {
+    AtomicInteger finalUndecidedCount = new AtomicInteger();
     connectWorker(
         rewriteRequests(
             RespondWorkflowTaskCompletedRequest.class,
             request -> {
               if (completionCount.incrementAndGet() > FAILURE_COUNT) {
+                finalUndecidedCount.set(getUndecidedAttemptCount());
                 return request;
               }
               getService()
@@ -111,6 +122,49 @@ class PreparedFailuresTest extends TemporalTestBase {
     startWorkflow(() -> EpochStream.write("failure count " + completionCount.get()));
 
     assertThat(readStream()).containsExactly("failure count " + FAILURE_COUNT, "end:completed");
+    assertThat(finalUndecidedCount).hasValue(1);
+  }
+
+  /** The SDK reports a failure instead of the result, and Temporal retries. */
+  @Test
+  void attemptWithAnUnserializableResultIsWithdrawnWhileItsActivityIsPending() {
+    worker.close();
+    worker =
+        new TestWorker(
+            temporal.getTarget(),
+            createPluginBuilder().build(),
+            workflowId,
+            TestWorker.createOptionsWithResultHook(
+                () -> {
+                  throw new DataConverterException("injected failure");
+                }));
+    worker.addScript(
+        "model",
+        () -> {
+          if (getActivityAttempt() > 1) {
+            waitUntilAllAttemptsAreDecided();
+          }
+          EpochStream.write("attempt " + getActivityAttempt());
+        });
+    var options =
+        ActivityOptions.newBuilder().setStartToCloseTimeout(Duration.ofMinutes(5)).build();
+
+    startWorkflow(
+        () ->
+            Workflow.newActivityStub(TestWorker.LargeResultActivity.class, options)
+                .runWithResult("model", 1));
+
+    assertThat(readStream()).containsExactly("attempt 2", "end:completed");
+  }
+
+  private void waitUntilAllAttemptsAreDecided() {
+    while (getUndecidedAttemptCount() > 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+  }
+
+  private int getUndecidedAttemptCount() {
+    return client.getAdmin().describeStream(workflowId).join().undecidedAttemptCount();
   }
 
   private void connectWorker(ClientInterceptor interceptor) {

@@ -14,6 +14,7 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.client.WorkflowStub;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.ChildWorkflowOptions;
@@ -21,6 +22,7 @@ import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -73,7 +75,7 @@ class StreamNamingTest extends TemporalTestBase {
     try (StreamReader reader = client.openReader(getStreamName(second))) {
       assertThat(readUntil(reader, "second")).containsExactly("second");
 
-      client.getAdmin().deleteStream(workflowId, StreamAdmin.ANY_INCARNATION).join();
+      deleteStream(workflowId);
       replaceWorker(createPluginBuilder());
       worker.addScript("main", script);
       worker.addScript("signal", () -> EpochStream.write("signal"));
@@ -84,18 +86,101 @@ class StreamNamingTest extends TemporalTestBase {
     }
   }
 
+  /** A process reads the namespace's id between its first lookup and its claim. */
+  @Test
+  void lookupThatStallsDuringADeleteAgreesWithALaterLookup() {
+    WorkflowStub second = submitSecondExecution();
+    CountDownLatch stalled = new CountDownLatch(1);
+    CountDownLatch resumed = new CountDownLatch(1);
+    var stall =
+        TestInterceptors.rewriteRequests(
+            DescribeNamespaceRequest.class,
+            request -> {
+              stalled.countDown();
+              awaitLatch(resumed);
+              return request;
+            });
+    try (TestWorker stalledWorker =
+        new TestWorker(
+            servers.getTemporalTarget(), createPluginBuilder().build(), workflowId, stall)) {
+      var stalledLookup =
+          CompletableFuture.supplyAsync(
+              () -> stalledWorker.getStreamName(second.getExecution()),
+              task -> new Thread(task).start());
+      awaitLatch(stalled);
+      deleteStream(workflowId);
+      String name = getStreamName(second);
+      resumed.countDown();
+
+      assertThat(stalledLookup.join()).isEqualTo(name);
+      assertThat(getStreamName(second)).isEqualTo(name);
+    }
+  }
+
+  /** Two processes have died after claiming different names. */
+  @Test
+  void concurrentLookupsAgreeOnOneOfTwoUnconfirmedClaims() {
+    WorkflowStub workflow = submitWorkflow(options -> options);
+    String runId = workflow.getExecution().getRunId();
+    String reference =
+        String.join("/", "temporal2-claim", "id", "default", runId, runId, workflowId);
+    for (String name : List.of(workflowId, workflowId + "~" + runId)) {
+      client
+          .openAttempt(
+              AttemptSpec.builder(name, new Epoch(0, 0, 1), System.currentTimeMillis())
+                  .reference(reference)
+                  .build())
+          .flush();
+    }
+
+    assertThat(startConcurrentLookups(workflow))
+        .map(CompletableFuture::join)
+        .containsOnly(workflowId);
+    assertThat(client.getAdmin().describeStream(workflowId + "~" + runId).join().reference())
+        .startsWith("temporal2-revoked/");
+  }
+
+  @Test
+  void workerAndReaderAgreeAfterAllStreamsOfARunningWorkflowIdAreDeleted() {
+    WorkflowStub second = submitSecondExecution();
+    second.update("writeInUpdate", Void.class, true);
+    String deletedName = workflowId + "~" + second.getExecution().getRunId();
+    deleteStream(deletedName);
+    deleteStream(workflowId);
+
+    try (TestWorker reader =
+        new TestWorker(servers.getTemporalTarget(), createPluginBuilder().build(), workflowId)) {
+      String name = reader.getStreamName(second.getExecution());
+      second.update("writeInUpdate", Void.class, true);
+      second.cancel();
+
+      assertThat(readStream(name)).containsExactly("update", "end:canceled");
+    }
+  }
+
+  @Test
+  void resetRunKeepsItsStreamWhenThoseOfEarlierRunsAreDeleted() {
+    WorkflowStub workflow = startWorkflow(() -> EpochStream.write(answer));
+    readStream();
+    String secondName = worker.getStreamName(resetToFirstTask(workflow));
+    readStream(secondName);
+    worker.addScript("main", () -> Workflow.await(() -> false));
+    WorkflowExecution third = resetToFirstTask(workflow);
+    String thirdName = worker.getStreamName(third);
+
+    deleteStream(workflowId);
+    deleteStream(secondName);
+
+    assertThat(worker.getStreamName(third)).isEqualTo(thirdName);
+  }
+
   @Test
   void concurrentLookupsAgreeAndASilentWorkflowEndsItsReaders() {
     worker.addScript("main", () -> {});
     WorkflowStub workflow = submitWorkflow(options -> options);
-    var lookups =
-        Stream.generate(
-                () ->
-                    CompletableFuture.supplyAsync(
-                        () -> getStreamName(workflow), task -> new Thread(task).start()))
-            .limit(8)
-            .toList();
-    assertThat(lookups).map(CompletableFuture::join).containsOnly(workflowId);
+    assertThat(startConcurrentLookups(workflow))
+        .map(CompletableFuture::join)
+        .containsOnly(workflowId);
 
     worker.start();
 
@@ -106,7 +191,7 @@ class StreamNamingTest extends TemporalTestBase {
   void lookupDoesNotRecreateADeletedStreamWhoseNameTheNextExecutionReuses() {
     WorkflowStub first = startWorkflow(() -> EpochStream.write(answer));
     assertThat(readStream()).containsExactly("first", "end:completed");
-    client.getAdmin().deleteStream(workflowId, StreamAdmin.ANY_INCARNATION).join();
+    deleteStream(workflowId);
     assertThatThrownBy(() -> getStreamName(first)).isInstanceOf(FencedException.class);
 
     answer = "second";
@@ -134,8 +219,9 @@ class StreamNamingTest extends TemporalTestBase {
     assertThat(worker.getStreamName(second)).isEqualTo(secondName);
   }
 
-  @Test
-  void childThatOutlivesItsRootContinuesInItsOwnStream() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childThatOutlivesItsRootContinuesInItsOwnStream(boolean deleteRootStream) {
     String childId = workflowId + "/child";
     worker.addScript("child", () -> Workflow.await(() -> false));
     worker.addScript("signal", () -> EpochStream.write("after the root"));
@@ -152,6 +238,9 @@ class StreamNamingTest extends TemporalTestBase {
           EpochStream.write("root");
         });
     assertThat(readStream()).containsExactly("root", "end:completed");
+    if (deleteRootStream) {
+      deleteStream(workflowId);
+    }
 
     WorkflowStub child = worker.getClient().newUntypedWorkflowStub(childId);
     child.signal("runInSignal", "signal");
@@ -196,6 +285,27 @@ class StreamNamingTest extends TemporalTestBase {
       workflow.getResult(Void.class);
       assertThat(readStream(getStreamName(workflow))).containsExactly(record, "end:completed");
     }
+  }
+
+  /** Returns a running execution that has not written, after one that has taken the first name. */
+  private WorkflowStub submitSecondExecution() {
+    startWorkflow(() -> EpochStream.write(answer));
+    assertThat(readStream()).containsExactly("first", "end:completed");
+    worker.addScript("main", () -> Workflow.await(() -> false));
+    return submitWorkflow(options -> options);
+  }
+
+  private List<CompletableFuture<String>> startConcurrentLookups(WorkflowStub workflow) {
+    return Stream.generate(
+            () ->
+                CompletableFuture.supplyAsync(
+                    () -> getStreamName(workflow), task -> new Thread(task).start()))
+        .limit(8)
+        .toList();
+  }
+
+  private void deleteStream(String name) {
+    client.getAdmin().deleteStream(name, StreamAdmin.ANY_INCARNATION).join();
   }
 
   private String getStreamName(WorkflowStub workflow) {

@@ -8,11 +8,15 @@ import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityInterface;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
+import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.RetryOptions;
+import io.temporal.common.converter.DataConverter;
+import io.temporal.common.converter.DefaultDataConverter;
 import io.temporal.internal.worker.WorkflowExecutorCache;
+import io.temporal.payload.context.SerializationContext;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.worker.Worker;
@@ -29,8 +33,10 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.platform.commons.support.ReflectionSupport;
 
@@ -152,6 +158,29 @@ public final class TestWorker implements AutoCloseable {
 
   String getStreamName(WorkflowExecution execution) {
     return plugin.getStreamName(getClient(), execution);
+  }
+
+  /**
+   * Runs {@code hook} when the SDK serializes the first result of a {@link LargeResultActivity}.
+   */
+  static WorkflowClientOptions createOptionsWithResultHook(Runnable hook) {
+    AtomicBoolean called = new AtomicBoolean();
+    var converter =
+        new DefaultDataConverter(DefaultDataConverter.STANDARD_PAYLOAD_CONVERTERS) {
+          @Override
+          public <T> Optional<Payload> toPayload(T value) {
+            if (value instanceof byte[] && !called.getAndSet(true)) {
+              hook.run();
+            }
+            return super.toPayload(value);
+          }
+
+          @Override
+          public DataConverter withContext(SerializationContext context) {
+            return this;
+          }
+        };
+    return WorkflowClientOptions.newBuilder().setDataConverter(converter).build();
   }
 
   static void runActivity(String name) {
