@@ -93,11 +93,14 @@ that a later one has replaced in whole or in part.
 | Entry | Decision |
 | --- | --- |
 | [temporal-adapter](temporal-adapter.md) | Put the writer id in the completion's identity, and buffer the records of workflow code. **Partly replaced** by [temporal-task-binding](temporal-task-binding.md), which selects the buffer by event id, and by [temporal-stream-names](temporal-stream-names.md), which gives a child that outlives its root another stream |
-| [temporal-task-binding](temporal-task-binding.md) | Select a workflow task's records by event id, and let later attempts prove a failure |
-| [temporal-stream-names](temporal-stream-names.md) | Give the first execution the workflow id as its stream name, and add a run id for later ones |
+| [temporal-task-binding](temporal-task-binding.md) | Select a workflow task's records by event id, and let later attempts prove a failure. **Partly replaced** by [activity-resets](activity-resets.md), in which no retry proves an activity's failure |
+| [activity-resets](activity-resets.md) | Keep an activity's prepared attempts until it closes, unless their own worker withdraws them |
+| [temporal-stream-names](temporal-stream-names.md) | Give the first execution the workflow id as its stream name, and add a run id for later ones. **Partly replaced** by [stream-name-claims](stream-name-claims.md), which claims in two steps |
+| [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search |
 | [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it |
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
-| [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows |
+| [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |
+| [mass-terminations](mass-terminations.md) | Exclude running workflows from the list, and let ended ones use ten times the rate of polling |
 
 ## Overload and security
 

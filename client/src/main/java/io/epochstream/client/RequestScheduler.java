@@ -1,6 +1,7 @@
 package io.epochstream.client;
 
 import com.google.common.primitives.Longs;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,10 +12,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts tasks that send requests, at a bounded total rate. Busy queues share that rate by weight,
- * so none starves. All calls are on one event loop.
+ * so none starves. The <i>polling</i> queues together also have a rate of their own. All calls are
+ * on one event loop.
  */
 final class RequestScheduler {
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -24,29 +28,64 @@ final class RequestScheduler {
 
   private final EventLoop loop;
   private final Executor taskExecutor;
-  private final long intervalNanos;
+  private final Pacer totalPacer;
+  private final Pacer pollingPacer;
   private final LongSupplier requestCounter;
   private final BooleanSupplier stopCondition;
   private final List<TaskQueue> queues = new ArrayList<>();
-  private long nextStartNanos;
   private long chargedRequestCount;
   private double virtualTime;
-  private int queuedTaskCount;
   private int runningTaskCount;
-  private boolean dispatchScheduled;
+  private @Nullable Cancellable dispatchTimer;
+  private long dispatchNanos;
+
+  /** Spaces requests evenly, apart from a short burst after a pause. */
+  private final class Pacer {
+    private final long intervalNanos;
+    private long nextStartNanos = loop.nanoTime();
+
+    Pacer(double requestsPerSecond) {
+      intervalNanos = Math.round(TimeUnit.SECONDS.toNanos(1) / requestsPerSecond);
+    }
+
+    long getDelayNanos() {
+      return Math.max(0, nextStartNanos - loop.nanoTime());
+    }
+
+    void chargeRequests(long requestCount) {
+      long nowNanos = loop.nanoTime();
+      nextStartNanos =
+          nowNanos
+              + Math.max(nextStartNanos - nowNanos, -MAX_BURST_NANOS)
+              + requestCount * intervalNanos;
+    }
+  }
 
   /** Runs its tasks in order. */
   final class TaskQueue implements Executor {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final int weight;
+    private final boolean polling;
 
     /** The virtual time at which this queue starts its next task. */
     private double dueTime;
 
     private Runnable drainListener = () -> {};
 
-    private TaskQueue(int weight) {
+    private TaskQueue(int weight, boolean polling) {
       this.weight = weight;
+      this.polling = polling;
+    }
+
+    private long getDelayNanos() {
+      return Math.max(totalPacer.getDelayNanos(), polling ? pollingPacer.getDelayNanos() : 0);
+    }
+
+    private void chargeRequests(long requestCount) {
+      totalPacer.chargeRequests(requestCount);
+      if (polling) {
+        pollingPacer.chargeRequests(requestCount);
+      }
     }
 
     boolean isEmpty() {
@@ -62,7 +101,6 @@ final class RequestScheduler {
     public void execute(Runnable task) {
       dueTime = Math.max(dueTime, virtualTime);
       tasks.add(task);
-      queuedTaskCount++;
       scheduleDispatch();
     }
   }
@@ -75,80 +113,88 @@ final class RequestScheduler {
       EventLoop loop,
       Executor taskExecutor,
       double requestsPerSecond,
+      double pollsPerSecond,
       LongSupplier requestCounter,
       BooleanSupplier stopCondition) {
     this.loop = loop;
     this.taskExecutor = taskExecutor;
-    this.intervalNanos = Math.round(TimeUnit.SECONDS.toNanos(1) / requestsPerSecond);
+    totalPacer = new Pacer(requestsPerSecond);
+    pollingPacer = new Pacer(pollsPerSecond);
     this.requestCounter = requestCounter;
     this.stopCondition = stopCondition;
-    nextStartNanos = loop.nanoTime();
     chargedRequestCount = requestCounter.getAsLong();
   }
 
   /** Returns a new queue. Its user bounds the number of queued tasks. */
-  TaskQueue createQueue(int weight) {
-    TaskQueue queue = new TaskQueue(weight);
+  TaskQueue createQueue(int weight, boolean polling) {
+    TaskQueue queue = new TaskQueue(weight, polling);
     queues.add(queue);
     return queue;
   }
 
-  private boolean hasStartableTask() {
-    return queuedTaskCount > 0
-        && runningTaskCount < MAX_RUNNING_TASKS
-        && !stopCondition.getAsBoolean();
+  private Stream<TaskQueue> streamWaitingQueues() {
+    return runningTaskCount < MAX_RUNNING_TASKS && !stopCondition.getAsBoolean()
+        ? queues.stream().filter(queue -> !queue.isEmpty())
+        : Stream.empty();
   }
 
   private void scheduleDispatch() {
-    if (!dispatchScheduled && hasStartableTask()) {
-      dispatchScheduled = true;
-      loop.schedule(Math.max(0, nextStartNanos - loop.nanoTime()), this::dispatchTasks);
+    streamWaitingQueues()
+        .mapToLong(TaskQueue::getDelayNanos)
+        .min()
+        .ifPresent(this::scheduleDispatchWithin);
+  }
+
+  private void scheduleDispatchWithin(long delayNanos) {
+    if (dispatchTimer != null) {
+      if (dispatchNanos - loop.nanoTime() <= delayNanos) {
+        return;
+      }
+      dispatchTimer.cancel();
     }
+    dispatchNanos = loop.nanoTime() + delayNanos;
+    dispatchTimer = loop.schedule(delayNanos, this::dispatchTasks);
   }
 
   private void dispatchTasks() {
-    while (hasStartableTask() && loop.nanoTime() - nextStartNanos >= 0) {
-      startNextTask();
+    for (TaskQueue next = findDueQueue(); next != null; next = findDueQueue()) {
+      startTask(next);
     }
-    dispatchScheduled = false;
+    dispatchTimer = null;
     scheduleDispatch();
   }
 
-  private void startNextTask() {
-    TaskQueue next =
-        queues.stream()
-            .filter(queue -> !queue.isEmpty())
-            .min(Comparator.comparingDouble(queue -> queue.dueTime))
-            .orElseThrow();
-    virtualTime = next.dueTime;
-    next.dueTime += 1.0 / next.weight;
-    queuedTaskCount--;
+  private @Nullable TaskQueue findDueQueue() {
+    return streamWaitingQueues()
+        .filter(queue -> queue.getDelayNanos() == 0)
+        .min(Comparator.comparingDouble(queue -> queue.dueTime))
+        .orElse(null);
+  }
+
+  private void startTask(TaskQueue next) {
+    // A request that no polling queue could have sent does not count toward the weights.
+    if (streamWaitingQueues().anyMatch(queue -> queue.polling && queue.getDelayNanos() == 0)) {
+      virtualTime = next.dueTime;
+      next.dueTime += 1.0 / next.weight;
+    }
     runningTaskCount++;
     chargedRequestCount++;
-    delayNextStart(1);
+    next.chargeRequests(1);
     var unused =
         CompletableFuture.runAsync(next.tasks.remove(), taskExecutor)
-            .whenCompleteAsync((result, error) -> finishTask(), loop);
+            .whenCompleteAsync((result, error) -> finishTask(next), loop);
     if (next.isEmpty()) {
       next.drainListener.run();
     }
   }
 
-  private void finishTask() {
+  private void finishTask(TaskQueue queue) {
     runningTaskCount--;
     long requestCount = requestCounter.getAsLong();
-    delayNextStart(Math.max(0, requestCount - chargedRequestCount));
+    queue.chargeRequests(Math.max(0, requestCount - chargedRequestCount));
     // A task that sent no request leaves no credit.
     chargedRequestCount =
         Longs.constrainToRange(chargedRequestCount, requestCount, requestCount + runningTaskCount);
     scheduleDispatch();
-  }
-
-  private void delayNextStart(long requestCount) {
-    long nowNanos = loop.nanoTime();
-    nextStartNanos =
-        nowNanos
-            + Math.max(nextStartNanos - nowNanos, -MAX_BURST_NANOS)
-            + requestCount * intervalNanos;
   }
 }

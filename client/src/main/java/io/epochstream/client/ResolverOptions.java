@@ -12,8 +12,10 @@ import java.time.Duration;
  * @param sweepIdleThreshold how long an open stream is idle before the engine is asked whether its
  *     workflow has ended; also the pause between sweeps
  * @param sweepStreamsPerSecond the bound on the sweep's queries to the engine; 0 disables the sweep
- * @param maxRequestsPerSecond the bound on all requests to the engine. Requests to the cluster are
- *     bounded by {@link #CLUSTER_REQUEST_FACTOR} times this value
+ * @param maxRequestsPerSecond the bound on all requests to the engine. Only the confirmation of
+ *     ended workflows may use all of it; the other scans together use at most a tenth, or 200 if
+ *     that is more. Requests to the cluster are bounded by {@link #CLUSTER_REQUEST_FACTOR} times
+ *     this value
  */
 public record ResolverOptions(
     Duration idleThreshold,
@@ -23,7 +25,9 @@ public record ResolverOptions(
     int maxRequestsPerSecond) {
   public static final int CLUSTER_REQUEST_FACTOR = 50;
 
-  private static final int DEFAULT_MAX_REQUESTS_PER_SECOND = 200;
+  private static final int DEFAULT_MAX_REQUESTS_PER_SECOND = 2000;
+  private static final int MIN_POLLS_PER_SECOND = 200;
+  private static final int POLLING_RATE_DIVISOR = 10;
 
   public static final ResolverOptions DEFAULT =
       new ResolverOptions(Duration.ofSeconds(2), Duration.ofSeconds(1), Duration.ofMinutes(1), 100);
@@ -57,6 +61,13 @@ public record ResolverOptions(
         sweepIdleThreshold,
         sweepStreamsPerSecond,
         DEFAULT_MAX_REQUESTS_PER_SECOND);
+  }
+
+  /** Returns the bound on the requests about attempts and workflows that may still be running. */
+  int getMaxPollsPerSecond() {
+    return Math.min(
+        maxRequestsPerSecond,
+        Math.max(MIN_POLLS_PER_SECOND, maxRequestsPerSecond / POLLING_RATE_DIVISOR));
   }
 
   public ResolverOptions withIdleThreshold(Duration value) {

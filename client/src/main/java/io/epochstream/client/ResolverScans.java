@@ -62,12 +62,13 @@ final class ResolverScans {
     this.share = share;
     this.stopCondition = stopCondition;
     engine = new EngineMonitor(loop, source);
-    double rate = getEngineRate();
+    double rate = options.maxRequestsPerSecond() * share.rateFraction();
     engineScheduler =
         new RequestScheduler(
             loop,
             client.getOutcomeDelivery().getSourceExecutor(),
             rate,
+            getPollingRate(),
             () -> source instanceof ResolverSource counted ? counted.getRequestCount() : 0,
             this::isStopped);
     clusterScheduler =
@@ -75,6 +76,7 @@ final class ResolverScans {
             loop,
             Runnable::run,
             rate * ResolverOptions.CLUSTER_REQUEST_FACTOR,
+            getPollingRate() * ResolverOptions.CLUSTER_REQUEST_FACTOR,
             () -> 0,
             this::isStopped);
     nextAlertNanos = loop.nanoTime();
@@ -99,7 +101,7 @@ final class ResolverScans {
         (requests, stream) -> requests.createAndCloseIfEnded(groupSource, stream.name()));
     if (share.listsEndedWorkflows()) {
       new EndedWorkflowScan(
-              createRequests(URGENT_WEIGHT),
+              createRequests(URGENT_WEIGHT, /* polling= */ false),
               groupSource,
               checkpointStream,
               options.pollInterval(),
@@ -120,17 +122,20 @@ final class ResolverScans {
     return engine.getSilenceNanos();
   }
 
-  private double getEngineRate() {
-    return options.maxRequestsPerSecond() * share.rateFraction();
+  private double getPollingRate() {
+    return options.getMaxPollsPerSecond() * share.rateFraction();
   }
 
   private boolean isStopped() {
     return stopped || stopCondition.getAsBoolean();
   }
 
-  private ScanRequests createRequests(int weight) {
+  private ScanRequests createRequests(int weight, boolean polling) {
     return new ScanRequests(
-        client, engine, clusterScheduler.createQueue(weight), engineScheduler.createQueue(weight));
+        client,
+        engine,
+        clusterScheduler.createQueue(weight, polling),
+        engineScheduler.createQueue(weight, polling));
   }
 
   private void startCommonScans(Duration openAttemptInterval) {
@@ -161,7 +166,7 @@ final class ResolverScans {
 
   private void startAttemptScan(
       int weight, Function<ScanCursor, Query> listing, Duration passInterval) {
-    ScanRequests requests = createRequests(weight);
+    ScanRequests requests = createRequests(weight, /* polling= */ true);
     CheckQueue checks = new CheckQueue(loop, requests.engineQueue, passInterval);
     new PeriodicScan<AttemptInfo>(
             loop,
@@ -217,11 +222,11 @@ final class ResolverScans {
       long streamIdleMs,
       Duration passInterval,
       BiFunction<ScanRequests, StreamInfo, CompletableFuture<Boolean>> check) {
-    ScanRequests requests = createRequests(TAILED_WEIGHT);
+    ScanRequests requests = createRequests(TAILED_WEIGHT, /* polling= */ true);
     CheckQueue checks = new CheckQueue(loop, requests.engineQueue, passInterval);
     // Listing much faster than the engine may be asked would only load the cluster.
     Duration pageInterval =
-        Duration.ofMillis(Math.round(1000.0 * TAILED_PAGE_SIZE / (2 * getEngineRate())));
+        Duration.ofMillis(Math.round(1000.0 * TAILED_PAGE_SIZE / (2 * getPollingRate())));
     startStreamScan(
         requests,
         cursor -> new ListTailed(cursor, kind, streamIdleMs, TAILED_PAGE_SIZE),
@@ -235,7 +240,7 @@ final class ResolverScans {
   }
 
   private void startStreamSweep() {
-    ScanRequests requests = createRequests(BACKGROUND_WEIGHT);
+    ScanRequests requests = createRequests(BACKGROUND_WEIGHT, /* polling= */ true);
     int rate = Math.max(1, (int) (options.sweepStreamsPerSecond() * share.rateFraction()));
     // Each page costs its shard a store iterator and a pass over the recently written streams.
     int pageSize = Math.min(PAGE_SIZE, rate);
@@ -243,7 +248,8 @@ final class ResolverScans {
     startStreamScan(
         requests,
         cursor -> new Query.ListStreams(cursor, "", false, sweepIdleMs, pageSize),
-        new RequestScheduler(loop, Runnable::run, rate, () -> 0, this::isStopped).createQueue(1),
+        new RequestScheduler(loop, Runnable::run, rate, rate, () -> 0, this::isStopped)
+            .createQueue(1, /* polling= */ true),
         requests.delivery::closeIfWorkflowEnded,
         // A short page inside a shard counts as full, because the server has scanned many rows.
         page ->

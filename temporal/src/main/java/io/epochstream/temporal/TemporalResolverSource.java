@@ -30,6 +30,10 @@ import java.util.function.UnaryOperator;
 public final class TemporalResolverSource implements ResolverSource {
   private static final int LIST_PAGE_SIZE = 1000;
 
+  /** Without the upper bound, an SQL store lists running workflows too, as closed in 9999. */
+  private static final String ENDED_WORKFLOWS_QUERY =
+      "CloseTime < '2200-01-01T00:00:00Z' AND ExecutionStatus != 'ContinuedAsNew'";
+
   private final String namespace;
   private final LongAdder requestCount = new LongAdder();
   private final HistoryReader history;
@@ -95,8 +99,8 @@ public final class TemporalResolverSource implements ResolverSource {
         ListWorkflowExecutionsRequest.newBuilder()
             .setNamespace(namespace)
             .setQuery(
-                "CloseTime >= '%s' AND ExecutionStatus != 'ContinuedAsNew'"
-                    .formatted(Instant.ofEpochMilli(sinceMs)))
+                "CloseTime >= '%s' AND %s"
+                    .formatted(Instant.ofEpochMilli(sinceMs), ENDED_WORKFLOWS_QUERY))
             .setPageSize(LIST_PAGE_SIZE)
             .setNextPageToken(ByteString.copyFrom(pageToken, ISO_8859_1))
             .build();

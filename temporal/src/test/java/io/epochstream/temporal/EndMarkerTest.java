@@ -122,6 +122,21 @@ class EndMarkerTest extends TemporalTestBase {
   }
 
   @Test
+  void listOfEndedWorkflowsOmitsRunningOnes() throws InterruptedException {
+    startStagingWorkflow(TestWorker.IDLE_RESOLVER, EndMarkerTest::writeAndWait);
+    while (stagingWorker.getClient().countWorkflows("WorkflowId = '" + workflowId + "'").getCount()
+        == 0) {
+      Thread.sleep(50);
+    }
+    var source =
+        new TemporalResolverSource(
+            client, stagingWorker.getClient().getWorkflowServiceStubs(), "default", id -> id);
+
+    assertThat(source.listEndedWorkflows(0, "").workflows())
+        .noneMatch(workflow -> workflow.streams().contains(workflowId));
+  }
+
+  @Test
   void failureBeforeTheFirstWriteEndsAWaitingReaderWhateverTheStreamNamer() {
     UnaryOperator<String> namer = id -> Hashing.sha256().hashString(id, UTF_8).toString();
     try (StreamReader reader = client.openReader(namer.apply(workflowId))) {

@@ -54,6 +54,9 @@ final class Partition implements EngineListener {
   /** Leaves time for a sweep of the resolver, which visits streams that are idle for a minute. */
   private static final long READ_BACK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
 
+  /** The part of the default bound that a group of resolvers may use for polling. */
+  private static final int DEFAULT_RESOLVER_POLLS_PER_SECOND = 200;
+
   /** A group needs some of its rate to poll its engine, however small its load is. */
   private static final int MAX_RESOLVER_RATE_DIVISOR = 12;
 
@@ -141,7 +144,8 @@ final class Partition implements EngineListener {
         (int) (workload.getAppendsPerSecond() * faultRate * RESOLVER_REQUESTS_PER_FAULTY_APPEND);
     int divisor = Math.min(partitionCount, MAX_RESOLVER_RATE_DIVISOR);
     return total
-        .withMaxRequestsPerSecond(Math.max(total.maxRequestsPerSecond(), requiredRate) / divisor)
+        .withMaxRequestsPerSecond(
+            Math.max(DEFAULT_RESOLVER_POLLS_PER_SECOND, requiredRate) / divisor)
         .withSweep(total.sweepIdleThreshold(), total.sweepStreamsPerSecond() / divisor);
   }
 

@@ -56,7 +56,10 @@ public final class TemporalDevServer implements AutoCloseable {
                 "--headless",
                 "--ip=127.0.0.1",
                 "--port=" + port,
-                "--dynamic-config-value=frontend.enableServerVersionCheck=false")
+                "--dynamic-config-value=frontend.enableServerVersionCheck=false",
+                // The production default. The development server reads its database for each listed
+                // workflow.
+                "--dynamic-config-value=system.forceSearchAttributesCacheRefreshOnRead=false")
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile());
     for (String setting : dynamicConfig) {

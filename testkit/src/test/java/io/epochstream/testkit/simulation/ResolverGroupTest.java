@@ -112,6 +112,36 @@ class ResolverGroupTest {
   }
 
   @Test
+  void massTerminationEndsAllReadersWithin30Seconds() {
+    List<String> terminated = createNames("terminated", 10_000);
+    group.createIdleStreams(terminated);
+    group.startReaders(terminated);
+    group.startResolvers(4, ResolverOptions.DEFAULT);
+
+    group.endWorkflows(terminated);
+    group.cluster.runUntil(
+        () -> group.streamsWithReceivedEnd.size() == terminated.size(), Duration.ofSeconds(30));
+
+    assertThat(terminated.size() - group.streamsWithReceivedEnd.size())
+        .as("readers without an end marker")
+        .isZero();
+  }
+
+  @Test
+  void pollingOfRunningWorkflowsSendsAtMost200RequestsPerSecondByDefault() {
+    group.requestsPerCall = 3;
+    group.prepareAttempts(createNames("prepared", 1000));
+    group.openAttempts(createNames("open", 1000));
+    group.startResolvers(3, ResolverOptions.DEFAULT);
+    long engineCount = sumCounts(resolver -> resolver.engineRequestCount);
+
+    group.runForSeconds(10);
+
+    assertThat((sumCounts(resolver -> resolver.engineRequestCount) - engineCount) / 10.0)
+        .isBetween(180.0, 210.0);
+  }
+
+  @Test
   void unwrittenStreamIsCreatedOnlyOnceItHasAReader() {
     group.startResolvers(2, OPTIONS);
     group.endWorkflows(streams);
