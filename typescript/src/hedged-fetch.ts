@@ -1,10 +1,10 @@
 import type { Target } from "./node-pool.js";
-import { HEDGE_DELAY_MS } from "./reader-timeouts.js";
 
 /** A GET request, with a second node to send it to if the first one is slow. */
 export interface HedgedRequest {
   target: Target;
   hedgeUrl: string | undefined;
+  hedgeDelayMs: number | undefined;
   path: string;
   headers: Headers;
 }
@@ -14,10 +14,10 @@ export interface HedgedRequest {
  * `signal` must not be aborted yet.
  */
 export async function fetchHedged(
-  { target, hedgeUrl, path, headers }: HedgedRequest,
+  { target, hedgeUrl, hedgeDelayMs, path, headers }: HedgedRequest,
   signal: AbortSignal,
 ): Promise<Response> {
-  if (hedgeUrl === undefined) {
+  if (hedgeUrl === undefined || hedgeDelayMs === undefined) {
     return fetch(target.url + path, { headers, signal });
   }
   const controllers = new Set<AbortController>();
@@ -31,7 +31,7 @@ export async function fetchHedged(
   };
   signal.addEventListener("abort", abortRequests);
   let timer: ReturnType<typeof setTimeout> | undefined;
-  const hedgeDelay = new Promise((resolve) => (timer = setTimeout(resolve, HEDGE_DELAY_MS)));
+  const hedgeDelay = new Promise((resolve) => (timer = setTimeout(resolve, hedgeDelayMs)));
   const first = await Promise.race([sendRequest(target.url), hedgeDelay.then(() => sendRequest(hedgeUrl))]);
   clearTimeout(timer);
   controllers.delete(first.controller);

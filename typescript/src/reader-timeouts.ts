@@ -23,11 +23,11 @@ const DEFAULT_TIMEOUTS = {
 const MIN_ACTIVE_TIMEOUT_MS = 1_200;
 const ACTIVE_TIMEOUT_JITTER_MS = 1_000;
 
-/** A request also goes to the next node after this time without a response. */
-export const HEDGE_DELAY_MS = 300;
-
-/** More failures in a row suggest an overload, which hedges would add to. */
-export const MAX_HEDGED_FAILURE_COUNT = 1;
+/**
+ * A request also goes to the next node after this time without a response, by the number of failures in a row.
+ * After a failure the other nodes are probably busy, and hedges would add to their load.
+ */
+export const HEDGE_DELAYS_MS: readonly number[] = [300, 1_000];
 
 /** The wait for a response doubles up to this, which a slow network or an overloaded node may need. */
 const MAX_RESPONSE_TIMEOUT_MS = 16_000;

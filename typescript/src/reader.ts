@@ -7,7 +7,7 @@ import { createHeaders, createQuery, type NodePool, type Target, waitForBackoff 
 import {
   createTimeouts,
   getResponseTimeoutMs,
-  MAX_HEDGED_FAILURE_COUNT,
+  HEDGE_DELAYS_MS,
   type ReaderTimeouts,
 } from "./reader-timeouts.js";
 
@@ -61,8 +61,8 @@ export async function* readEvents<T>(
         failureCount,
         target.url === failedUrl,
       );
-      const hedgeUrl = failureCount <= MAX_HEDGED_FAILURE_COUNT ? pool.getNextUrl() : undefined;
-      const request = { target, hedgeUrl, path: `/v1/events?${query}`, headers };
+      const hedge = { hedgeUrl: pool.getNextUrl(), hedgeDelayMs: HEDGE_DELAYS_MS[failureCount] };
+      const request = { target, ...hedge, path: `/v1/events?${query}`, headers };
       let lastEventType: string | undefined;
       for await (const fields of fetchEvents(request, { ...timeouts, responseTimeoutMs }, signal)) {
         signal?.throwIfAborted();

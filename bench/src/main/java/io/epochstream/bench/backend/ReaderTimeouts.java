@@ -1,5 +1,6 @@
 package io.epochstream.bench.backend;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,8 +16,8 @@ public final class ReaderTimeouts {
   /** The last part of each timeout, in which a thread that was blocked reads its pending input. */
   public static final int READ_GRACE_MS = 50;
 
-  public static final int HEDGE_DELAY_MS = 300;
-  public static final int MAX_HEDGED_FAILURE_COUNT = 1;
+  /** By the number of failures in a row. After more failures, a request is not hedged. */
+  public static final List<Integer> HEDGE_DELAYS_MS = List.of(300, 1_000);
 
   static final int MIN_ACTIVE_TIMEOUT_MS = 1_200;
   static final int ACTIVE_TIMEOUT_JITTER_MS = 1_000;

@@ -16,7 +16,10 @@ final class GeneratorJvm {
   private static final double BASE_HEAP_BYTES = 256 << 20;
   private static final double HEAP_BYTES_PER_STREAM = 1500;
   private static final double HEAP_BYTES_PER_STEP = 150;
-  private static final double HEAP_BYTES_PER_SOCKET = 10_000;
+
+  /** Far above its live size: each young collection rescans the connections, so it must be rare. */
+  private static final double HEAP_BYTES_PER_SOCKET = 70_000;
+
   private static final double HEAP_BYTES_PER_APPEND_PER_SECOND = 8000;
 
   private static final List<String> COMMON_OPTIONS =

@@ -175,6 +175,7 @@ final class Partition implements EngineListener {
     if (workload.getAppendsPerSecond() / partitionCount * POLL_INTERVAL_NANOS
         > TimeUnit.SECONDS.toNanos(1)) {
       loop.setMinPollInterval(POLL_INTERVAL_NANOS);
+      loop.delayTimersUntilPoll();
     }
     for (TimedEvent event : workload.getMeasuredEvents()) {
       if (!event.kind().isServerEvent()) {

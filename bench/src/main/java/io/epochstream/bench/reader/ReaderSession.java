@@ -328,7 +328,7 @@ final class ReaderSession implements DeliveryListener {
   private void openConnection() {
     long nowNanos = context.loop().nanoTime();
     context.recorder().addCount(Counter.READER_CONNECTS, nowNanos, 1);
-    boolean hedges = failureCount <= ReaderTimeouts.MAX_HEDGED_FAILURE_COUNT && servers.size() > 1;
+    boolean hedges = failureCount < ReaderTimeouts.HEDGE_DELAYS_MS.size() && servers.size() > 1;
     URI hedgeServer = hedges ? servers.get((serverIndex + 1) % servers.size()) : null;
     connectToServer(servers.get(serverIndex), context.steerReaders(), hedgeServer);
   }

@@ -17,8 +17,7 @@ class ReaderTimeoutsTest {
             "activeKeepAliveMs: " + ReaderTimeouts.ACTIVE_KEEP_ALIVE_MS + ",",
             "MIN_ACTIVE_TIMEOUT_MS = " + ReaderTimeouts.MIN_ACTIVE_TIMEOUT_MS + ";",
             "ACTIVE_TIMEOUT_JITTER_MS = " + ReaderTimeouts.ACTIVE_TIMEOUT_JITTER_MS + ";",
-            "MAX_HEDGED_FAILURE_COUNT = " + ReaderTimeouts.MAX_HEDGED_FAILURE_COUNT + ";",
-            "HEDGE_DELAY_MS = " + ReaderTimeouts.HEDGE_DELAY_MS + ";",
+            "HEDGE_DELAYS_MS: readonly number[] = " + ReaderTimeouts.HEDGE_DELAYS_MS + ";",
             "MAX_RESPONSE_TIMEOUT_MS = " + ReaderTimeouts.MAX_RESPONSE_TIMEOUT_MS + ";");
     assertThat(readSource("reader.ts"))
         .contains("READ_GRACE_MS = " + ReaderTimeouts.READ_GRACE_MS + ";");

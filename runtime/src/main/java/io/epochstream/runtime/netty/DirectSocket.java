@@ -1,11 +1,13 @@
 package io.epochstream.runtime.netty;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,18 @@ public final class DirectSocket {
             && channel.pipeline().get(SslHandler.class) == null
         ? (Socket) unixChannel.fd()
         : null;
+  }
+
+  /**
+   * Lets {@code reader} receive the input of {@code channel} past its pipeline, where possible. The
+   * reader must consume the buffer during the call, must not throw, and must also accept input from
+   * the pipeline.
+   */
+  public static void setReader(NettyEventLoop loop, Channel channel, Consumer<ByteBuf> reader) {
+    Socket socket = findSocket(channel);
+    if (socket != null) {
+      loop.getDirectReadHandler().setReader(channel, socket, reader::accept);
+    }
   }
 
   /**

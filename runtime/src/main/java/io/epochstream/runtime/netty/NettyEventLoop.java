@@ -102,6 +102,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     delegate.setMinPollInterval(nanos);
   }
 
+  /** Lets {@link #setMinPollInterval} also delay timers. Must be called on the loop. */
+  public void delayTimersUntilPoll() {
+    delegate.delayTimersUntilPoll();
+  }
+
   private void runGuarded(Runnable task) {
     try {
       task.run();

@@ -31,6 +31,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private volatile long pollDeadlineNanos = NO_DEADLINE;
 
   private long minPollIntervalNanos;
+  private boolean timersWaitForPoll;
   private long lastPollNanos = System.nanoTime();
   private long pollEndNanos = lastPollNanos;
 
@@ -66,6 +67,10 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     minPollIntervalNanos = nanos;
   }
 
+  void delayTimersUntilPoll() {
+    timersWaitForPoll = true;
+  }
+
   /** Returns the busy time up to the end of the latest poll. */
   long getBusyNanos() {
     return busyNanos.get();
@@ -96,7 +101,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
       long waitNanos =
           Math.min(
               lastPollNanos + minPollIntervalNanos - System.nanoTime(),
-              delayNanos(ticker().nanoTime()));
+              timersWaitForPoll ? Long.MAX_VALUE : delayNanos(ticker().nanoTime()));
       if (waitNanos >= MIN_WAIT_NANOS) {
         LockSupport.parkNanos(waitNanos);
       }

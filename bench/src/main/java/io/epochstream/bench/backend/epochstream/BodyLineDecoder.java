@@ -94,11 +94,7 @@ final class BodyLineDecoder {
   }
 
   private int findLineFeed(int start, int end) {
-    int index = start;
-    while (index < end && sharedBuffer[index] != '\n') {
-      index++;
-    }
-    return index;
+    return ByteRanges.findByte(sharedBuffer, start, end, (byte) '\n');
   }
 
   private void extendPartialLine(int start, int end) throws IOException {

@@ -18,10 +18,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Epochstream, with workers on the Java client's defaults and readers on server-sent events. */
 public final class EpochStreamTarget implements Target {
+  private final Map<NettyEventLoop, CoarseTimerLoop> workerLoops = new ConcurrentHashMap<>();
   private final Credentials credentials;
   private final Supplier<TransportSecurity> tls;
 
@@ -65,7 +68,7 @@ public final class EpochStreamTarget implements Target {
     List<HostAndPort> seeds =
         urls.stream().map(url -> HostAndPort.fromString(url.getAuthority())).toList();
     return new RoutingChannel(
-        loop,
+        workerLoops.computeIfAbsent(loop, CoarseTimerLoop::new),
         new NettyNetwork(loop, getSecurity(urls.get(0))),
         seeds,
         ChannelOptions.DEFAULT.withToken(credentials.token()));

@@ -5,15 +5,17 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.epochstream.bench.backend.DeliveredRecords;
 import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one event of {@code /v1/events}. Records are verified in place. */
 final class EventParser {
   private static final JsonFactory JSON = new JsonFactory();
 
-  private final DeliveredRecords records = new DeliveredRecords();
+  private final DeliveredRecords records;
   private String stream = "";
   private String producer = "";
   private String code = "";
@@ -22,22 +24,42 @@ final class EventParser {
   private long sequence = -1;
   private long recordCount = -1;
 
+  /** The bytes before the sequence's value if they hold the attempt's other fields, or 0. */
+  private int prefixBytes;
+
+  /** Creates a provisional event that a {@link ProvisionalParser} has parsed. */
+  EventParser(String producer, Epoch epoch, long sequence, DeliveredRecords records) {
+    this.producer = producer;
+    this.epoch = epoch;
+    this.sequence = sequence;
+    this.records = records;
+  }
+
   /**
    * Parses the JSON object in {@code data} from {@code start} to {@code end}.
    *
    * @throws IOException if it is malformed or names a stream other than {@code expectedStream}
    */
   EventParser(byte[] data, int start, int end, String expectedStream) throws IOException {
+    records = new DeliveredRecords();
     try (JsonParser parser = JSON.createParser(data, start, end - start)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         parser.nextToken();
         switch (field) {
           case "stream" -> stream = parser.getText();
-          case "producer" -> producer = parser.getText();
+          case "producer" -> producer = parseProducer(parser);
           case "code" -> code = parser.getText();
           case "offset" -> offset = parser.getLongValue();
-          case "sequence" -> sequence = parser.getLongValue();
+          case "sequence" -> {
+            sequence = parser.getLongValue();
+            if (!stream.isEmpty()
+                && !producer.isEmpty()
+                && epoch != null
+                && records.getRecordCount() == 0) {
+              prefixBytes = (int) parser.currentTokenLocation().getByteOffset();
+            }
+          }
           case "recordCount" -> recordCount = parser.getLongValue();
           case "epoch" -> epoch = parseEpoch(parser);
           case "records" -> parseRecords(parser, data, start);
@@ -49,6 +71,12 @@ final class EventParser {
     if (code.isEmpty() && !stream.equals(expectedStream)) {
       throw new IOException("the event names stream \"" + stream + "\"");
     }
+  }
+
+  /** Later comparisons of the shared default instance read no characters. */
+  private static String parseProducer(JsonParser parser) throws IOException {
+    String text = parser.getText();
+    return text.equals(AttemptId.DEFAULT_PRODUCER) ? AttemptId.DEFAULT_PRODUCER : text;
   }
 
   private static Epoch parseEpoch(JsonParser parser) throws IOException {
@@ -70,6 +98,16 @@ final class EventParser {
     if (parser.currentToken() != JsonToken.END_ARRAY) {
       throw new IOException("a record is not a JSON object: " + parser.currentToken());
     }
+  }
+
+  /**
+   * Returns a parser for the events that follow this provisional one, which is at {@code start}.
+   */
+  @Nullable ProvisionalParser createProvisionalParser(byte[] data, int start) throws IOException {
+    return prefixBytes == 0
+        ? null
+        : new ProvisionalParser(
+            Arrays.copyOfRange(data, start, start + prefixBytes), producer, requireEpoch());
   }
 
   /** Returns the error code of a {@code failure} event. */

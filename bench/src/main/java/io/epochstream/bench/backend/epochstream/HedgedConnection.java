@@ -2,7 +2,6 @@ package io.epochstream.bench.backend.epochstream;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.epochstream.bench.backend.DescriptorLimit;
-import io.epochstream.bench.backend.ReaderTimeouts;
 import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.CoarseTimers;
@@ -33,6 +32,7 @@ final class HedgedConnection implements ReaderConnection {
 
   HedgedConnection(
       CoarseTimers timers,
+      long delayMs,
       SseConnection first,
       Supplier<SseConnection> hedgeConnector,
       Runnable onHedgeSelected) {
@@ -40,7 +40,7 @@ final class HedgedConnection implements ReaderConnection {
     pendingHedge =
         timers.scheduleAt(
             System.nanoTime()
-                + TimeUnit.MILLISECONDS.toNanos(ReaderTimeouts.HEDGE_DELAY_MS)
+                + TimeUnit.MILLISECONDS.toNanos(delayMs)
                 + SseConnection.TIMER_SLOT_NANOS,
             () -> startHedge(hedgeConnector, onHedgeSelected));
     first.setResultHandler(this::cancelHedge);

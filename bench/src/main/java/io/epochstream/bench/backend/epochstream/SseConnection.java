@@ -1,5 +1,6 @@
 package io.epochstream.bench.backend.epochstream;
 
+import static io.epochstream.bench.backend.epochstream.ByteRanges.hasPrefix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -9,6 +10,8 @@ import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.bench.backend.ReaderTransport.Subscription;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.CoarseTimers;
+import io.epochstream.runtime.netty.DirectSocket;
+import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -50,10 +53,16 @@ final class SseConnection extends ChannelInboundHandlerAdapter
       Set.of("STREAM_NOT_FOUND", "STREAM_REPLACED", "OFFSET_TRIMMED");
   private static final byte[] DATA_PREFIX = "data: ".getBytes(UTF_8);
   private static final byte[] EVENT_PREFIX = "event: ".getBytes(UTF_8);
+  private static final byte[] PROVISIONAL_LINE = "event: provisional".getBytes(UTF_8);
   private static final byte[] ID_PREFIX = "id: ".getBytes(UTF_8);
 
   /** What the connections of one event loop share. */
-  record Shared(Bootstrap bootstrap, CoarseTimers timers, byte[] buffer, EventCache events) {}
+  record Shared(
+      NettyEventLoop loop,
+      Bootstrap bootstrap,
+      CoarseTimers timers,
+      byte[] buffer,
+      EventCache events) {}
 
   private final Shared shared;
   private final String stream;
@@ -76,6 +85,8 @@ final class SseConnection extends ChannelInboundHandlerAdapter
   private @Nullable String blockId;
   private String blockEventName = "";
   private @Nullable EventParser blockData;
+  private byte[] idLine = {};
+  private @Nullable ProvisionalParser provisionalParser;
 
   SseConnection(
       Shared shared,
@@ -226,6 +237,9 @@ final class SseConnection extends ChannelInboundHandlerAdapter
       // The removed decoder passes on the bytes after the header.
       channel.pipeline().remove(HttpResponseDecoder.class);
       channel.pipeline().remove(HttpRequestEncoder.class);
+      if (!throttled) {
+        DirectSocket.setReader(shared.loop(), channel, this::readBody);
+      }
     }
   }
 
@@ -237,17 +251,27 @@ final class SseConnection extends ChannelInboundHandlerAdapter
     if (start == end) {
       finishBlock();
     } else if (hasPrefix(bytes, start, end, DATA_PREFIX)) {
-      blockData = shared.events().parseEvent(bytes, start + DATA_PREFIX.length, end, stream);
+      blockData = parseData(bytes, start + DATA_PREFIX.length, end);
+    } else if (Arrays.equals(bytes, start, end, PROVISIONAL_LINE, 0, PROVISIONAL_LINE.length)) {
+      blockEventName = "provisional";
     } else if (hasPrefix(bytes, start, end, EVENT_PREFIX)) {
       blockEventName = decodeText(bytes, start + EVENT_PREFIX.length, end);
-    } else if (hasPrefix(bytes, start, end, ID_PREFIX)) {
+    } else if (hasPrefix(bytes, start, end, ID_PREFIX)
+        && !Arrays.equals(bytes, start, end, idLine, 0, idLine.length)) {
+      // Provisional events repeat the id. A new copy of each would survive into the old generation.
+      idLine = Arrays.copyOfRange(bytes, start, end);
       blockId = decodeText(bytes, start + ID_PREFIX.length, end);
     }
   }
 
-  private static boolean hasPrefix(byte[] bytes, int start, int end, byte[] prefix) {
-    return Arrays.equals(
-        bytes, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
+  private EventParser parseData(byte[] bytes, int start, int end) throws IOException {
+    EventParser event =
+        provisionalParser == null ? null : provisionalParser.tryParseEvent(bytes, start, end);
+    if (event == null) {
+      event = shared.events().parseEvent(bytes, start, end, stream);
+      provisionalParser = event.createProvisionalParser(bytes, start);
+    }
+    return event;
   }
 
   private static String decodeText(byte[] bytes, int start, int end) {
@@ -276,17 +300,28 @@ final class SseConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      if (message instanceof ByteBuf bytes) {
+        readBody(bytes);
+      } else if (message instanceof HttpResponse response) {
+        lastReadNanos = System.nanoTime();
+        handleStatus(response);
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void readBody(ByteBuf bytes) {
     lastReadNanos = System.nanoTime();
     try {
-      if (message instanceof ByteBuf bytes && bodyDecoder != null) {
+      if (bodyDecoder != null) {
         bodyDecoder.decodeBytes(bytes);
-      } else if (message instanceof HttpResponse response) {
-        handleStatus(response);
       }
     } catch (IOException e) {
       closeAndNotify(() -> listener.onProtocolError("malformed event: " + e.getMessage()));
-    } finally {
-      ReferenceCountUtil.release(message);
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
     }
   }
 

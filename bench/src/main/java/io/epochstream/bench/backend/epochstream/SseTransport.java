@@ -39,6 +39,7 @@ final class SseTransport implements ReaderTransport {
     this.securityByUrl = securityByUrl;
     shared =
         new SseConnection.Shared(
+            loop,
             new Bootstrap()
                 .group(loop.getDelegate())
                 .channel(NettyTransport.getSocketChannelClass()),
@@ -56,6 +57,7 @@ final class SseTransport implements ReaderTransport {
         ? first
         : new HedgedConnection(
             shared.timers(),
+            ReaderTimeouts.HEDGE_DELAYS_MS.get(subscription.failureCount()),
             first,
             () -> openConnection(hedgeServer, subscription, listener),
             () -> listener.onHedgeSelected(hedgeServer));

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SseTransportTest {
   private static final String HEADERS = "HTTP/1.1 200 OK\r\n\r\n";
@@ -64,6 +66,34 @@ class SseTransportTest {
         .containsExactly(
             "onKeepAlive[]", "onRecords[3, p, [1, 2, 3], 2 records of 12 bytes]", "onDisconnect[]");
     assertThat(connection.getResumeToken()).isEqualTo("second");
+  }
+
+  /** The second event differs from the first in one part. Only some keep its prefix. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        ":0,     | :12,          | onProvisional[p, [1, 2, 3], 12, 2 records of 4 bytes]",
+        "[1,2,3] | [1,2,4]       | onProvisional[p, [1, 2, 4], 2, 2 records of 4 bytes]",
+        "{},{}   | {\"t\":\"}\"} | onProvisional[p, [1, 2, 3], 2, 1 records of 9 bytes]",
+        "a/b c   | a/b d         | onProtocolError",
+        ":0,     | :02,          | onProtocolError",
+        "{}]}    | {}]           | onProtocolError",
+        "{},{}   | {}{}          | onProtocolError",
+      })
+  void laterProvisionalEventIsCheckedLikeTheFirst(
+      String part, String replacement, String expectedCall) throws Exception {
+    String first =
+        """
+        event: provisional
+        data: {"stream":"a/b c","producer":"p","epoch":[1,2,3],"sequence":0,"records":[{},{}]}
+        id: first
+
+        """;
+    connect(0);
+    sendText(HEADERS + first + first.replace(part, replacement).replace(":0,", ":2,"));
+    assertThat(calls.take()).isEqualTo("onProvisional[p, [1, 2, 3], 0, 2 records of 4 bytes]");
+    assertThat(calls.take()).startsWith(expectedCall);
   }
 
   @Test
