@@ -29,6 +29,12 @@ public abstract class ExternalCommand implements Runnable {
         "Runs a workload, checks every answer and applies the workload's limits.";
   }
 
+  @Command(name = "draw-workload", description = DrawWorkload.DESCRIPTION)
+  public static final class DrawWorkload extends ExternalCommand {
+    public static final String DESCRIPTION =
+        "Prints a workload for bench, with random loads and overlapping faults.";
+  }
+
   @Command(name = "plot", description = Plot.DESCRIPTION)
   public static final class Plot extends ExternalCommand {
     public static final String DESCRIPTION = "Draws reports of bench, and prints the SVG.";

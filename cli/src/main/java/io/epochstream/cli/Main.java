@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       ExternalCommand.Bench.class,
+      ExternalCommand.DrawWorkload.class,
       ExternalCommand.Plot.class,
       ExternalCommand.Demo.class,
       ExternalCommand.Dev.class,

@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       BenchCommand.class,
+      DrawWorkloadCommand.class,
       PlotCommand.class,
       DemoCommand.class,
       DevCommand.class,

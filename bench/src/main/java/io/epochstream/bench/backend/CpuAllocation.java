@@ -73,6 +73,11 @@ public final class CpuAllocation {
     return Math.min(cpus.size(), cpusPerMachine * machineCount);
   }
 
+  /** Returns 0 without a limit. */
+  public int getCpusPerMachine() {
+    return cpusPerMachine;
+  }
+
   /** Returns the command prefix for a machine's processes. Machines share CPUs on a small host. */
   public List<String> getMachinePrefix(int machineIndex) {
     return createPrefix(

@@ -25,6 +25,11 @@ public interface Deployment extends AutoCloseable {
     return List.of();
   }
 
+  /** Returns whether each shard has a majority of recovered voters, or null if that is unknown. */
+  default @Nullable Boolean checkMajorities() {
+    return null;
+  }
+
   default boolean supportsEvent(TimedEvent.Kind kind) {
     return false;
   }

@@ -71,6 +71,7 @@ public record Report(
   /** One point of the time series. It includes the samples from grace periods. */
   public record Window(
       int startSeconds,
+      boolean lacksMajority,
       double appendsPerSecond,
       long commitVisibilitySamples,
       @Nullable Double commitVisibilityP50Ms,

@@ -20,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a workload's limits to the samples of a run. */
@@ -56,6 +58,7 @@ public final class ReportBuilder {
   private void checkLimits() {
     PassLimits limits = workload.limits();
     checkMax("window_p99_ms", limits.windowP99Ms(), getWorstWindowP99Ms());
+    checkMajorityWindows(limits.majorityWindowP99Ms());
     for (ReaderGroup group : workload.readers()) {
       checkMax(
           "steady_p99_ms of " + group.name(),
@@ -95,6 +98,27 @@ public final class ReportBuilder {
     if (limit > 0) {
       checks.add(new LimitCheck(name, limit, value, value == null || value <= limit));
     }
+  }
+
+  private void checkMajorityWindows(double limit) {
+    String name = "majority_window_p99_ms";
+    Double worstMs = getWorstWindowP99Ms(index -> !lacksMajority(index));
+    if (!run.majorities().isEmpty() && worstMs != null) {
+      checkMax(name, limit, worstMs);
+    } else if (limit > 0) {
+      unsupported.add(name);
+    }
+  }
+
+  /** Samples are a second apart, so each stands for the second before it and the one after it. */
+  private boolean lacksMajority(int windowIndex) {
+    int startSeconds = windowIndex * Timeline.WINDOW_SECONDS;
+    return run.majorities().stream()
+        .anyMatch(
+            sample ->
+                !sample.hasMajorities()
+                    && sample.atSeconds() + 1 > startSeconds
+                    && sample.atSeconds() - 1 < startSeconds + Timeline.WINDOW_SECONDS);
   }
 
   private void checkGrowth(String name, double limit, ResourceSeries series) {
@@ -184,6 +208,7 @@ public final class ReportBuilder {
       windows.add(
           new Report.Window(
               start,
+              lacksMajority(windows.size()),
               samples.getCount(Counter.ACKNOWLEDGED_APPENDS) / (end - start),
               visibility.getSampleCount(),
               visibility.getPercentileMs(50),
@@ -209,8 +234,13 @@ public final class ReportBuilder {
   }
 
   private @Nullable Double getWorstWindowP99Ms() {
-    return measurements.limitedWindows().stream()
-        .map(window -> window.getPercentileMs(99))
+    return getWorstWindowP99Ms(index -> true);
+  }
+
+  private @Nullable Double getWorstWindowP99Ms(IntPredicate windowFilter) {
+    return IntStream.range(0, measurements.limitedWindows().size())
+        .filter(windowFilter)
+        .mapToObj(index -> measurements.getLimitedWindow(index).getPercentileMs(99))
         .filter(Objects::nonNull)
         .max(Comparator.naturalOrder())
         .orElse(null);

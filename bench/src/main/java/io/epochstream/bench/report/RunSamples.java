@@ -38,6 +38,7 @@ public record RunSamples(
     List<ResourceSample> resources,
     List<EventRecord> events,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Election> elections,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<MajoritySample> majorities,
     List<String> unsupported,
     List<String> failures) {
   public static final int FORMAT_VERSION = 2;
@@ -87,6 +88,9 @@ public record RunSamples(
    * @param explained whether a server event was running, or had ended within the recovery time
    */
   public record Election(double atSeconds, Deployment.ShardLeader leader, boolean explained) {}
+
+  /** Whether each shard had a majority of recovered voters at {@code atSeconds}. */
+  public record MajoritySample(double atSeconds, boolean hasMajorities) {}
 
   public static RunSamples readFile(Path file) throws IOException {
     try {
@@ -149,6 +153,7 @@ public record RunSamples(
         resources,
         first.events,
         first.elections,
+        first.majorities,
         first.unsupported,
         parts.stream().flatMap(part -> part.failures.stream()).toList());
   }

@@ -58,6 +58,14 @@ public final class Summary {
     if (!report.unsupported().isEmpty()) {
       addLine("unsupported: %s", String.join(", ", report.unsupported()));
     }
+    List<Integer> exemptStarts =
+        report.windows().stream()
+            .filter(Report.Window::lacksMajority)
+            .map(Report.Window::startSeconds)
+            .toList();
+    if (!exemptStarts.isEmpty()) {
+      addLine("a shard lacked a majority in the windows that start at %s s", exemptStarts);
+    }
     addElections(report);
     RunSamples.Environment environment = report.environment();
     addLine(

@@ -5,6 +5,7 @@ import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.generator.GeneratorProcesses;
 import io.epochstream.bench.measure.Timeline;
 import io.epochstream.bench.report.RunSamples.EventRecord;
+import io.epochstream.bench.report.RunSamples.MajoritySample;
 import io.epochstream.bench.report.RunSamples.ResourceSample;
 import io.epochstream.bench.workload.TimedEvent;
 import io.epochstream.bench.workload.Workload;
@@ -29,6 +30,7 @@ final class ServerTasks implements AutoCloseable {
   final List<ResourceSample> resources = new CopyOnWriteArrayList<>();
   final List<EventRecord> events = new CopyOnWriteArrayList<>();
   final List<String> failures = new CopyOnWriteArrayList<>();
+  final List<MajoritySample> majorities = new CopyOnWriteArrayList<>();
   final ElectionLog electionLog = new ElectionLog();
   final Set<String> unsupported = new LinkedHashSet<>();
 
@@ -59,6 +61,10 @@ final class ServerTasks implements AutoCloseable {
               samplePeriodically(
                   timeline,
                   atSeconds -> electionLog.addReading(atSeconds, deployment.readShardLeaders())));
+    }
+    if (readsServers && workload.limits().majorityWindowP99Ms() > 0) {
+      startTask(
+          "reading the shards' voters", () -> samplePeriodically(timeline, this::sampleMajorities));
     }
     for (TimedEvent event : workload.getMeasuredEvents()) {
       if (event.kind().isServerEvent() && !deployment.supportsEvent(event.kind())) {
@@ -134,6 +140,13 @@ final class ServerTasks implements AutoCloseable {
             readsServers ? deployment.readUsage() : null,
             generators.getCpuSeconds(),
             ProcessUsage.readMachineCpuSeconds()));
+  }
+
+  private void sampleMajorities(double atSeconds) {
+    Boolean hasMajorities = deployment.checkMajorities();
+    if (hasMajorities != null) {
+      majorities.add(new MajoritySample(atSeconds, hasMajorities));
+    }
   }
 
   /** Calls {@code sampler} with the seconds since the start of the measured period, to its end. */

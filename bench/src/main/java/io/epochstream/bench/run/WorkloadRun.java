@@ -146,6 +146,7 @@ public final class WorkloadRun {
           tasks.resources,
           tasks.events,
           tasks.electionLog.getElections(),
+          tasks.majorities,
           List.copyOf(tasks.unsupported),
           tasks.failures);
     }

@@ -4,6 +4,7 @@ package io.epochstream.bench.workload;
 public record PassLimits(
     double serverCores,
     double windowP99Ms,
+    double majorityWindowP99Ms,
     double appendAckP99Ms,
     double provisionalP99Ms,
     double withdrawP99Ms,
@@ -19,6 +20,7 @@ public record PassLimits(
     return new PassLimits(
         serverCores == 0 ? 0 : Math.max(MIN_SERVER_CORES, serverCores * scale),
         windowP99Ms,
+        majorityWindowP99Ms,
         appendAckP99Ms,
         provisionalP99Ms,
         withdrawP99Ms,

@@ -35,6 +35,7 @@ public record TimedEvent(
     SERVER_REPLACE("target"),
     SERVER_PAUSE("target"),
     SERVER_SLOW_DISK("target", "fsync_delay_ms"),
+    SERVER_CPU_CONTENTION("target", "factor"),
     SERVER_PARTITION("target", "direction"),
     SERVER_CLOCK_STEP("target", "offset_ms"),
     SERVER_COLD_CACHE,

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkloadParser {
   private static final int SCHEMA_VERSION = 1;
   private static final double MAX_RETENTION_SECONDS = 2e9;
+  private static final double MAX_BUSY_PROCESSES_PER_CPU = 64;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private WorkloadParser() {}
@@ -54,7 +55,7 @@ public final class WorkloadParser {
     }
   }
 
-  private static ObjectNode readWithDefaults(Path file, Set<Path> visitedFiles) {
+  static ObjectNode readWithDefaults(Path file, Set<Path> visitedFiles) {
     ObjectNode root;
     try {
       if (!visitedFiles.add(file.toRealPath())) {
@@ -211,7 +212,7 @@ public final class WorkloadParser {
             ? table.getNumber("share", 0, kind == TimedEvent.Kind.SERVER_ADD ? 1000 : 1, 0)
             : 0,
         kind.acceptsKey("spread_s") ? table.getNumber("spread_s") : 0,
-        kind.acceptsKey("factor") ? table.getNumber("factor") : 0,
+        kind.acceptsKey("factor") ? getFactor(table, kind) : 0,
         kind.acceptsKey("from_start_share") ? table.getFraction("from_start_share") : 0,
         kind.acceptsKey("target")
             ? table.getEnum("target", TimedEvent.MachineSelector.values())
@@ -223,10 +224,17 @@ public final class WorkloadParser {
         kind.acceptsKey("offset_ms") ? table.getLong("offset_ms") : 0);
   }
 
+  private static double getFactor(TomlTable table, TimedEvent.Kind kind) {
+    return kind == TimedEvent.Kind.SERVER_CPU_CONTENTION
+        ? table.getNumber("factor", 0, MAX_BUSY_PROCESSES_PER_CPU, 0)
+        : table.getNumber("factor");
+  }
+
   private static PassLimits mapLimits(TomlTable table) {
     return new PassLimits(
         table.getNumber("server_cores"),
         table.getNumber("window_p99_ms"),
+        table.getNumber("majority_window_p99_ms"),
         table.getNumber("append_ack_p99_ms"),
         table.getNumber("provisional_p99_ms"),
         table.getNumber("withdraw_p99_ms"),

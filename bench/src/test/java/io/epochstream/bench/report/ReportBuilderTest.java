@@ -10,6 +10,7 @@ import io.epochstream.bench.measure.Latency;
 import io.epochstream.bench.measure.Recorder;
 import io.epochstream.bench.measure.Timeline;
 import io.epochstream.bench.schedule.PartitionId;
+import io.epochstream.bench.workload.RandomWorkload;
 import io.epochstream.bench.workload.Workload;
 import io.epochstream.bench.workload.WorkloadOverrides;
 import io.epochstream.bench.workload.WorkloadParser;
@@ -30,6 +31,7 @@ class ReportBuilderTest {
 
   private final Recorder recorder = new Recorder();
   private final List<RunSamples.Election> elections = new ArrayList<>();
+  private final List<RunSamples.MajoritySample> majorities = new ArrayList<>();
   private Workload workload;
   private long diskBytesPerSecond;
 
@@ -65,6 +67,28 @@ class ReportBuilderTest {
     assertThat(report.windows().get(4).commitVisibilityP99Ms())
         .isCloseTo(8000, withinPercentage(1));
     assertThat(report.serverCoresUsed()).isEqualTo(2);
+  }
+
+  @Test
+  void majorityLimitExemptsOnlyTheWindowsWithoutAMajority(@TempDir Path directory)
+      throws IOException {
+    String text = RandomWorkload.drawToml(Path.of("workloads/saltgrove.toml"), 1);
+    workload =
+        WorkloadParser.parseFile(
+            Files.writeString(directory.resolve("drawn.toml"), text), WorkloadOverrides.NONE);
+    recorder.recordCommitVisibility("tools", 4 * SECOND, 9000 * MS);
+    recorder.recordCommitVisibility("tools", 9 * SECOND, 9000 * MS);
+    assertThat(buildReport(0, List.of()).unsupported()).containsExactly("majority_window_p99_ms");
+
+    majorities.add(new RunSamples.MajoritySample(5.5, false));
+    majorities.add(new RunSamples.MajoritySample(11, true));
+    assertThat(buildReport(0, List.of()).passed()).as("every window is exempt").isFalse();
+    recorder.recordCommitVisibility("tools", 10 * SECOND, 400 * MS);
+    assertThat(buildReport(0, List.of()).passed()).isTrue();
+
+    recorder.recordCommitVisibility("tools", 10 * SECOND, 600 * MS);
+    assertThat(buildReport(0, List.of()).getMissedLimits())
+        .containsExactly("majority_window_p99_ms");
   }
 
   @Test
@@ -164,6 +188,7 @@ class ReportBuilderTest {
         resources,
         List.of(),
         elections,
+        majorities,
         unsupported,
         List.of());
   }

@@ -18,7 +18,9 @@ import io.epochstream.testkit.fault.FaultInjector;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster of processes on this host, sized and limited for one workload. */
@@ -31,6 +33,7 @@ final class LocalDeployment implements Deployment {
   private final ServerEvents events;
   private final NodeApi api = new NodeApi(Credentials.NONE);
   private final UsageAccumulator usage = new UsageAccumulator();
+  private final MajorityTracker majorities = new MajorityTracker();
   private final boolean measuresLiveHeap;
 
   LocalDeployment(
@@ -59,7 +62,7 @@ final class LocalDeployment implements Deployment {
                     List.of(),
                     List.of("--retention-ms=" + Math.round(workload.retentionSeconds() * 1000))));
     injector = new FaultInjector(cluster);
-    events = new ServerEvents(workload, cluster, injector, api);
+    events = new ServerEvents(workload, cluster, injector, cpus, api);
   }
 
   /** Returns enough nodes for all connections, also while one machine is down. */
@@ -135,6 +138,20 @@ final class LocalDeployment implements Deployment {
   @Override
   public List<ShardLeader> readShardLeaders() {
     return api.fetchShardLeaders(getUrls());
+  }
+
+  @Override
+  public Boolean checkMajorities() {
+    Map<URI, Long> pidsByAvailableUrl = new HashMap<>();
+    for (NodeProcess node : cluster.getNodes()) {
+      if (node.isAlive() && !events.hasOutage(node.getUrl())) {
+        pidsByAvailableUrl.put(node.getUrl(), node.getProcess().pid());
+      }
+    }
+    var statuses = api.fetchJson(List.copyOf(pidsByAvailableUrl.keySet()), NodeApi.STATUS_PATH);
+    synchronized (majorities) {
+      return majorities.addReading(statuses, pidsByAvailableUrl);
+    }
   }
 
   @Override

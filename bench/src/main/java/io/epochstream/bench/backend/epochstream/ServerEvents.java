@@ -1,5 +1,8 @@
 package io.epochstream.bench.backend.epochstream;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.epochstream.bench.backend.CpuAllocation;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.measure.Timeline;
 import io.epochstream.bench.workload.TimedEvent;
@@ -23,10 +26,18 @@ import java.util.stream.Collectors;
 final class ServerEvents implements AutoCloseable {
   private final LocalCluster cluster;
   private final FaultInjector injector;
+  private final CpuAllocation cpus;
   private final MachineChooser chooser;
+  private final Multiset<URI> serversWithOutage = ConcurrentHashMultiset.create();
   private final ScheduledExecutorService loadSampler = Executors.newSingleThreadScheduledExecutor();
 
-  ServerEvents(Workload workload, LocalCluster cluster, FaultInjector injector, NodeApi api) {
+  ServerEvents(
+      Workload workload,
+      LocalCluster cluster,
+      FaultInjector injector,
+      CpuAllocation cpus,
+      NodeApi api) {
+    this.cpus = cpus;
     this.cluster = cluster;
     this.injector = injector;
     chooser = new MachineChooser(workload, cluster.getNodes(), injector.getMachines(), api);
@@ -37,7 +48,15 @@ final class ServerEvents implements AutoCloseable {
   }
 
   boolean supportsEvent(TimedEvent.Kind kind) {
-    return kind != TimedEvent.Kind.SERVER_COLD_CACHE || injector.canEvictPageCache();
+    return switch (kind) {
+      case SERVER_COLD_CACHE -> injector.canEvictPageCache();
+      case SERVER_CPU_CONTENTION -> cpus.getCpusPerMachine() > 0;
+      default -> true;
+    };
+  }
+
+  boolean hasOutage(URI server) {
+    return serversWithOutage.contains(server);
   }
 
   List<String> runEvent(TimedEvent event, Deployment.OutageListener listener)
@@ -87,6 +106,11 @@ final class ServerEvents implements AutoCloseable {
       case SERVER_SLOW_DISK ->
           injector.slowDisks(
               machines, Duration.ofNanos(Timeline.millisToNanos(event.fsyncDelayMs())));
+      case SERVER_CPU_CONTENTION ->
+          new CpuContention(
+              cpus,
+              machines.stream().map(injector.getMachines()::indexOf).toList(),
+              event.factor());
       case SERVER_CLOCK_STEP -> injector.stepClocks(machines, event.offsetMs());
       default -> injectOutage(event, machines, listener);
     };
@@ -98,6 +122,7 @@ final class ServerEvents implements AutoCloseable {
     Set<URI> servers =
         injector.getNodesOf(machines).stream().map(NodeProcess::getUrl).collect(Collectors.toSet());
     listener.onOutageChanged(servers, true);
+    serversWithOutage.addAll(servers);
     Fault fault =
         switch (event.kind()) {
           case SERVER_POWER_LOSS -> injector.cutPower(machines, false);
@@ -109,6 +134,7 @@ final class ServerEvents implements AutoCloseable {
         };
     return () -> {
       fault.close();
+      servers.forEach(serversWithOutage::remove);
       listener.onOutageChanged(servers, false);
     };
   }
