@@ -19,7 +19,7 @@ estimated 2.6 / K µs per append.
 | **Every 2.2 s, but 0.6 s after a provisional event** | Chosen: 1.2 µs. The short interval is nearly free, because 99% of records follow within 320 ms |
 
 The timeout after a provisional event is random, from 1.2 to 2.2 s, which spreads the reconnects. An isolated node ends its tails between
-1.2 and 2.4 s instead of 2 and 4 s. The unit test of that grace period changed with it, from 1.95 to 1.15 s. The process test that pauses two nodes for 1 s did not.
+1.2 and 2.2 s instead of 2 and 4 s. The unit test of that grace period changed with it, from 1.95 to 1.15 s. The process test that pauses two nodes for 1 s did not.
 
 Without shared knowledge, a new page that picks the dead node waits for a whole timeout. A request is therefore also sent to the next node after 300 ms.
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.epochstream.replication.PeerMessage.BalanceMessage;
 import io.epochstream.replication.PeerMessage.LeadershipOffer;
 import io.epochstream.replication.PeerMessage.LeadershipRequest;
+import io.epochstream.replication.PeerMessage.UrgentLeadershipOffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The receiver requests each move, because only it knows what other leaders have just handed to
  * it. It requests the groups that prefer it, and those that a saturated leader offers. Under load,
- * both nodes move one group and then measure for a whole window before the next.
+ * both nodes move one group and then measure for a whole window before the next. Only a {@link
+ * StarvationDetector starved} leader moves all groups at once, to voters that are not starved.
  *
  * <p>Two rules prevent oscillation: a saturated node requests nothing, and a node that has shed a
  * group backs off exponentially. See journal/leadership-balance.md. Owned by the shard loop.
@@ -60,6 +62,7 @@ final class LeadershipTransferScheduler {
   private final NodeContext node;
   private final Map<Integer, Replica> replicas;
   private final LoopUtilization utilization;
+  private final StarvationDetector starvation;
   private final long windowNanos;
   private final long startNanos;
 
@@ -76,7 +79,11 @@ final class LeadershipTransferScheduler {
   private boolean requestedSinceShed = true;
 
   LeadershipTransferScheduler(
-      NodeContext node, Map<Integer, Replica> replicas, LoopUtilization utilization) {
+      NodeContext node,
+      Map<Integer, Replica> replicas,
+      LoopUtilization utilization,
+      StarvationDetector starvation) {
+    this.starvation = starvation;
     this.node = node;
     this.replicas = replicas;
     this.utilization = utilization;
@@ -87,8 +94,25 @@ final class LeadershipTransferScheduler {
     lastShedNanos = startNanos;
   }
 
+  /** Returns whether this node is starved, and another one leads a group that prefers it. */
+  boolean isStarvedUnlikePeers() {
+    return starvation.isStarved()
+        && replicas.values().stream()
+            .map(Replica::getStatus)
+            .anyMatch(
+                group ->
+                    prefersThisNode(group.membership())
+                        && group.leaderId() != 0
+                        && group.leaderId() != node.nodeId());
+  }
+
   void runTick() {
     long nowNanos = node.loop().nanoTime();
+    if (starvation.trySample(nowNanos) && starvation.isStarved()) {
+      replicas.values().stream()
+          .filter(replica -> replica.getLeadership() != null)
+          .forEach(replica -> sendOffer(replica.getLog(), new UrgentLeadershipOffer()));
+    }
     if (nowNanos - lastSampleNanos < windowNanos / LoopUtilization.SAMPLES_PER_WINDOW) {
       return;
     }
@@ -125,8 +149,12 @@ final class LeadershipTransferScheduler {
   void handleMessage(int peerId, Replica replica, BalanceMessage message) {
     if (message instanceof LeadershipRequest request) {
       handleRequest(peerId, replica, request.utilizationPercent());
-    } else {
+    } else if (message instanceof LeadershipOffer) {
       offeredGroupIds.add(replica.getLog().getGroupId());
+    } else if (!starvation.isStarved()
+        && !isBackingOff()
+        && replica.getStatus().leaderId() == peerId) {
+      requestGroup(replica.getStatus());
     }
   }
 
@@ -136,10 +164,18 @@ final class LeadershipTransferScheduler {
     if (previousIndex == null) {
       lastMoveNanos = lastSampleNanos;
     } else if (isShedding() && log.getLastIndex() > previousIndex) {
-      for (int peerId : log.getMembership().without(node.nodeId()).voters()) {
-        node.transport().send(peerId, log.getGroupId(), new LeadershipOffer());
-      }
+      sendOffer(log, new LeadershipOffer());
     }
+  }
+
+  private void sendOffer(ReplicaLog log, BalanceMessage offer) {
+    for (int peerId : log.getMembership().without(node.nodeId()).voters()) {
+      node.transport().send(peerId, log.getGroupId(), offer);
+    }
+  }
+
+  private boolean isBackingOff() {
+    return lastSampleNanos - lastShedNanos < backoffNanos / BACKOFF_DIVISOR;
   }
 
   private List<GroupStatus> selectGroupsToRequest(List<GroupStatus> groups) {
@@ -148,7 +184,8 @@ final class LeadershipTransferScheduler {
     int percent = utilization.getPercent();
     if (percent >= SATURATED_PERCENT
         || uptimeNanos < CAUGHT_UP_NANOS
-        || sinceShedNanos < backoffNanos / BACKOFF_DIVISOR) {
+        || isBackingOff()
+        || starvation.isStarved()) {
       return List.of();
     }
     List<GroupStatus> followed =
@@ -187,13 +224,19 @@ final class LeadershipTransferScheduler {
             && peerPercent < Math.max(HEADROOM_PERCENT, utilization.getPercent());
     // A saturated leader reads replies late, so no follower seems to stay caught up for long.
     boolean shedDue =
-        isShedding()
-            && (preferred || peerPercent + SHED_MARGIN_PERCENT <= utilization.getPercent());
+        starvation.isStarved()
+            || (isShedding()
+                && (preferred || peerPercent + SHED_MARGIN_PERCENT <= utilization.getPercent()));
     if (!(returnDue || shedDue) || leadership.transferTo(peerId) != ChangeResult.ACCEPTED) {
       return;
     }
     lastMoveNanos = node.loop().nanoTime();
-    if (!preferred) {
+    if (starvation.isStarved()) {
+      LOG.warn(
+          "Handing shard {} to node {}: this node's loops wait for a CPU",
+          replica.getLog().getGroupId(),
+          peerId);
+    } else if (!preferred) {
       LOG.warn(
           "Handing shard {} to node {}: its busiest loop is {}% utilized, and this node's {}%",
           replica.getLog().getGroupId(), peerId, peerPercent, utilization.getPercent());

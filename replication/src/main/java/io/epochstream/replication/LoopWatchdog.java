@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Sends heartbeats from a thread of its own while the shard loop is too busy to send them, so that
@@ -29,19 +30,31 @@ final class LoopWatchdog {
   /** A loop that is blocked for longer has failed, and its groups need other leaders. */
   private static final long MAX_STALL_NANOS = 1_000_000_000L;
 
+  /** The limit for a stall that other processes cause by taking the CPUs. */
+  private static final long MAX_STARVED_STALL_NANOS = 250_000_000;
+
   private final EventLoop loop;
   private final Network network;
+  private final Supplier<CpuTimes> cpuTimes;
   private final IntFunction<Handshake> heartbeats;
   private final Map<Integer, Connection> connections = new HashMap<>();
+
+  private long checkedTickDueNanos;
+  private CpuTimes stallStartTimes = CpuTimes.UNKNOWN;
 
   // Written by the shard loop.
   private volatile long tickDueNanos;
   private volatile Map<Integer, HostAndPort> peerAddresses = Map.of();
 
   /** Starts watching on {@code loop}. {@code heartbeats} returns the frame for a peer id. */
-  LoopWatchdog(EventLoop loop, Network network, IntFunction<Handshake> heartbeats) {
+  LoopWatchdog(
+      EventLoop loop,
+      Network network,
+      Supplier<CpuTimes> cpuTimes,
+      IntFunction<Handshake> heartbeats) {
     this.loop = loop;
     this.network = network;
+    this.cpuTimes = cpuTimes;
     this.heartbeats = heartbeats;
     expectTick(FailureDetector.TICK_NANOS);
     loop.execute(this::checkShardLoop);
@@ -57,13 +70,24 @@ final class LoopWatchdog {
     peerAddresses = addresses;
   }
 
+  private boolean isStallTolerable(long dueNanos, long stallNanos) {
+    CpuTimes times = cpuTimes.get();
+    if (dueNanos != checkedTickDueNanos) {
+      checkedTickDueNanos = dueNanos;
+      stallStartTimes = times;
+    }
+    boolean starved = times.isStarvedSince(stallStartTimes);
+    return stallNanos < (starved ? MAX_STARVED_STALL_NANOS : MAX_STALL_NANOS);
+  }
+
   private void checkShardLoop() {
-    long stallNanos = loop.nanoTime() - tickDueNanos;
+    long dueNanos = tickDueNanos;
+    long stallNanos = loop.nanoTime() - dueNanos;
     if (stallNanos < MIN_STALL_NANOS) {
       loop.schedule(MIN_STALL_NANOS - stallNanos, this::checkShardLoop);
       return;
     }
-    if (stallNanos < MAX_STALL_NANOS) {
+    if (isStallTolerable(dueNanos, stallNanos)) {
       peerAddresses.forEach(
           (peerId, address) ->
               heartbeats

@@ -36,6 +36,7 @@ import io.epochstream.replication.PeerMessage.SnapshotPage;
 import io.epochstream.replication.PeerMessage.StaleTerm;
 import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.Unavailable;
+import io.epochstream.replication.PeerMessage.UrgentLeadershipOffer;
 import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
@@ -46,7 +47,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 10;
+  static final int WIRE_VERSION = 11;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -75,6 +76,7 @@ final class MessageCodec {
   private static final int PRESSURE_REPORT = 30;
   private static final int LEADERSHIP_OFFER = 31;
   private static final int LEADERSHIP_REQUEST = 32;
+  private static final int URGENT_LEADERSHIP_OFFER = 33;
 
   /** Indexed by wire code. */
   private static final List<Pressure> PRESSURES =
@@ -118,6 +120,8 @@ final class MessageCodec {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
     } else if (message instanceof LeadershipOffer) {
       writeNumbers(output, LEADERSHIP_OFFER);
+    } else if (message instanceof UrgentLeadershipOffer) {
+      writeNumbers(output, URGENT_LEADERSHIP_OFFER);
     } else if (message instanceof LeadershipRequest request) {
       writeNumbers(output, LEADERSHIP_REQUEST, request.utilizationPercent());
     } else if (message instanceof FetchLog fetch) {
@@ -202,6 +206,7 @@ final class MessageCodec {
               readLogLoss(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
       case LEADERSHIP_OFFER -> new LeadershipOffer();
+      case URGENT_LEADERSHIP_OFFER -> new UrgentLeadershipOffer();
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));
       case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input));
       case LOG_BATCH -> new LogBatch(readVarLong(input), readVarLong(input), readEntries(input));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,11 +82,12 @@ final class PeerTransport {
     lastTickNanos = loop.nanoTime();
   }
 
-  void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork) {
+  void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork, Supplier<CpuTimes> cpuTimes) {
     watchdog =
         new LoopWatchdog(
             watchdogLoop,
             watchdogNetwork,
+            cpuTimes,
             peerId ->
                 new Handshake(clusterId, localId, peerId, bootId, Handshake.WATCHDOG_SEQUENCE));
     updateWatchdogPeers();

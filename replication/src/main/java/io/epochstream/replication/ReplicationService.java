@@ -40,6 +40,7 @@ public final class ReplicationService {
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
   private final LoopUtilization utilization = new LoopUtilization();
+  private final StarvationDetector starvation = new StarvationDetector();
   private final LeadershipTransferScheduler leadershipTransfers;
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
@@ -50,6 +51,7 @@ public final class ReplicationService {
   private long tickCount;
   private boolean shuttingDown;
   private volatile boolean isolated;
+  private volatile boolean starvedUnlikePeers;
 
   /**
    * Starts the service with no groups.
@@ -99,7 +101,7 @@ public final class ReplicationService {
             settings);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
-    leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization);
+    leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization, starvation);
     tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::runTick);
   }
 
@@ -110,7 +112,7 @@ public final class ReplicationService {
    * @param watchdogNetwork opens connections that belong to {@code watchdogLoop}
    */
   public void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork) {
-    node.transport().startWatchdog(watchdogLoop, watchdogNetwork);
+    node.transport().startWatchdog(watchdogLoop, watchdogNetwork, starvation::readTimes);
   }
 
   /** Sets the source of the disk space that a longer log could use. The default is unlimited. */
@@ -348,6 +350,16 @@ public final class ReplicationService {
     return isolated;
   }
 
+  /** Enables the detection of CPU starvation. {@code source} must be thread-safe. */
+  public void setCpuTimesSource(Supplier<CpuTimes> source) {
+    starvation.setSource(source);
+  }
+
+  /** Returns whether this node gets too little CPU time, unlike its peers. Thread-safe. */
+  public boolean isStarvedUnlikePeers() {
+    return starvedUnlikePeers;
+  }
+
   /**
    * Passes the id and the estimated wall clock, in milliseconds, of each peer that has sent one.
    */
@@ -438,6 +450,7 @@ public final class ReplicationService {
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
       forEachReplica(Replica::runTick);
       leadershipTransfers.runTick();
+      starvedUnlikePeers = leadershipTransfers.isStarvedUnlikePeers();
       updateIsolation();
     }
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {

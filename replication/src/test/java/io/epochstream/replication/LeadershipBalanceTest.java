@@ -76,6 +76,48 @@ class LeadershipBalanceTest {
   }
 
   @Test
+  void starvedNodeShedsAllGroupsWithinASecondEvenToSaturatedPeers() {
+    setCpuShares(0.2, 1, 1);
+    utilization = nodeId -> 100;
+
+    assertThat(countElections(1)).isEqualTo(2);
+    assertThat(countElections(30)).isZero();
+    assertThat(countLedGroups(1)).isZero();
+    assertThat(listStarvationFlags()).containsExactly(true, false, false);
+
+    setCpuShares(1, 1, 1);
+    utilization = nodeId -> 30;
+    countElections(20);
+    assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
+    assertThat(listStarvationFlags()).containsOnly(false);
+  }
+
+  @Test
+  void nothingMovesWhileAllNodesAreStarved() {
+    setCpuShares(0.2, 0.2, 0.2);
+    utilization = nodeId -> 100;
+
+    assertThat(countElections(30)).isZero();
+    assertThat(listStarvationFlags()).containsOnly(false);
+  }
+
+  /** Every shard loop mostly waits for a CPU. With a share of 1, its own process has that CPU. */
+  private void setCpuShares(double... shares) {
+    for (TestNode node : cluster.nodes) {
+      node.service.setCpuTimesSource(
+          () -> {
+            long nowNanos = node.loop.nanoTime();
+            return new CpuTimes(
+                nowNanos, (long) (shares[node.id - 1] * nowNanos), nowNanos / 4 * 3);
+          });
+    }
+  }
+
+  private List<Boolean> listStarvationFlags() {
+    return cluster.nodes.stream().map(node -> node.service.isStarvedUnlikePeers()).toList();
+  }
+
+  @Test
   void burstMovesNothing() {
     slowDownFirstNode(4);
     int burstElectionCount = countElections(2);

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the readers of one loop to other nodes while this node is isolated or stopping. New tails
- * are refused at once. Established ones end gradually, so that a short interruption ends none and
- * the other nodes get no burst of connections.
+ * Sends the readers of one loop to other nodes while this node is isolated, starved of CPU or
+ * stopping. New tails are refused at once. Established ones end gradually, so that a short
+ * interruption ends none and the other nodes get no burst of connections.
  */
 final class IsolationGuard {
   private static final Response.Refused ISOLATED =
@@ -24,14 +25,19 @@ final class IsolationGuard {
   private static final long NEW_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /**
-   * Established tails end between 1.2 s and 2.4 s of isolation, so that they have caught up
+   * Established tails end between 1.2 s and 2.2 s of isolation, so that they have caught up
    * elsewhere within 3 s. A shorter silence is usually a stall of the peers, during which no other
    * node could serve the readers either.
    */
-  private static final int GRACE_POLL_COUNT = 24;
+  private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
-  private static final int LAST_POLL_COUNT = 48;
+  private static final long ISOLATED_END_NANOS = TimeUnit.MILLISECONDS.toNanos(2200);
 
+  /** The tails of a starved node are already late, and other nodes are known to be healthy. */
+  private static final long STARVED_END_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final Response.Refused STARVED =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "this node gets too little CPU time");
   static final Response.Refused STOPPING =
       new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down");
 
@@ -47,8 +53,10 @@ final class IsolationGuard {
   private final List<Runnable> deferredFailures = new ArrayList<>();
 
   private BooleanSupplier isolationCheck = () -> false;
+  private BooleanSupplier starvationCheck = () -> false;
   private boolean pollScheduled;
-  private int isolatedPollCount;
+  private long lastPollNanos;
+  private long unavailableNanos;
   private boolean draining;
 
   IsolationGuard(EventLoop loop) {
@@ -59,13 +67,18 @@ final class IsolationGuard {
     isolationCheck = check;
   }
 
+  void setStarvationCheck(BooleanSupplier check) {
+    starvationCheck = check;
+  }
+
   /** Tracks {@code tail} until it finishes, or throws a {@link RefusalException}. */
   void admitTail(HttpExchange tail) {
     if (draining) {
       throw new RefusalException(STOPPING);
     }
-    if (isolationCheck.getAsBoolean()) {
-      throw new RefusalException(ISOLATED);
+    Response.Refused refusal = findRefusal();
+    if (refusal != null) {
+      throw new RefusalException(refusal);
     }
     startNanosByTail.put(tail, loop.nanoTime());
     tail.cancelOnFinish(() -> startNanosByTail.remove(tail));
@@ -77,7 +90,7 @@ final class IsolationGuard {
    * isolated node time out together, so their tails are left to the gradual end.
    */
   void failTail(HttpExchange tail, Response.Refused refusal, Runnable failure) {
-    if (isolatedPollCount > 0 && refusal.code() == ErrorCode.UNAVAILABLE) {
+    if (unavailableNanos > 0 && refusal.code() == ErrorCode.UNAVAILABLE) {
       deferredFailures.add(() -> tail.runHandler(failure));
     } else {
       failure.run();
@@ -111,6 +124,7 @@ final class IsolationGuard {
   private void schedulePoll() {
     if (!pollScheduled) {
       pollScheduled = true;
+      lastPollNanos = loop.nanoTime();
       loop.schedule(POLL_INTERVAL_NANOS, this::pollIsolation);
     }
   }
@@ -118,33 +132,46 @@ final class IsolationGuard {
   private void pollIsolation() {
     pollScheduled = false;
     if (startNanosByTail.isEmpty()) {
-      isolatedPollCount = 0;
+      unavailableNanos = 0;
       deferredFailures.clear();
       return;
     }
-    isolatedPollCount = isolationCheck.getAsBoolean() ? isolatedPollCount + 1 : 0;
-    if (isolatedPollCount == 0) {
+    Response.Refused refusal = findRefusal();
+    // A late poll must not end all tails at once, or use up the grace period.
+    long elapsedNanos = Math.min(loop.nanoTime() - lastPollNanos, 5 * POLL_INTERVAL_NANOS);
+    schedulePoll();
+    if (refusal == null) {
+      unavailableNanos = 0;
       deferredFailures.forEach(Runnable::run);
       deferredFailures.clear();
+    } else {
+      List<HttpExchange> tails = selectTailsToEnd(refusal.equals(STARVED), elapsedNanos);
+      unavailableNanos += elapsedNanos;
+      tails.forEach(tail -> tail.runHandler(() -> tail.abort(refusal)));
     }
-    selectTailsToEnd().forEach(tail -> tail.runHandler(() -> tail.abort(ISOLATED)));
-    schedulePoll();
   }
 
-  private List<HttpExchange> selectTailsToEnd() {
-    if (isolatedPollCount == 1) {
+  private Response.@Nullable Refused findRefusal() {
+    if (isolationCheck.getAsBoolean()) {
+      return ISOLATED;
+    }
+    return starvationCheck.getAsBoolean() ? STARVED : null;
+  }
+
+  private List<HttpExchange> selectTailsToEnd(boolean starved, long elapsedNanos) {
+    if (unavailableNanos == 0) {
       long nowNanos = loop.nanoTime();
       return startNanosByTail.entrySet().stream()
           .filter(entry -> nowNanos - entry.getValue() < NEW_TAIL_NANOS)
           .map(Map.Entry::getKey)
           .toList();
     }
-    if (isolatedPollCount <= GRACE_POLL_COUNT) {
+    if (!starved && unavailableNanos < GRACE_NANOS) {
       return List.of();
     }
-    int remainingPollCount = Math.max(1, LAST_POLL_COUNT - isolatedPollCount + 1);
+    long remainingNanos = (starved ? STARVED_END_NANOS : ISOLATED_END_NANOS) - unavailableNanos;
     return startNanosByTail.keySet().stream()
-        .limit(1L + startNanosByTail.size() / remainingPollCount)
+        .limit(1 + startNanosByTail.size() * elapsedNanos / Math.max(1, remainingNanos))
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
+import com.sun.management.OperatingSystemMXBean;
 import io.epochstream.gateway.http.PauseDetector;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
@@ -24,6 +25,7 @@ import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.wal.ScannedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -201,6 +203,12 @@ public final class NodeServer implements AutoCloseable {
                 options.streams.createLimits().maxRequestBytes(),
                 Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
 
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    shardLoop.execute(
+        () ->
+            startedNode
+                .getReplication()
+                .setCpuTimesSource(CpuTimesReader.createForCurrentThread(system)));
     for (int i = 0; i < options.getSocketLoopCount(); i++) {
       NettyEventLoop ioLoop =
           options.ioThreadCount == 0 ? shardLoop : new NettyEventLoop("io", failureHandler);
