@@ -133,11 +133,6 @@ public final class HttpGateway {
     isolationGuard.setIsolationCheck(check);
   }
 
-  /** Like {@link #setIsolationCheck}, but the tails end without a grace period. */
-  public void setStarvationCheck(BooleanSupplier check) {
-    isolationGuard.setStarvationCheck(check);
-  }
-
   /** Sets the {@link PauseDetector#mayPredatePause check} for requests of unknown age. */
   public void setPauseCheck(LongPredicate check) {
     pauseCheck = check;

@@ -9,12 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the readers of one loop to other nodes while this node is isolated, starved of CPU or
- * stopping. New tails are refused at once. Established ones end gradually, so that a short
- * interruption ends none and the other nodes get no burst of connections.
+ * Sends the readers of one loop to other nodes while this node is isolated or stopping. New tails
+ * are refused at once. Established ones end gradually, so that a short interruption ends none and
+ * the other nodes get no burst of connections.
  */
 final class IsolationGuard {
   private static final Response.Refused ISOLATED =
@@ -33,11 +32,6 @@ final class IsolationGuard {
 
   private static final long ISOLATED_END_NANOS = TimeUnit.MILLISECONDS.toNanos(2200);
 
-  /** The tails of a starved node are already late, and other nodes are known to be healthy. */
-  private static final long STARVED_END_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private static final Response.Refused STARVED =
-      new Response.Refused(ErrorCode.UNAVAILABLE, "this node gets too little CPU time");
   static final Response.Refused STOPPING =
       new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down");
 
@@ -53,7 +47,6 @@ final class IsolationGuard {
   private final List<Runnable> deferredFailures = new ArrayList<>();
 
   private BooleanSupplier isolationCheck = () -> false;
-  private BooleanSupplier starvationCheck = () -> false;
   private boolean pollScheduled;
   private long lastPollNanos;
   private long unavailableNanos;
@@ -67,18 +60,13 @@ final class IsolationGuard {
     isolationCheck = check;
   }
 
-  void setStarvationCheck(BooleanSupplier check) {
-    starvationCheck = check;
-  }
-
   /** Tracks {@code tail} until it finishes, or throws a {@link RefusalException}. */
   void admitTail(HttpExchange tail) {
     if (draining) {
       throw new RefusalException(STOPPING);
     }
-    Response.Refused refusal = findRefusal();
-    if (refusal != null) {
-      throw new RefusalException(refusal);
+    if (isolationCheck.getAsBoolean()) {
+      throw new RefusalException(ISOLATED);
     }
     startNanosByTail.put(tail, loop.nanoTime());
     tail.cancelOnFinish(() -> startNanosByTail.remove(tail));
@@ -136,29 +124,21 @@ final class IsolationGuard {
       deferredFailures.clear();
       return;
     }
-    Response.Refused refusal = findRefusal();
     // A late poll must not end all tails at once, or use up the grace period.
     long elapsedNanos = Math.min(loop.nanoTime() - lastPollNanos, 5 * POLL_INTERVAL_NANOS);
     schedulePoll();
-    if (refusal == null) {
+    if (!isolationCheck.getAsBoolean()) {
       unavailableNanos = 0;
       deferredFailures.forEach(Runnable::run);
       deferredFailures.clear();
     } else {
-      List<HttpExchange> tails = selectTailsToEnd(refusal.equals(STARVED), elapsedNanos);
+      List<HttpExchange> tails = selectTailsToEnd(elapsedNanos);
       unavailableNanos += elapsedNanos;
-      tails.forEach(tail -> tail.runHandler(() -> tail.abort(refusal)));
+      tails.forEach(tail -> tail.runHandler(() -> tail.abort(ISOLATED)));
     }
   }
 
-  private Response.@Nullable Refused findRefusal() {
-    if (isolationCheck.getAsBoolean()) {
-      return ISOLATED;
-    }
-    return starvationCheck.getAsBoolean() ? STARVED : null;
-  }
-
-  private List<HttpExchange> selectTailsToEnd(boolean starved, long elapsedNanos) {
+  private List<HttpExchange> selectTailsToEnd(long elapsedNanos) {
     if (unavailableNanos == 0) {
       long nowNanos = loop.nanoTime();
       return startNanosByTail.entrySet().stream()
@@ -166,10 +146,10 @@ final class IsolationGuard {
           .map(Map.Entry::getKey)
           .toList();
     }
-    if (!starved && unavailableNanos < GRACE_NANOS) {
+    if (unavailableNanos < GRACE_NANOS) {
       return List.of();
     }
-    long remainingNanos = (starved ? STARVED_END_NANOS : ISOLATED_END_NANOS) - unavailableNanos;
+    long remainingNanos = ISOLATED_END_NANOS - unavailableNanos;
     return startNanosByTail.keySet().stream()
         .limit(1 + startNanosByTail.size() * elapsedNanos / Math.max(1, remainingNanos))
         .toList();

@@ -45,17 +45,6 @@ class TailFailureTest extends HttpConnectionFixture {
   }
 
   @Test
-  void starvedNodeEndsEstablishedTailsWithoutAGracePeriod() {
-    openTail();
-    advancePolls(20);
-    gateway.setStarvationCheck(() -> true);
-    advancePolls(2);
-
-    assertThat(readText()).contains("event: failure", "UNAVAILABLE", "too little CPU time");
-    assertThat(sendText("GET /v1/events?stream=s HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
-  }
-
-  @Test
   void establishedTailSurvivesOnlyAShortIsolation() {
     openTail();
     advancePolls(20);
