@@ -15,5 +15,6 @@ public enum Counter {
   /** Reader connects that a server redirected to a replica of the stream. */
   READER_REDIRECTS,
   /** The size of the records handed to a client, without duplicates and replays. */
-  PAYLOAD_BYTES_APPENDED
+  PAYLOAD_BYTES_APPENDED,
+  READER_KEEP_ALIVES
 }

@@ -242,6 +242,9 @@ final class ReaderSession implements DeliveryListener {
 
   @Override
   public void onKeepAlive() {
+    if (connectionCaughtUp) {
+      context.recorder().addCount(Counter.READER_KEEP_ALIVES, context.loop().nanoTime(), 1);
+    }
     checkRecovery();
   }
 

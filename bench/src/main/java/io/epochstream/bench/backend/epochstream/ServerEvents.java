@@ -2,6 +2,7 @@ package io.epochstream.bench.backend.epochstream;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Striped;
 import io.epochstream.bench.backend.CpuAllocation;
 import io.epochstream.bench.backend.Deployment;
 import io.epochstream.bench.measure.Timeline;
@@ -20,6 +21,8 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.stream.Collectors;
 
 /** Translates a workload's server events into faults of a local cluster. Thread-safe. */
@@ -27,6 +30,11 @@ final class ServerEvents implements AutoCloseable {
   private final LocalCluster cluster;
   private final FaultInjector injector;
   private final CpuAllocation cpus;
+
+  /** Faults may overlap on a machine, but its graceful restart excludes them. */
+  private final Striped<ReadWriteLock> machineLocks =
+      Striped.lazyWeakReadWriteLock(Integer.MAX_VALUE);
+
   private final MachineChooser chooser;
   private final Multiset<URI> serversWithOutage = ConcurrentHashMultiset.create();
   private final ScheduledExecutorService loadSampler = Executors.newSingleThreadScheduledExecutor();
@@ -70,8 +78,12 @@ final class ServerEvents implements AutoCloseable {
       case SERVER_ROLLING_RESTART -> restartMachines(durationNanos);
       default -> {
         List<String> machines = chooser.chooseMachines(event);
+        Iterable<ReadWriteLock> locks = machineLocks.bulkGet(machines);
+        locks.forEach(lock -> lock.readLock().lock());
         try (Fault unused = injectFault(event, machines, listener)) {
           TimeUnit.NANOSECONDS.sleep(durationNanos);
+        } finally {
+          locks.forEach(lock -> lock.readLock().unlock());
         }
         return machines;
       }
@@ -149,7 +161,13 @@ final class ServerEvents implements AutoCloseable {
     for (int i = 0; i < machines.size(); i++) {
       TimeUnit.NANOSECONDS.sleep(
           startNanos + durationNanos / machines.size() * i - System.nanoTime());
-      injector.restartMachine(machines.get(i));
+      Lock lock = machineLocks.get(machines.get(i)).writeLock();
+      lock.lockInterruptibly();
+      try {
+        injector.restartMachine(machines.get(i));
+      } finally {
+        lock.unlock();
+      }
     }
   }
 }
