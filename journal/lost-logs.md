@@ -51,6 +51,10 @@ reachable nodes. These options would narrow those cases, but close none:
 In the case with a move, the new voter still has the lost writes when it returns. It used to discard them with a warning, or delete its replica
 as a removed member. Both paths now keep the replica and log an error, unless the terms show a forced recovery.
 
+The first version also reported a conflict at an index that was only applied. Seed 2010307 showed that this proves nothing: an old log with
+uncommitted entries can lie beside a newer store. Such a replica is still discarded. After a crash, the check therefore covers only the commits
+up to the last checkpoint, which follows every membership change.
+
 ## A suspended voter still cannot replace a second one
 
 We looked again for a way to remove [that cost](voter-suspension.md#the-cost-is-unavoidable-without-clocks). Let A be suspended and B

@@ -341,16 +341,25 @@ final class Recovery {
               });
       return;
     }
-    if (result == StateTransfer.Result.DIVERGED) {
-      LogPosition committed = log.getPosition(log.getCommitIndex());
-      if (forced || isForcedSince(committed.term(), getReplies().getHighestTerm())) {
-        discardReplica();
-      } else {
-        recordDivergence(sourceId);
-      }
+    if (result == StateTransfer.Result.STATE_IN_DOUBT) {
+      discardReplica();
+    } else if (result == StateTransfer.Result.DIVERGED) {
+      handleDivergence(sourceId);
     }
     transfer = null;
     discardReplies();
+  }
+
+  /**
+   * A source whose log ends in an earlier term may itself be stale, so the recovery starts again.
+   */
+  private void handleDivergence(int sourceId) {
+    long peerTerm = replies.values().stream().mapToLong(ProbeReply::term).max().orElseThrow();
+    if (forced || isForcedSince(log.getTerm(log.getCommitIndex()), peerTerm)) {
+      discardReplica();
+    } else if (getReplies().getReply(sourceId).last().term() == peerTerm) {
+      recordDivergence(sourceId);
+    }
   }
 
   private void discardReplica() {

@@ -13,6 +13,7 @@ import io.epochstream.replication.PeerMessage.SnapshotHeader;
 import io.epochstream.replication.PeerMessage.SnapshotPage;
 import io.epochstream.replication.PeerMessage.TransferReply;
 import io.epochstream.replication.PeerMessage.TransferRequest;
+import io.epochstream.storage.wal.LogEntry;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +41,9 @@ final class StateTransfer {
   enum Result {
     COMPLETED,
     FAILED,
-    /** The source's log contradicts entries that this replica has applied. */
+    /** The logs differ at an applied index, so the state may belong to either of them. */
+    STATE_IN_DOUBT,
+    /** The source's log contradicts entries that this replica knows to be committed. */
     DIVERGED
   }
 
@@ -165,7 +168,8 @@ final class StateTransfer {
         log.whenDurable(unlessFinished(() -> fetchAfter(matched)));
         driver.applyCommitted();
       } else {
-        finish(Result.DIVERGED);
+        boolean contradictsCommit = batch.entries().stream().anyMatch(this::contradictsCommit);
+        finish(contradictsCommit ? Result.DIVERGED : Result.STATE_IN_DOUBT);
       }
     } else if (reply instanceof LogMismatch mismatch) {
       LogPosition candidate = log.findPossibleMatch(mismatch.hint());
@@ -177,6 +181,12 @@ final class StateTransfer {
     } else {
       sendRequest(new OpenSnapshot(nonce));
     }
+  }
+
+  private boolean contradictsCommit(LogEntry entry) {
+    return entry.index() >= log.getBaseIndex()
+        && entry.index() <= log.getCommitIndex()
+        && entry.term() != log.getTerm(entry.index());
   }
 
   private void startInstallation(SnapshotHeader received) {

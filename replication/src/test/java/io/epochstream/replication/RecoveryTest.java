@@ -280,6 +280,26 @@ class RecoveryTest {
     }
   }
 
+  /** The old log ends in uncommitted entries, at indexes that the newer store has applied. */
+  @Test
+  void oldLogBesideANewerStoreNeedsNoOperator() {
+    TestCluster cluster = new TestCluster(5, 3, 1).start();
+    cluster.runMillis(200);
+    TestNode node = cluster.getNode(1);
+    cluster.isolateNode(1);
+    cluster.runMillis(500);
+    TestNode.DiskImage oldDisk = node.copyDisk();
+    cluster.network.heal();
+    cluster.awaitProgress();
+    node.flushStore(() -> {});
+    cluster.runMillis(10);
+    node.crash();
+    node.restoreDisk(new TestNode.DiskImage(oldDisk.disk(), node.durableStates));
+
+    cluster.restartNode(1);
+    cluster.awaitProgress();
+  }
+
   @Test
   void damageOfOneReplicaAtATimeNeedsNoOperator() {
     TestCluster cluster = new TestCluster(5, 3, 1).start();
