@@ -51,7 +51,16 @@ On `ingest.toml` at 400,000 appends/s, the same total fell from 20.9% to 13.2%, 
 
 A crashed node replays an estimated 10 s of this load on average, instead of 2.5 s. In one run each, a killed node's shards recovered in
 5.1 s instead of 2.6 s. The node was ready after 15.4 s instead of 6.7 s; we did not find why the start before the replay was slower too.
-The heap also holds twice as many unwritten records.
+The heap also holds about twice as many unwritten records.
+
+| Load in `widening/` | CPU per append before and after, µs | Worst window before and after, ms |
+| --- | --- | --- |
+| `cold-reads-10k` | 370; 366 | 16; 17 |
+| `long-attempt-1m` | 25.5; 19.2 | 90; 63 |
+| `one-record-attempts-30k`, two runs each | 83, 86; 82, 83 | 281, 301; **819, 1,499** |
+
+The last row is an unresolved regression. Its worst windows came about 30 s after the start. A sample of one of them showed a garbage
+collection that waited for CPU and ran mostly in the kernel, so we suspect first touches of heap pages.
 
 ## What failed
 
