@@ -101,6 +101,7 @@ that a later one has replaced in whole or in part.
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |
 | [mass-terminations](mass-terminations.md) | Exclude running workflows from the list, and let ended ones use ten times the rate of polling |
+| [resolver-listings](resolver-listings.md) | Share one snapshot among the pages of tailed streams, and sweep in larger pages |
 
 ## Overload and security
 
