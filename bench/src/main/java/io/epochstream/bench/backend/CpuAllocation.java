@@ -2,6 +2,7 @@ package io.epochstream.bench.backend;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import io.epochstream.bench.workload.TimedEvent;
 import io.epochstream.server.affinity.LinuxScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,10 +90,17 @@ public final class CpuAllocation {
 
   /**
    * Returns the generator's command prefix, which is empty if less than half a CPU remains per
-   * thread.
+   * thread. It leaves out the CPUs of the machines that {@code events} add.
    */
-  public List<String> getGeneratorPrefix(int threadCount) {
-    List<Integer> remaining = cpus.subList(getServerCpuCount(), cpus.size());
+  public List<String> getGeneratorPrefix(int threadCount, List<TimedEvent> events) {
+    double finalMachineCount = machineCount;
+    for (TimedEvent event : events) {
+      if (event.kind() == TimedEvent.Kind.SERVER_ADD) {
+        finalMachineCount += Math.ceil(event.share() * finalMachineCount);
+      }
+    }
+    int serverCpuCount = (int) Math.min(cpus.size(), cpusPerMachine * finalMachineCount);
+    List<Integer> remaining = cpus.subList(serverCpuCount, cpus.size());
     return 2 * remaining.size() >= threadCount ? createPrefix(remaining) : List.of();
   }
 

@@ -112,7 +112,8 @@ public final class WorkloadRun {
             "warning: %d server CPUs and %d generator threads exceed this machine's %d CPUs, so the run may be invalid; try --scale local or less"
                 .formatted(cpus.getServerCpuCount(), threadCount, hostCpuCount));
       }
-      generators.startProcesses(plans, cpus.getGeneratorPrefix(threadCount));
+      generators.startProcesses(
+          plans, cpus.getGeneratorPrefix(threadCount, workload.getMeasuredEvents()));
       awaitPreload(generators);
       Timeline timeline = new Timeline(workload, awaitConnectTime() + getConnectNanos());
       generators.startLoad(timeline.getWarmupStartNanos());
