@@ -141,6 +141,7 @@ that a later one has replaced in whole or in part.
 | [history-checker](history-checker.md) | Use one simulated engine and one incremental checker, with records that verify themselves |
 | [simulation](simulation.md) | Simulate whole clusters under random subsets of faults, and plant bugs by patching bytecode |
 | [engine-edge-cases](engine-edge-cases.md) | Assign each of 33 edge cases of workflow engines to the protocol, to the adapter, or to neither |
+| [wait-bound](wait-bound.md) | Fail a seed in which a request or tail waits 3.5 s beside a reachable quorum |
 | [replication-testing](replication-testing.md) | Remove each Raft rule to check the tests, and script the cases that random faults miss |
 | [promise-audit](promise-audit.md) | Check the promises with an independent HTTP client and checker |
 | [library-assumptions](library-assumptions.md) | Compare each assumption about a library with its source |
