@@ -18,6 +18,8 @@ class OldDiskTest {
    */
   private record TailOffsets(long withoutA, long withA) {}
 
+  private record VoteOutcome(long tailOffset, boolean reportsLostCommit) {}
+
   @Test
   void staleMajorityServesNothingUntilTheThirdReplicaReturns() {
     for (long seed = 1; seed <= 10; seed++) {
@@ -32,19 +34,21 @@ class OldDiskTest {
 
   @Test
   void forgottenVoteLosesNoCommit() {
-    assertThat(runForgottenVoteScript()).isEqualTo(2);
+    assertThat(runForgottenVoteScript()).isEqualTo(new VoteOutcome(2, false));
   }
 
+  /** C leads without the commit, so A and B report its loss and refuse to follow. */
   @Test
   void forgottenVoteLosesACommitWithoutTermAdoption() throws Exception {
-    PlantedBug.NO_TERM_ADOPTION.runPlanted(() -> assertThat(runForgottenVoteScript()).isEqualTo(1));
+    PlantedBug.NO_TERM_ADOPTION.runPlanted(
+        () -> assertThat(runForgottenVoteScript()).isEqualTo(new VoteOutcome(-1, true)));
   }
 
   /**
    * C holds B's vote, and waits for the fsync of its own. B forgets that vote, and commits a second
-   * record with the old leader A before C wins. Returns the final tail offset.
+   * record with the old leader A before C wins.
    */
-  private static long runForgottenVoteScript() {
+  private static VoteOutcome runForgottenVoteScript() {
     try (SimulatedCluster cluster = ClusterFixture.startCluster(1)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
@@ -79,7 +83,9 @@ class OldDiskTest {
       nodeC.getProcess().setDiskStalled(false);
       cluster.runFor(Duration.ofSeconds(1));
       setIsolated(cluster, nodeA, false);
-      return client.readTailOffset();
+      return new VoteOutcome(
+          client.readTailOffset(),
+          cluster.nodes.stream().anyMatch(node -> !getShardStatus(node).lostNodeIds().isEmpty()));
     }
   }
 
