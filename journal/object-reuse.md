@@ -32,6 +32,17 @@ sends are slow for the same reason.
 Pooled log entries would save another 870 bytes, and were not built. They cross three threads, so they would probably be slower too, and a reuse too early would
 corrupt records. The collector runs every 30 s whatever the allocation, and its 1.2 to 1.8 µs follow the live objects.
 
+## The cost of a send
+
+A throwaway C program sent 400 bytes to random ones of 12,000 loopback connections, in bursts of 100. Three copies ran on the same busy machine.
+
+| Method | µs of the sender's CPU per send |
+| --- | --- |
+| `send`, on IPv6 or IPv4 sockets, with BBR or Reno | 17.1 to 18.6 |
+| One `io_uring` submission per burst, with or without registered files | 15.6 to 16.9 |
+
+A node paid about the same per send, and made 1.1 to 1.3 sends per append. Netty's `io_uring` transport was not tried, because it would lose the direct writes past the pipeline.
+
 ## Compiler settings
 
 The same method compared JVM options. The figure is all CPU except the compiler's, divided by that of the sends. The first two variants saturated their node,
@@ -42,6 +53,8 @@ which then sent less, so their ratios overstate the loss.
 | HotSpot's inlining limits. The node also used Reno | 5.2 | 3.0 |
 | C1 only | 4.2 | 2.9 |
 | Still less inlining, and no uncommon traps | 3.2 | 2.9 |
+| No uncommon traps only | 2.9 | 2.7 |
+| Eight times the thresholds for C2 | 3.2 | 2.7 |
 | A poll interval of 1.25 ms, and allocation buffers of 1 MiB | 3.2 | 3.0 |
 
 With HotSpot's limits the Java stages cost about as much as with C1 only, 75 s after the start. C2 has a low priority, and had apparently not reached them.

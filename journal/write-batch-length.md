@@ -62,6 +62,10 @@ The heap also holds about twice as many unwritten records.
 The last row is an unresolved regression. Its worst windows came about 30 s after the start. A sample of one of them showed a garbage
 collection that waited for CPU and ran mostly in the kernel, so we suspect first touches of heap pages.
 
+A later trace put those stalls inside the evacuation phase of the first loaded collection. That phase copied about 150 MB into untouched memory and took 0.7 to
+1.1 s, against 0.04 to 0.16 s in the next collection. In one run with a different setting on each node, the longest wait for the shard loop was 97 ms by default, 87 ms with the
+collector allowed on both CPUs, and 50 ms with `ShenandoahGarbageThreshold=85`. The last setting kept 180 MB more heap in use, so it was not taken.
+
 ## What failed
 
 - **Batches of 20 s on a busy node.** They held about 300 MB. When the write thread lacked CPU, leaders reached their limit of pending

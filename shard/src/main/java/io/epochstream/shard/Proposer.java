@@ -79,7 +79,6 @@ final class Proposer {
   /** Adds an operation that changed the speculative state at {@link #getOperationTimeMs}. */
   void addOperation(Operation operation) {
     if (openEntry == null) {
-
       openEntry = startEntry(ShardEntry.NO_WALL_CLOCK);
     }
     openEntry.operations().add(operation);

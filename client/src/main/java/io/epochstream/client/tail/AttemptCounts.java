@@ -34,8 +34,7 @@ final class AttemptCounts {
     if (!isLatest(producer, epoch)) {
       vacateLatest(new AttemptKey(producer, epoch));
     }
-    // A local replica passes the same instances again, which are then compared without a cache
-    // miss.
+    // A local replica passes the same instances again, so their comparison reads neither.
     latestProducer = producer;
     latestEpoch = epoch;
     latestCount = count;

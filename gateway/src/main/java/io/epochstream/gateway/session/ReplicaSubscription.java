@@ -29,14 +29,12 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   /** Must be called on the I/O loop. */
   final void start(String stream, boolean provisional) {
     long hash = StreamHash.hashName(stream);
-
     group.toShardLoop.execute(
         () -> {
           ShardService replica = group.directory.findReplica(hash);
           if (replica == null) {
             onNotLeader();
           } else {
-
             registration = replica.subscribe(stream, provisional, this);
           }
         });
