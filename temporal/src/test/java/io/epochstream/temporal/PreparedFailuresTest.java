@@ -5,6 +5,10 @@ import static io.epochstream.temporal.TestWorker.getActivityAttempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
@@ -14,12 +18,16 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
+import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.converter.DataConverterException;
 import io.temporal.workflow.Workflow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,23 +61,7 @@ class PreparedFailuresTest extends TemporalTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void activityRecovers(boolean sendCompletion) {
-    connectWorker(
-        rewriteRequests(
-            RespondActivityTaskCompletedRequest.class,
-            request -> {
-              if (completionCount.incrementAndGet() <= FAILURE_COUNT) {
-                getService()
-                    .respondActivityTaskFailed(
-                        RespondActivityTaskFailedRequest.newBuilder()
-                            .setNamespace(request.getNamespace())
-                            .setTaskToken(request.getTaskToken())
-                            .build());
-                if (!sendCompletion) {
-                  throw Status.FAILED_PRECONDITION.asRuntimeException();
-                }
-              }
-              return request;
-            }));
+    connectWorker(failActivityCompletions(FAILURE_COUNT, sendCompletion));
     worker.addScript(
         "model",
         () -> {
@@ -78,24 +70,50 @@ class PreparedFailuresTest extends TemporalTestBase {
           }
           EpochStream.write("attempt " + getActivityAttempt());
         });
-    var retries =
-        RetryOptions.newBuilder()
-            .setInitialInterval(Duration.ofMillis(1))
-            .setBackoffCoefficient(1)
-            .setMaximumAttempts(FAILURE_COUNT + 1);
-    var options =
-        ActivityOptions.newBuilder()
-            .setStartToCloseTimeout(Duration.ofMinutes(1))
-            .setRetryOptions(retries.build())
-            .build();
 
-    startWorkflow(
-            () ->
-                Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options)
-                    .runScript("model"))
-        .getResult(Void.class);
+    startActivityWorkflow(FAILURE_COUNT + 1).getResult(Void.class);
 
     assertThat(readStream()).containsExactly("attempt " + (FAILURE_COUNT + 1), "end:completed");
+  }
+
+  @Test
+  void activityAtThePreparedAttemptLimitFailsUntilAnAttemptIsAborted(@TempDir Path dataDirectory)
+      throws IOException {
+    int limit = 4;
+    int finalAttempt = limit + 3;
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(dataDirectory, 1, "--max-prepared-attempts=" + limit)) {
+      String url = cluster.getUrls().get(0).toString();
+      client.close();
+      client = EpochStreamClient.builder().url(url).build();
+      worker.close();
+      worker =
+          new TestWorker(
+              temporal.getTarget(),
+              EpochStreamPlugin.builder(url).resolverOptions(TestWorker.IDLE_RESOLVER).build(),
+              workflowId,
+              failActivityCompletions(limit, /* sendCompletion= */ false));
+      CountDownLatch finalAttemptStarted = new CountDownLatch(1);
+      CountDownLatch aborted = new CountDownLatch(1);
+      worker.addScript(
+          "model",
+          () -> {
+            if (getActivityAttempt() == finalAttempt) {
+              finalAttemptStarted.countDown();
+              awaitLatch(aborted);
+            }
+            EpochStream.write("attempt " + getActivityAttempt());
+          });
+
+      startActivityWorkflow(finalAttempt);
+      awaitLatch(finalAttemptStarted);
+      List<AttemptInfo> attempts = listPreparedAttempts();
+      assertThat(attempts).hasSize(limit);
+      client.getAdmin().abortAttempt(attempts.get(0).id(), attempts.get(0).startedAtMs()).join();
+      aborted.countDown();
+
+      assertThat(readStream()).containsExactly("attempt " + finalAttempt, "end:completed");
+    }
   }
 
   /** The retries of a workflow task share their event ids, and leave no events. */
@@ -155,6 +173,53 @@ class PreparedFailuresTest extends TemporalTestBase {
                 .runWithResult("model", 1));
 
     assertThat(readStream()).containsExactly("attempt 2", "end:completed");
+  }
+
+  private ClientInterceptor failActivityCompletions(int failureCount, boolean sendCompletion) {
+    return rewriteRequests(
+        RespondActivityTaskCompletedRequest.class,
+        request -> {
+          if (completionCount.incrementAndGet() <= failureCount) {
+            getService()
+                .respondActivityTaskFailed(
+                    RespondActivityTaskFailedRequest.newBuilder()
+                        .setNamespace(request.getNamespace())
+                        .setTaskToken(request.getTaskToken())
+                        .build());
+            if (!sendCompletion) {
+              throw Status.FAILED_PRECONDITION.asRuntimeException();
+            }
+          }
+          return request;
+        });
+  }
+
+  private WorkflowStub startActivityWorkflow(int maxAttempts) {
+    var retries =
+        RetryOptions.newBuilder()
+            .setInitialInterval(Duration.ofMillis(1))
+            .setBackoffCoefficient(1)
+            .setMaximumAttempts(maxAttempts);
+    var options =
+        ActivityOptions.newBuilder()
+            .setStartToCloseTimeout(Duration.ofMinutes(1))
+            .setRetryOptions(retries.build())
+            .build();
+
+    return startWorkflow(
+        () ->
+            Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options)
+                .runScript("model"));
+  }
+
+  private List<AttemptInfo> listPreparedAttempts() {
+    List<AttemptInfo> attempts = new ArrayList<>();
+    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+      var page = client.getAdmin().listAttempts(Duration.ZERO, cursor).join();
+      page.attempts().stream().filter(AttemptInfo::prepared).forEach(attempts::add);
+      cursor = page.next();
+    }
+    return attempts;
   }
 
   private void waitUntilAllAttemptsAreDecided() {
