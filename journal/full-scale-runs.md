@@ -16,7 +16,9 @@ epochstream bench WORKLOAD --url $NODES --part $I/$N --threads 2 --start-at $T -
 and `bench --merge` combined the parts. The workload files were unchanged. Faults were injected from outside, on machines
 chosen beforehand rather than the busiest. Each column is one run.
 
-## Results
+## First results
+
+[Later runs](#with-steered-readers-at-ccefe62d) were valid.
 
 **At scale 1 every answer was right and the load was carried, but both runs missed the latency limits and are invalid.**
 
@@ -115,3 +117,59 @@ The fault run was not repeated with the fix.
 
 A server had about 6,000 worker connections, so the [relay](worker-connections.md) did not bound them. It is used only once a node advises a
 linger of 10 ms, which a lightly loaded node does not.
+
+## With steered readers, at `ccefe62d`
+
+All runs used `saltgrove-faults.toml` and [the current method](../docs/performance.md#separate-machines), with the same code. Only the
+machines and the generators' settings changed. Packets are those of the servers' network interfaces, including bare TCP acknowledgements.
+Runs B and C were stopped once they had failed, so their latencies are the p99 of the median generator in its progress output. No run reported a violation.
+
+| | A, scale 0.1 | B | C | D | E |
+| --- | --- | --- | --- | --- | --- |
+| Servers (machines × cores) | 4 × 4 | 64 × 4 | 80 × 4, 64 × 3 | 74 × 4, 54 × 3 | Those of D, with one drained |
+| Generators | 6 × 3 | 96 × 3 | 88 × 3 | 128 × 4 | 125 of those of D |
+| Measured time | 330 s | 60 s | 105 s | 330 s | 330 s |
+| Appends/s | 39,060 | 375,000 | 377,000 | 388,417 | 387,741 |
+| Steady commit p99 | 98 ms | 680 to 1,704 ms | 112 to 204 ms | 324 ms | 257 ms |
+| Worst window | 639 ms | 22,680 ms | 307 ms; 6,783 in the worst generator | 639 ms | 465 ms |
+| Window of the retry storm | 93 ms | 22,680 ms | The worst | 369 ms | 465 ms |
+| Reader failover p99 | 8.1 s | | | 5.7 s | 4.1 s |
+| Generator lag p99 | 1.8 ms | Not merged | Not merged | 2.4 ms | 1.8 ms |
+| Packets per append: sent; received | 1.6; 2.0 | 3.2; 4.4 | 4.3; 5.1 | 3.9; 5.3 | 4.0; 5.1 |
+| Packets/s of the median server, in and out | 35,000 | 44,000 | 24,000 | 28,000 | 28,000 |
+| Server cores: processes; machines | 3.1; 8.3 | 47; 161 | 89; 306 | 73; 273 | 67; 270 |
+
+A trial before A was stopped after 30 measured seconds to correct the packet counter. A trial before B missed `--start-at`: the preload on
+cold nodes took 25 s, and the readers' first connects need 31 s more.
+
+### Where the slow windows waited
+
+The evidence is the clients' and nodes' [late request](../docs/monitoring.md#late-requests) lines, which start at 1 s, and each machine's
+steal time and retransmissions per second. Shorter waits were not traced.
+
+- **A: probably another cluster.** The worst window was that of the power loss. A run of 6.7 million appends/s on 144 other VMs started 23 s before it, and A's p99
+  had already risen from 60 to 219 ms. It returned to 46 ms after that run. The later runs had no other load beside them. The pause and the partition came 3 to 5 s late.
+- **B: one saturated server.** The guess that fewer, busier nodes would do better was wrong at this size. The tunnel's two processes took 0.5 to 0.9 cores each.
+  One VM then lost a core to steal, and 78% of the late request lines after the warm-up named it. Its log entries waited for seconds for a majority, and it shed no shard.
+- **C: saturated generators.** In the retry storm 5,000 new workers connect. The late request lines came from 16 generators and named all
+  servers about equally. The worst of those machines retransmitted 4,460 packets/s. C had already left out the six servers and eight generators with the most steal.
+  For D, the generators got more machines, a fourth core, a heap of 1 GiB, and CPUs without the tunnel's busiest interrupts. The separate gains are unknown.
+- **D: one server and one generator.** Three of 66 windows missed, from 225 to 240 s, with 557, 639 and 520 ms. In them, one server lost 1.1 of its three cores to steal and
+  retransmitted 779 packets/s, where the median server had 8 over the run. It was named in more late request lines than any other. One generator lost 2.5 of its four cores, and
+  had the only unreported outcome above 12 s, with 16.3 s. The windows of the power loss, the pause and the partition had 434, 371 and 356 ms.
+- **E held 500 ms.** It reused the running nodes of D, with their data and compiled code. The slow server was drained, and the three generators with the most steal were left out.
+  Other VMs were slow instead: a server lost 0.9 cores to steal, and a generator 2.0. That server was named in 208 of the 223 late request lines of the retry storm.
+  So chance may explain the difference, and one pass in two runs shows no margin. 48 of the machines also had an idle node of another cluster.
+
+In D and E, the partition took effect 2.8 and 1.3 s late, and a healed network returned up to 3.5 s late in E.
+
+### Not fixed
+
+- **Shedding did not move the shards of the slow servers in B and D.** It compares only loop utilization, which was not recorded here. The likely cause is that
+  those machines lost their time in the network path, outside the node's loops. A leader's replication latency would show that.
+- **The soft limit of 16 connections does not hold.** In B a server had 5,100 worker connections, or 52 per worker. By the code, a request that has waited 50 ms opens
+  connections to all its replicas, and that wait includes the linger of 35 ms. Any open connection then carries attempts directly. Each carries about one append per second, so
+  no two share a packet, and each frame gets a bare TCP acknowledgement. Workers caused 29,000 of that server's 42,000 packets/s.
+- **The relay saves no packets.** It lingers for 3 ms on over 250 connections, so nearly every relayed append and its response have their own packets.
+  That is the main reason why C and D have more packets per append than B.
+- **The readers of a partitioned node** needed 5.8 s at p99 in D, against 2.9 s after the power loss and the pause. That includes the 2.8 s until the injected partition took effect.

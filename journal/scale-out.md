@@ -124,6 +124,35 @@ period, shards were still moving: 12 in that run. Fewer packets per append in a 
 Two attempts failed through errors in the run scripts, and 12 machines were not repeated. The preload of 120 generators takes 30 s, and a
 generator exits if no node answers yet. The read-back takes about 10 s per million records on a two-core server.
 
+### At `ccefe62d`
+
+Three-core servers had two generator machines each, with one thread, for 40 + 20 s. The rows are in the order run for each size. No collected file has a violation.
+
+| Machines | Appends/s per machine | Windows, ms | Lag | Node cores | Machine cores | Beside it | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 140,000 | 174, 127, 207, 108 | 1.5 ms | 0.90 | 1.8 | | Passed |
+| 6 | 200,000 | 446, 541, 506, 309 | 6.3 ms | 0.99 | 2.0 | 144 VMs starting | Failed, invalid |
+| 6 | 170,000 | Not merged | | 0.85 | 1.8 | The first run of 48 | Two of 12 generators missed the start |
+| 6 | 185,000 | 498, 483, 639, 375 | 3.4 ms | 0.96 | 2.1 | The second run of 48 | Failed |
+| 48, cold JVMs | 140,000 | 831, 1,163, 795, 418 | 2.9 ms | 1.03 | 2.1 | The read-back of 6 | Failed |
+| 48 | 140,000 | 709, 1,417, 614, 285 | 2.8 ms | 0.87 | 2.0 | A run of 6 | Failed |
+| 48, other VMs, cold JVMs | 120,000 | 444, 893, 1,614, 311 in the median generator | | | 2.1 | An idle node on each server | Failed |
+
+All but the last also ran beside Saltgrove at scale 0.1 on ten other VMs. Running clusters side by side was a mistake, because
+[they seem to slow each other](full-scale-runs.md#where-the-slow-windows-waited). Six machines alone may therefore pass above 185,000.
+
+At 140,000 the 48 machines acknowledged all 6.7 million appends/s, with about the CPU per append of 6: 6.2 µs against 6.4. They missed on latency:
+
+- A shard loop ran for 34 to 49% of the time, and on most nodes waited for a CPU for another 20 to 40%. The tunnel has a higher priority on the same three cores.
+- In the second run, 76 of 106 late request lines named one node. It had just taken a shard that a neighbor shed at 86% utilization, and went from 51 to 96% itself.
+  It shed a shard only 16 s later. With two shards per node, one more is half as much leader load again, which the margin of 35 points does not cover.
+  A run without shedding was not made.
+- A server handled 13,500 packets/s, against about 11,000 in a cluster of 6 at a higher rate. The gap in packets is now small.
+
+The last run used the 48 of 54 VMs that remained after leaving out mostly slow ones, and four-core generators. The files of 35 of its 96 generators were not collected, so it
+was not merged, and their checkers' results are unknown. One node was named in 59 of the 61 late request lines of its last 10 s. Both runs with cold JVMs fell 7 to 8 s behind in the warm-up.
+No rate below 120,000 was tried on 48 machines, so this commit has no ratio. It is unknown whether it is better or worse than `e4d4e38` there.
+
 ## Growth under more load
 
 | `saltgrove.toml` | Variant | Growth | Shrinking | Rolling restart |
@@ -216,7 +245,7 @@ It needs `-Depochstream.largeTests=true`. On one 32-vCPU host, 100 node processe
 
 | Section of [Scale](../docs/scale.md) | Commit |
 | --- | --- |
-| Throughput | `e4d4e38` |
+| Throughput | `e4d4e38` for the table, and `ccefe62d` |
 | One slow node | `c362454` |
 | Growth, shrinking and a rolling restart | `07f67ff`; the splits at `ff5fe6a` |
 | Many small machines | 100 machines at `447c118`, with their start at `8fdd98f`; 1,000 machines at `f41c25d` |
