@@ -94,6 +94,18 @@ final class LeadershipTransferScheduler {
     lastShedNanos = startNanos;
   }
 
+  /** Returns whether this node is starved, and another one leads a group that prefers it. */
+  boolean isStarvedUnlikePeers() {
+    return starvation.isStarved()
+        && replicas.values().stream()
+            .map(Replica::getStatus)
+            .anyMatch(
+                group ->
+                    prefersThisNode(group.membership())
+                        && group.leaderId() != 0
+                        && group.leaderId() != node.nodeId());
+  }
+
   void runTick() {
     long nowNanos = node.loop().nanoTime();
     if (starvation.trySample(nowNanos) && starvation.isStarved()) {

@@ -51,6 +51,7 @@ public final class ReplicationService {
   private long tickCount;
   private boolean shuttingDown;
   private volatile boolean isolated;
+  private volatile boolean starvedUnlikePeers;
 
   /**
    * Starts the service with no groups.
@@ -354,6 +355,11 @@ public final class ReplicationService {
     starvation.setSource(source);
   }
 
+  /** Returns whether this node gets too little CPU time, unlike its peers. Thread-safe. */
+  public boolean isStarvedUnlikePeers() {
+    return starvedUnlikePeers;
+  }
+
   /**
    * Passes the id and the estimated wall clock, in milliseconds, of each peer that has sent one.
    */
@@ -444,6 +450,7 @@ public final class ReplicationService {
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
       forEachReplica(Replica::runTick);
       leadershipTransfers.runTick();
+      starvedUnlikePeers = leadershipTransfers.isStarvedUnlikePeers();
       updateIsolation();
     }
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {

@@ -83,11 +83,13 @@ class LeadershipBalanceTest {
     assertThat(countElections(1)).isEqualTo(2);
     assertThat(countElections(30)).isZero();
     assertThat(countLedGroups(1)).isZero();
+    assertThat(listStarvationFlags()).containsExactly(true, false, false);
 
     setCpuShares(1, 1, 1);
     utilization = nodeId -> 30;
     countElections(20);
     assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
+    assertThat(listStarvationFlags()).containsOnly(false);
   }
 
   @Test
@@ -96,6 +98,7 @@ class LeadershipBalanceTest {
     utilization = nodeId -> 100;
 
     assertThat(countElections(30)).isZero();
+    assertThat(listStarvationFlags()).containsOnly(false);
   }
 
   /** Every shard loop mostly waits for a CPU. With a share of 1, its own process has that CPU. */
@@ -108,6 +111,10 @@ class LeadershipBalanceTest {
                 nowNanos, (long) (shares[node.id - 1] * nowNanos), nowNanos / 4 * 3);
           });
     }
+  }
+
+  private List<Boolean> listStarvationFlags() {
+    return cluster.nodes.stream().map(node -> node.service.isStarvedUnlikePeers()).toList();
   }
 
   @Test

@@ -133,6 +133,11 @@ public final class HttpGateway {
     isolationGuard.setIsolationCheck(check);
   }
 
+  /** Like {@link #setIsolationCheck}, but the tails end as soon as this loop is late. */
+  public void setStarvationCheck(BooleanSupplier check) {
+    isolationGuard.setStarvationCheck(check);
+  }
+
   /** Sets the {@link PauseDetector#mayPredatePause check} for requests of unknown age. */
   public void setPauseCheck(LongPredicate check) {
     pauseCheck = check;

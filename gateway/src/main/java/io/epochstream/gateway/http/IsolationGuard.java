@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the readers of one loop to other nodes while this node is isolated or stopping. New tails
- * are refused at once. Established ones end gradually, so that a short interruption ends none and
- * the other nodes get no burst of connections.
+ * Sends the readers of one loop to other nodes while this node is isolated, starved of CPU or
+ * stopping. New tails are refused at once. Established ones end gradually, so that a short
+ * interruption ends none and the other nodes get no burst of connections.
  */
 final class IsolationGuard {
   private static final Response.Refused ISOLATED =
@@ -32,6 +33,14 @@ final class IsolationGuard {
 
   private static final long ISOLATED_END_NANOS = TimeUnit.MILLISECONDS.toNanos(2200);
 
+  /** The tails of a starved node are already late, and other nodes are known to be healthy. */
+  private static final long STARVED_END_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A starved node keeps its tails until this loop falls so far behind. */
+  private static final long MIN_STARVED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private static final Response.Refused STARVED =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "this node gets too little CPU time");
   static final Response.Refused STOPPING =
       new Response.Refused(ErrorCode.UNAVAILABLE, "the node is shutting down");
 
@@ -47,9 +56,11 @@ final class IsolationGuard {
   private final List<Runnable> deferredFailures = new ArrayList<>();
 
   private BooleanSupplier isolationCheck = () -> false;
+  private BooleanSupplier starvationCheck = () -> false;
   private boolean pollScheduled;
   private long lastPollNanos;
   private long unavailableNanos;
+  private boolean lateWhileStarved;
   private boolean draining;
 
   IsolationGuard(EventLoop loop) {
@@ -60,13 +71,18 @@ final class IsolationGuard {
     isolationCheck = check;
   }
 
+  void setStarvationCheck(BooleanSupplier check) {
+    starvationCheck = check;
+  }
+
   /** Tracks {@code tail} until it finishes, or throws a {@link RefusalException}. */
   void admitTail(HttpExchange tail) {
     if (draining) {
       throw new RefusalException(STOPPING);
     }
-    if (isolationCheck.getAsBoolean()) {
-      throw new RefusalException(ISOLATED);
+    Response.Refused refusal = findRefusal();
+    if (refusal != null) {
+      throw new RefusalException(refusal);
     }
     startNanosByTail.put(tail, loop.nanoTime());
     tail.cancelOnFinish(() -> startNanosByTail.remove(tail));
@@ -119,26 +135,36 @@ final class IsolationGuard {
 
   private void pollIsolation() {
     pollScheduled = false;
-    if (startNanosByTail.isEmpty()) {
+    boolean late = loop.nanoTime() - lastPollNanos - POLL_INTERVAL_NANOS >= MIN_STARVED_DELAY_NANOS;
+    lateWhileStarved = (lateWhileStarved || late) && starvationCheck.getAsBoolean();
+    if (startNanosByTail.isEmpty() && !lateWhileStarved) {
       unavailableNanos = 0;
       deferredFailures.clear();
       return;
     }
+    Response.Refused refusal = findRefusal();
     // A late poll must not end all tails at once, or use up the grace period.
     long elapsedNanos = Math.min(loop.nanoTime() - lastPollNanos, 5 * POLL_INTERVAL_NANOS);
     schedulePoll();
-    if (!isolationCheck.getAsBoolean()) {
+    if (refusal == null) {
       unavailableNanos = 0;
       deferredFailures.forEach(Runnable::run);
       deferredFailures.clear();
     } else {
-      List<HttpExchange> tails = selectTailsToEnd(elapsedNanos);
+      List<HttpExchange> tails = selectTailsToEnd(refusal.equals(STARVED), elapsedNanos);
       unavailableNanos += elapsedNanos;
-      tails.forEach(tail -> tail.runHandler(() -> tail.abort(ISOLATED)));
+      tails.forEach(tail -> tail.runHandler(() -> tail.abort(refusal)));
     }
   }
 
-  private List<HttpExchange> selectTailsToEnd(long elapsedNanos) {
+  private Response.@Nullable Refused findRefusal() {
+    if (isolationCheck.getAsBoolean()) {
+      return ISOLATED;
+    }
+    return lateWhileStarved ? STARVED : null;
+  }
+
+  private List<HttpExchange> selectTailsToEnd(boolean starved, long elapsedNanos) {
     if (unavailableNanos == 0) {
       long nowNanos = loop.nanoTime();
       return startNanosByTail.entrySet().stream()
@@ -146,10 +172,10 @@ final class IsolationGuard {
           .map(Map.Entry::getKey)
           .toList();
     }
-    if (unavailableNanos < GRACE_NANOS) {
+    if (!starved && unavailableNanos < GRACE_NANOS) {
       return List.of();
     }
-    long remainingNanos = ISOLATED_END_NANOS - unavailableNanos;
+    long remainingNanos = (starved ? STARVED_END_NANOS : ISOLATED_END_NANOS) - unavailableNanos;
     return startNanosByTail.keySet().stream()
         .limit(1 + startNanosByTail.size() * elapsedNanos / Math.max(1, remainingNanos))
         .toList();

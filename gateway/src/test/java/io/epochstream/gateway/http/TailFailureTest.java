@@ -9,6 +9,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -42,6 +43,21 @@ class TailFailureTest extends HttpConnectionFixture {
     assertThat(readText()).startsWith("HTTP/1.1 503");
     assertThat(sendText(request)).startsWith("HTTP/1.1 503");
     assertThat(cluster.subscribers).isEmpty();
+  }
+
+  @Test
+  void starvedNodeEndsItsTailsOnlyOnceItsLoopIsLate() {
+    openTail();
+    advancePolls(20);
+    gateway.setStarvationCheck(() -> true);
+    advancePolls(60);
+    assertThat(readText()).isEmpty();
+
+    cluster.advanceTime(Duration.ofMillis(250));
+    advancePolls(2);
+
+    assertThat(readText()).contains("event: failure", "UNAVAILABLE", "too little CPU time");
+    assertThat(sendText("GET /v1/events?stream=s HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
   }
 
   @Test

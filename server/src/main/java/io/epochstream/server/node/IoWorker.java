@@ -75,6 +75,7 @@ final class IoWorker implements AutoCloseable {
             HttpSettings.withLimits(limits).withMaxOutputBytes(maxOutputBytes));
     gateway.setReceiveBudget(security.getLimits().getBodyBudget());
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
+    gateway.setStarvationCheck(node.getReplication()::isStarvedUnlikePeers);
     gateway.setReplicaLocator(new NodeReplicaLocator(node, shardLoop, options.security.hasTls()));
     gateway.setRefusalCounts(node.getHttpRefusalCounts());
     gateway.setPauseCheck(pauseDetector::mayPredatePause);
