@@ -64,6 +64,7 @@ final class Leadership {
   private long transferDeadlineNanos;
   private boolean flushScheduled;
   private boolean confirmationScheduled;
+  private int urgentSuccessorId;
   private boolean ended;
 
   Leadership(NodeContext node, ReplicaLog log, Listener listener) {
@@ -232,8 +233,8 @@ final class Leadership {
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
             : noQuorumNanos + FailureDetector.TICK_NANOS;
-    if (noQuorumNanos > node.settings().failureTimeout().toNanos()) {
-      listener.onResignation(0);
+    if (urgentSuccessorId != 0 || noQuorumNanos > node.settings().failureTimeout().toNanos()) {
+      listener.onResignation(urgentSuccessorId);
     } else if (transferTargetId != 0) {
       if (node.loop().nanoTime() - transferDeadlineNanos > 0) {
         abortTransfer();
@@ -241,6 +242,11 @@ final class Leadership {
     } else if (!eligible) {
       transferToAny(log.getMembership());
     }
+  }
+
+  /** Resigns at the next tick, without the round trips and timeouts of {@link #transferTo}. */
+  void scheduleResignation(int successorId) {
+    urgentSuccessorId = successorId;
   }
 
   /** Stops appending, and resigns once every appended entry is committed and on the target. */

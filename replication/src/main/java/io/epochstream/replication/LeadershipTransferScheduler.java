@@ -217,6 +217,16 @@ final class LeadershipTransferScheduler {
     if (leadership == null || !leadership.isEquallyConnected(peerId)) {
       return;
     }
+    if (starvation.isStarved() && replica.getLog().getQuorum().isActiveVoter(peerId)) {
+      LOG.warn(
+          "Resigning from shard {}: this node's shard loop waits for a CPU, unlike that of node {}",
+          replica.getLog().getGroupId(),
+          peerId);
+      leadership.scheduleResignation(peerId);
+      lastMoveNanos = node.loop().nanoTime();
+      startBackoff();
+      return;
+    }
     boolean preferred = replica.getLog().getMembership().voters().get(0) == peerId;
     boolean returnDue =
         preferred
@@ -224,19 +234,13 @@ final class LeadershipTransferScheduler {
             && peerPercent < Math.max(HEADROOM_PERCENT, utilization.getPercent());
     // A saturated leader reads replies late, so no follower seems to stay caught up for long.
     boolean shedDue =
-        starvation.isStarved()
-            || (isShedding()
-                && (preferred || peerPercent + SHED_MARGIN_PERCENT <= utilization.getPercent()));
+        isShedding()
+            && (preferred || peerPercent + SHED_MARGIN_PERCENT <= utilization.getPercent());
     if (!(returnDue || shedDue) || leadership.transferTo(peerId) != ChangeResult.ACCEPTED) {
       return;
     }
     lastMoveNanos = node.loop().nanoTime();
-    if (starvation.isStarved()) {
-      LOG.warn(
-          "Handing shard {} to node {}: this node's loops wait for a CPU",
-          replica.getLog().getGroupId(),
-          peerId);
-    } else if (!preferred) {
+    if (!preferred) {
       LOG.warn(
           "Handing shard {} to node {}: its busiest loop is {}% utilized, and this node's {}%",
           replica.getLog().getGroupId(), peerId, peerPercent, utilization.getPercent());

@@ -73,7 +73,9 @@ sealed interface PeerMessage {
   /** The leader is saturated, and would hand the group over. */
   record LeadershipOffer() implements BalanceMessage {}
 
-  /** The leader is {@link StarvationDetector starved}, and hands the group over at once. */
+  /**
+   * The leader is {@link StarvationDetector starved}, and resigns if a voter requests the group.
+   */
   record UrgentLeadershipOffer() implements BalanceMessage {}
 
   /** A follower with this {@link LoopUtilization} asks to lead the group. */
