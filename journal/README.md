@@ -42,6 +42,7 @@ that a later one has replaced in whole or in part.
 | [splitting](splitting.md) | Keep the parent's id and lower half, and continue the child's log at the split entry |
 | [change-pacing](change-pacing.md) | Delay each move of a repair by a random time |
 | [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request |
+| [cpu-starvation](cpu-starvation.md) | Detect starvation by run-queue time, and resign at once |
 | [founding](founding.md) | Create a cluster only when every seed answers that it has none |
 | [status-probe](status-probe.md) | Ping the nodes for the status, instead of relying on the controller alone |
 | [damaged-directories](damaged-directories.md) | Stamp every segment with its owner, and quarantine damaged files. **Partly replaced** by [lost-logs](lost-logs.md), which also waits after two empty disks |
@@ -150,6 +151,7 @@ that a later one has replaced in whole or in part.
 
 | Entry | Decision |
 | --- | --- |
+| [random-workloads](random-workloads.md) | Draw overlapping faults from a seed, and exempt only the windows without a majority |
 | [load-generator](load-generator.md) | Give each generator thread its own streams, and time every operation from its schedule |
 | [find-max](find-max.md) | Warm each trial's servers at half its rate |
 | [peer-targets](peer-targets.md) | Drive Valkey and Kafka with the same engine, schedule and checker |

@@ -114,6 +114,19 @@ Each Saltgrove append still needs three socket calls, which are about a third of
 the schedule at 179,000 appends/s on an idle 32-core machine. Scale 1 on one machine was not run: the generator would need
 about 20 cores beside the servers' 24.
 
+### Saltgrove stays far above 30 µs
+
+The aim was 0.7 times the 43 µs of an idle host. **It is 0.94 times.** The variants ran at the same time against one cluster, as parts with one thread and 14,000
+appends/s each, on a busy host. About 40% of the time is system calls, and no Java method is above 2%.
+
+| Run | Before, µs | After, µs | Change |
+| --- | --- | --- | --- |
+| 1 | 59.0 | 58.4 | Events bypass Netty's pipeline, and an attempt's later events bypass Jackson |
+| 1 | 59.0 | 54.1 | That with a 2 GB heap, which had no collection during the profile |
+| 1 | 59.0 | 57.6 | That with Shenandoah and huge pages. Not adopted |
+| 2 | 58.9, 58.5 | 56.7, 56.6 | The first change, a heap of 70 kB per socket, shared timer slots, and a writer's last unacknowledged append in fields |
+| 3, 4 | 55.5, 54.4 | 51.4, 51.5 | The same with two parts instead of four, and with the client's other changes up to `260ac4b2` |
+
 ### Generational Shenandoah lost to ZGC
 
 I expected compressed references and huge pages to cut the cache misses. Shenandoah was the default from `3c2e8c8` to `14ceb48`.
