@@ -358,3 +358,60 @@ node's start took most of that, and its logged recoveries under 1 s each. Two re
 | A retry test of `PeriodicScanTest`, and `HeapSizePolicyTest`, are deleted | Accepted: `ResolverTest` covers the retry, and the policy is gone |
 | Even simulation seeds read through a gateway, and two fault kinds are new | Accepted. Each seed now draws another run, and every planted bug is still caught |
 | Two audits wait for `/v1/node`; limits, formats and token claims | Accepted: they follow changed behavior, with exact values |
+
+## The sixth audit, up to `83d2b61`
+
+A model that wrote none of the product checked the changes since `3f950d3`. It found no violated promise. One opt-in test and one
+simulation seed fail, and neither was changed.
+
+A new HTTP client, which is not in the repository, derives each record from its stream, epoch and sequence, and compares every
+delivered byte. It has three content types, records of up to 280 KB, stalled and reconnecting readers, zombies, replays, streams with
+expiries, and a forbidden operation in each batch. It reported violations when its writer sent another stream's records.
+
+| Local check | Result |
+| --- | --- |
+| An upgrade from `6dd22e6` under load, once after SIGKILL and once after SIGTERM. Then a pause, an empty and an old disk, two kills of all nodes, and in one run a damaged log and store | 245,294 records were right |
+| Two empty disks, or an empty and a damaged one, beside a lagging replica, also after another restart | All 240 reads got 503 |
+| EC and RSA keys are replaced under the same key id; a secret is removed; the JWKS is invalid, then empty | No cached token outlived its key |
+| 20,000 binary appends on handles that are rebound among granted and other streams | Exactly the 11,704 forbidden ones were refused |
+| 24,000 TLS connections, a quarter of them plaintext or aborted in the handshake | No growth in resident memory or open files |
+| The package's tests, including the opt-in ones | 118 of 119 passed; see finding 1 |
+
+### Separate machines
+
+Three clusters with tokens, one with TLS and one with 16 MB of stream memory, each grew from three to five four-core VMs while their
+shards split and moved. Two also served `MixedLoad`, and `saltgrove.toml` at scale 0.015.
+
+| Commit | Faults | Records of the new client | Records of `MixedLoad` |
+| --- | --- | --- | --- |
+| `0ca1d42` | A pause, three partitions, key reloads, a power loss, an empty disk, a drain, and three power losses on all machines | 1,593,102 | 822,206 |
+| `83d2b61` | Busy loops, a damaged log, a cut link, a slow disk, a power loss on all machines, and an isolation of 12 s. One cluster's clocks were all two days ahead | 1,111,938 | 613,420 |
+
+All records were right, and no stream expired early. Outside the losses of all machines, one 5 s window of the Java readers exceeded
+500 ms, with 543 ms. The longest delay was 24 s, across two such losses 14 s apart. The HTTP client saw up to 6.3 s in partitions, which includes its own
+timeout of 4 s. The benchmark found no violation, but was not told of the faults, missed its limits and was invalid. The busy loops caused no logged handover.
+
+### Findings
+
+1. **`LogRetentionTest.outageExtendsTheLogUpToItsLimitAndOnlyForAWhile` stalled in both runs.** It pauses each node in turn while it reads all records.
+   In the second run, the first pause took 14 s, so that node was [suspended](voter-suspension.md). The next node was paused before the reinstatement had committed,
+   and all seven groups waited for it. That wait is intended, and newer than the test. guarantees.md now lists it. A replacement test should wait for the
+   committed reinstatement between pauses. An empty `suspendedNodeIds` does not prove that commit.
+2. **Seed 3010982, alone among 3,000,000 to 3,099,999, expires a stream early.** Two overlapping `CLOCK_STEP` faults put a majority at least
+   6.4 s ahead at the founding, and all clocks were 7 hours ahead at the stream's creation. That is outside the promise's condition.
+   `FaultScheduler` keeps only shared clock steps away from the founding, and should do so for overlapping ones too.
+
+### Tests that were changed
+
+| Change | Verdict |
+| --- | --- |
+| `5f74cac`: the limit of prepared attempts rose from 64 to 512 | Looser: the 66 dead workers of `PreparedFailuresTest` no longer reached it. `0ca1d42` tests the limit and its remedy, and fails if the limit is one higher |
+| `4c97499`: a TypeScript reader's timeout may be 1 to 3 s, and a tail survives a shorter isolation | Accepted: the timeout is now random, and `reader-timeouts.test.js` has exact values. The isolation follows changed behavior |
+| `d384418`: a planted bug in `OldDiskTest` causes a report instead of a wrong answer | Accepted: exact values, and stricter for the product |
+| `02fdd1d`: the replication tests use the shared simulator | Accepted: the same limits and seeds, though each seed draws another run |
+| Lingers, log rounds, idle periods, the recovery model's new scenarios, and the simulation's wait limit | Accepted: exact values of changed behavior, or added coverage |
+
+### Not covered
+
+Full-scale load, five replicas on processes, the TypeScript client, Temporal under node faults, salvage, overload, the soak, and clocks
+that stay wrong for an hour. Hits in the row cache and the pacing of log rounds were not counted.
