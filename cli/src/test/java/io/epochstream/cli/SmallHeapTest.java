@@ -57,6 +57,7 @@ class SmallHeapTest {
   private static final int WRITER_COUNT = Integer.getInteger("epochstream.largeWriters", 80);
   private static final int MAX_CONNECTIONS = 1200;
   private static final int MAX_ACTIVE_PRODUCERS = 1000;
+  private static final int MAX_PREPARED_ATTEMPTS = 64;
   private static final Limits LIMITS = Limits.DEFAULT;
   private static final String LARGEST_RECORD = createJsonString(LIMITS.maxRecordBytes());
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -77,6 +78,7 @@ class SmallHeapTest {
                         List.of(
                             "--max-connections=" + MAX_CONNECTIONS,
                             "--max-active-producers=" + MAX_ACTIVE_PRODUCERS,
+                            "--max-prepared-attempts=" + MAX_PREPARED_ATTEMPTS,
                             "--max-staged-bytes=" + (9 << 20))))
             .getNodes()
             .get(0);
@@ -127,7 +129,7 @@ class SmallHeapTest {
         arguments(
             "prepared attempts per task",
             createBatch(
-                IntStream.rangeClosed(1, 65)
+                IntStream.rangeClosed(1, MAX_PREPARED_ATTEMPTS + 1)
                     .mapToObj(
                         attempt ->
                             createOpen("prepared", 1, attempt, "")
