@@ -64,7 +64,7 @@ Running an append to completion on one loop saves at most 2%, and no variant pas
 The two placements also alternated at scale 0.5 on six machines with twelve nodes, through a retry storm, a power loss and a pause within 115 s. The worst windows
 were 589, 317 and 387 ms with the workers on the I/O loop, and 892 and 806 ms on the shard loop. That variant's third run collapsed while the VM waited 215 s for its host.
 Moving a third of the readers to the shard loop instead starved the compiler in one run. Two later runs, with a third and a fifth, ran side by side and both fell
-14 to 15 s behind at the same time, so the machine may have been the cause. Pacing the shard loop's polls saved no wake-up on `widening/base.toml`.
+14 to 15 s behind at the same time, either through the machine or through the same collection and compaction. Pacing the shard loop's polls saved no wake-up on `widening/base.toml`.
 
 ## Delays
 

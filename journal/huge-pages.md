@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three regressions against release 0.1.0 had one cause. `one-record-attempts-30k` and `heavy-writer-40mb` stalled for most of a second in their first loaded collection,
+Three stalls had one cause. `one-record-attempts-30k` and `heavy-writer-40mb` stalled for most of a second in their first loaded collection,
 and a new cluster fell 19 s behind on ingest. We first suspected the log's fsync, [longer write batches](write-batch-length.md) and the collector's low priority.
 
 A trace showed fsyncs of 2 to 5 ms during the stall. A profile of the cold ingest had 12% of all CPU in the kernel's clearing of pages, and half of the shard loops'

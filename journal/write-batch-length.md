@@ -59,7 +59,7 @@ The heap also holds about twice as many unwritten records.
 | `long-attempt-1m` | 25.5; 19.2 | 90; 63 |
 | `one-record-attempts-30k`, two runs each | 83, 86; 82, 83 | 281, 301; **819, 1,499** |
 
-The last row was a regression, which [small pages](huge-pages.md) later ended. Its worst windows came about 30 s after the start. A sample of one of them showed a garbage
+The last row was a regression, which [small pages](huge-pages.md) later reduced to 181 ms in one run. Its worst windows came about 30 s after the start. A sample of one of them showed a garbage
 collection that waited for CPU and ran mostly in the kernel, so we suspect first touches of heap pages.
 
 A later trace put those stalls inside the evacuation phase of the first loaded collection. That phase copied about 150 MB into untouched memory and took 0.7 to

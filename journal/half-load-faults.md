@@ -1,0 +1,44 @@
+# Faults at half load
+
+## Problem
+
+`saltgrove-faults.toml --scale 0.5 --machines 6` must hold 250 ms in its worst window on twelve cores. Its survivors need 18,125 sockets each, so the
+benchmark starts two nodes per machine, of which one only serves readers. Such nodes cannot reserve a CPU, and each compiles its own code. We expected six nodes to do better.
+
+## Runs
+
+The short schedule has 30% of the streams, a loss of 80% of the workers at 5 s, a power loss at 35 s for 15 s, and a pause at 100 s. Figures are the commit p99 of the worst
+5 s window in each phase, in ms. No run reported a violation.
+
+| Commit | Nodes | Schedule | The VM's wait for its host, s | Retry storm | Power loss | After the restart | Pause |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `2709d48e` | 12 | Short | 6 | 589 | 442 | 485 | 206 |
+| | | | 1 | 317 | 294 | 218 | 134 |
+| | | | 1 | 387 | 240 | 141 | 173 |
+| Near `a9955a55` | 6 | Short | 71 | 309 | 1,876 | 1,917 | 639 |
+| | | | 3,876 | Collapsed in the warm-up | | | |
+| | | | 167 | 201 | 395 | 464 | 112 |
+| `a7ac559d`, with small pages | 12 | The file's, on a slower VM | Not measured | 913 | 4,653 | 2,310 | Collapsed |
+
+The waits of the six-node runs include an ingest trial before each. The last run had also fallen 28 s behind in its warm-up, as both versions did on that VM earlier.
+
+Six nodes had better steady windows, 18 to 25 ms in the best run. Their readers needed 11 and 19 s to fail over, probably because the survivors reached the limit on descriptors.
+
+A trace of the retry storm on three nodes at scale 0.22 showed no commit waiting over 12 ms in any stage of the traced node while 1,100 workers connected to it. The generator's own
+lag was 14 to 34 ms around the storm, so part of that window may be the generator's.
+
+## Choice
+
+The default of twelve nodes stays. The cause of the slow windows is a lack of CPU: the steady load takes 9 to 10.5 of the twelve cores. It is unknown whether the readers'
+shorter timeouts prolong a collapse.
+
+## An earlier series
+
+Commit `cf29cf1` alternated with release 0.1.0 at scale 0.15 on three machines, through a power loss, a pause and a partition. Its worst windows were 188, 202 and 152 ms,
+against 2,179, 303 and 281. One later run near `2ad98592`, with a retry storm and a power loss on a busy machine, had 185 ms.
+
+## Ingest
+
+`ingest.toml --rate 780000 --ramp true --duration 15 --threads 18` ran before each six-node run, alternating with release 0.1.0. The release passed once, with 107 ms, in the only trial in
+which the VM did not wait for its host. The new code failed all three, which led to [small pages](huge-pages.md). With those it still failed two trials on the slower VM: one in the ramp, and one with
+7.6 s at 6.7 µs per append. The release passed between them, with 291 ms at 5.5 µs. This regression is unresolved.
