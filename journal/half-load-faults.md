@@ -41,4 +41,4 @@ against 2,179, 303 and 281. One later run near `2ad98592`, with a retry storm an
 
 `ingest.toml --rate 780000 --ramp true --duration 15 --threads 18` ran before each six-node run, alternating with release 0.1.0. The release passed once, with 107 ms, in the only trial in
 which the VM did not wait for its host. The new code failed all three, which led to [small pages](huge-pages.md). With those it still failed two trials on the slower VM: one in the ramp, and one with
-7.6 s at 6.7 µs per append. The release passed between them, with 291 ms at 5.5 µs. This regression is unresolved.
+7.6 s at 6.7 µs per append. The release passed between them, with 291 ms at 5.5 µs. On ZGC the new code had 930 ms at 6.3 µs. This regression is unresolved.

@@ -28,3 +28,5 @@ ZGC had a backlog of 9.2 s on the same ingest. Huge pages with `ShenandoahGarbag
 ## Choice
 
 Small pages. They cost 5% more CPU, but the worst window matters more, and every restarted node grows its heap under load.
+
+The choice is not settled. With small pages, two later runs at scale 0.25 missed the steady limits, as the release did beside them. With huge pages, two runs on another VM passed.
