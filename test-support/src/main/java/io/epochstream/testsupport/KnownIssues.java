@@ -1,0 +1,30 @@
+package io.epochstream.testsupport;
+
+/** Marks the assertion that shows an open bug under "Known issues" in the README. */
+public final class KnownIssues {
+  private KnownIssues() {}
+
+  /** An assertion of the promised behavior. */
+  @FunctionalInterface
+  public interface Assertion {
+    void check() throws Exception;
+  }
+
+  /**
+   * Requires {@code assertion} to throw an {@link AssertionError}. Any other exception propagates.
+   * Keep the test's setup outside {@code assertion}, so that a broken setup fails the test.
+   *
+   * @param issueTitle the bug's title in the README
+   */
+  public static void expectFailure(String issueTitle, Assertion assertion) throws Exception {
+    try {
+      assertion.check();
+    } catch (AssertionError expected) {
+      return;
+    }
+    throw new AssertionError(
+        "The known issue \""
+            + issueTitle
+            + "\" did not occur. If it is fixed, unwrap the assertion and remove its README entry.");
+  }
+}

@@ -1,0 +1,16 @@
+/**
+ * Marks the assertion that shows an open bug under "Known issues" in the README, and requires it to throw an AssertionError.
+ * Any other error propagates. Keep the test's setup outside `assertion`, so that a broken setup fails the test.
+ *
+ * @param {string} issueTitle The bug's title in the README.
+ * @param {() => unknown} assertion An assertion of the promised behavior.
+ */
+export async function expectFailure(issueTitle, assertion) {
+  try {
+    await assertion();
+  } catch (error) {
+    if (error?.name === "AssertionError") return;
+    throw error;
+  }
+  throw new Error(`The known issue "${issueTitle}" did not occur. If it is fixed, unwrap the assertion and remove its README entry.`);
+}
