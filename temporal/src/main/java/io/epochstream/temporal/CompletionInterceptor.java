@@ -32,6 +32,15 @@ final class CompletionInterceptor implements ClientInterceptor {
   /** Temporal limits a workflow task's timeout to 2 minutes. */
   static final Duration WORKFLOW_TASK_RETENTION = Duration.ofMinutes(5);
 
+  /**
+   * After a discarded task the SDK keeps the workflow instance, whose code has already executed the
+   * task's writes. This status makes it evict the instance, so the next task replays the history.
+   */
+  private static final Status DISCARDED_TASK_STATUS =
+      Status.FAILED_PRECONDITION.withDescription(
+          "a workflow task that only rejected updates had stream output; EpochStreamPlugin evicts"
+              + " the workflow instance, and the next task replays the history. No action is needed");
+
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
   private final PreparedActivities activities;
@@ -84,7 +93,8 @@ final class CompletionInterceptor implements ClientInterceptor {
     }
   }
 
-  private void handleResponse(@Nullable Object request, Object response) {
+  /** Returns whether the call must fail, so that the SDK evicts the workflow instance. */
+  private boolean handleResponse(@Nullable Object request, Object response) {
     if (response instanceof PollWorkflowTaskQueueResponse task) {
       registerWorkflowTask(task);
     } else if (response instanceof StartWorkflowExecutionResponse started) {
@@ -93,13 +103,12 @@ final class CompletionInterceptor implements ClientInterceptor {
         && !completion.getIntermediatePage()) {
       var completed = (RespondWorkflowTaskCompletedResponse) response;
       PolledWorkflowTask task = workflowTasks.asMap().remove(completion.getTaskToken());
-      if (task != null) {
-        task.deliverOutcome(completion.getNamespace(), completed, streams);
-      }
       registerWorkflowTask(completed.getWorkflowTask());
+      return task != null && task.deliverOutcome(completion.getNamespace(), completed, streams);
     } else if (request instanceof RespondActivityTaskCompletedRequest completion) {
       activities.onCompletionAccepted(completion);
     }
+    return false;
   }
 
   private void handleClose(@Nullable Object request, Status status) {
@@ -121,6 +130,7 @@ final class CompletionInterceptor implements ClientInterceptor {
   private final class InterceptedCall<Q, R>
       extends ForwardingClientCall.SimpleForwardingClientCall<Q, R> {
     private volatile @Nullable Object request;
+    private volatile boolean evictsInstance;
 
     InterceptedCall(ClientCall<Q, R> delegate) {
       super(delegate);
@@ -132,14 +142,14 @@ final class CompletionInterceptor implements ClientInterceptor {
           new ForwardingClientCallListener.SimpleForwardingClientCallListener<R>(listener) {
             @Override
             public void onMessage(R response) {
-              handleResponse(request, response);
+              evictsInstance = handleResponse(request, response);
               super.onMessage(response);
             }
 
             @Override
             public void onClose(Status status, Metadata trailers) {
               handleClose(request, status);
-              super.onClose(status, trailers);
+              super.onClose(evictsInstance ? DISCARDED_TASK_STATUS : status, trailers);
             }
           },
           headers);

@@ -42,6 +42,15 @@ record OutcomeReader(HistoryReader history) {
     return decideAttempt(run, attempt, activityId -> isActivityPending(run, activityId));
   }
 
+  /**
+   * Returns the outcome of a workflow task whose completion Temporal has accepted, and has either
+   * recorded or discarded.
+   */
+  Outcome findAcceptedOutcome(RunReference run, AttemptId attempt) {
+    Outcome outcome = readHistory(run, attempt).outcome();
+    return outcome == Outcome.RUNNING ? Outcome.FAILED : outcome;
+  }
+
   /** Returns whether Temporal may still accept a completion of {@code attempt}. */
   boolean isTaskOpen(RunReference run, AttemptId attempt) {
     return HistoryReader.findRetained(() -> readHistory(run, attempt).outcome() == Outcome.RUNNING)

@@ -21,8 +21,10 @@ final class PolledWorkflowTask {
   private final long previousStartedEventId;
   private final long startedEventId;
   private final long startedAtMicros;
+  private final boolean hasMessages;
   private @Nullable WorkflowTaskOutput output;
   private @Nullable AttemptWriter writer;
+  private boolean hasCommands;
   private boolean recordsMarkers;
   private boolean closesRun;
 
@@ -31,6 +33,7 @@ final class PolledWorkflowTask {
     previousStartedEventId = task.getPreviousStartedEventId();
     startedEventId = task.getStartedEventId();
     startedAtMicros = Timestamps.toMicros(task.getStartedTime());
+    hasMessages = task.getMessagesCount() > 0;
   }
 
   /** Prepares the task's output, if it has any, and returns the request to send. */
@@ -101,6 +104,7 @@ final class PolledWorkflowTask {
   }
 
   private void inspectCommand(Command command) {
+    hasCommands = true;
     switch (command.getCommandType()) {
       case COMMAND_TYPE_RECORD_MARKER -> recordsMarkers = true;
       case COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION,
@@ -111,13 +115,22 @@ final class PolledWorkflowTask {
     }
   }
 
-  /** Delivers the outcome, after Temporal accepted the completion. */
-  synchronized void deliverOutcome(
+  /**
+   * Delivers the outcome, after Temporal accepted the completion.
+   *
+   * @return whether the workflow instance must be evicted, because it produced output in a task
+   *     that may be missing from the history
+   */
+  synchronized boolean deliverOutcome(
       String namespace, RespondWorkflowTaskCompletedResponse response, WorkflowStreams streams) {
+    boolean isDiscarded = response.getResetHistoryEventId() != 0;
+    // That id is the previous task's, so it is also 0 if Temporal discards a run's first task.
+    boolean mayBeDiscarded = previousStartedEventId == 0 && hasMessages && !hasCommands;
     if (writer != null) {
-      boolean speculativeTaskDiscarded = response.getResetHistoryEventId() != 0;
-      if (speculativeTaskDiscarded) {
+      if (isDiscarded) {
         streams.abortAttempt(writer.getId());
+      } else if (mayBeDiscarded) {
+        streams.settleWorkflowTask(getRun(namespace), writer.getId());
       } else {
         streams.commitAttempt(writer.getId());
       }
@@ -125,5 +138,7 @@ final class PolledWorkflowTask {
     if (closesRun) {
       streams.closeIfChainEnded(getRun(namespace));
     }
+    // Temporal returns a next task only after a task that it has recorded.
+    return output != null && (isDiscarded || mayBeDiscarded) && !response.hasWorkflowTask();
   }
 }

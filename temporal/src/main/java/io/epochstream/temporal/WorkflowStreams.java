@@ -10,6 +10,7 @@ import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.EpochStreamException;
 import io.epochstream.client.FencedException;
+import io.epochstream.client.Outcome;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
@@ -202,13 +203,24 @@ final class WorkflowStreams implements AutoCloseable {
   void settleActivity(RunReference run, AttemptId attempt) {
     runInBackground(
         run,
-        () -> {
-          switch (new OutcomeReader(history).findReportedOutcome(run, attempt)) {
-            case COMPLETED -> commitAttempt(attempt);
-            case FAILED -> abortAttempt(attempt);
-            case RUNNING, UNKNOWN -> {}
-          }
-        });
+        () ->
+            deliverOutcome(attempt, new OutcomeReader(history).findReportedOutcome(run, attempt)));
+  }
+
+  /** Delivers the outcome in the background, after Temporal accepted the task's completion. */
+  void settleWorkflowTask(RunReference run, AttemptId attempt) {
+    runInBackground(
+        run,
+        () ->
+            deliverOutcome(attempt, new OutcomeReader(history).findAcceptedOutcome(run, attempt)));
+  }
+
+  private void deliverOutcome(AttemptId attempt, Outcome outcome) {
+    switch (outcome) {
+      case COMPLETED -> commitAttempt(attempt);
+      case FAILED -> abortAttempt(attempt);
+      case RUNNING, UNKNOWN -> {}
+    }
   }
 
   /** Runs {@code action} in the background, unless Temporal may still accept {@code attempt}. */
