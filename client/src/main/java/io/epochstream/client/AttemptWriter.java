@@ -1,7 +1,6 @@
 package io.epochstream.client;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.AttemptId;
@@ -57,9 +56,13 @@ public final class AttemptWriter {
     return id;
   }
 
-  /** Appends one record in UTF-8. In a JSON stream, {@code record} must be one JSON value. */
+  /**
+   * Appends one record in UTF-8. In a JSON stream, {@code record} must be one JSON value.
+   *
+   * @throws IllegalArgumentException if {@code record} contains an unpaired surrogate
+   */
   public void append(String record) {
-    append(record.getBytes(UTF_8));
+    append(RecordBatch.ofStrings(record));
   }
 
   /** Appends a copy of {@code record}. */

@@ -2,7 +2,9 @@ package io.epochstream.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 
 /**
  * The field encodings that all wire and disk formats share. Readers check each length before they
@@ -10,6 +12,8 @@ import io.netty.buffer.ByteBuf;
  */
 @InternalApi
 public final class Fields {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private Fields() {}
 
   /** Reads the version that starts {@code subject}, and throws unless it is {@code expected}. */
@@ -120,9 +124,32 @@ public final class Fields {
     writeBytes(output, value.getBytes(UTF_8));
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if {@code text} has no UTF-8 form. Encoding it would
+   * replace each unpaired surrogate with '?'.
+   */
+  public static void checkUnicode(String field, String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        if (Character.isBmpCodePoint(text.codePointAt(index))) {
+          throw new IllegalArgumentException(
+              field + " contains an unpaired surrogate at index " + index);
+        }
+        index++;
+      }
+    }
+  }
+
+  /** Refuses invalid UTF-8, because different bytes would decode to the same string. */
   public static String readString(ByteBuf input) {
     int length = readLength(input);
-    return length == 0 ? "" : input.readString(length, UTF_8);
+    int start = input.readerIndex();
+    String value = length == 0 ? "" : input.readString(length, UTF_8);
+    if (value.indexOf(REPLACEMENT_CHARACTER) >= 0
+        && !Utf8.isWellFormed(ByteBufUtil.getBytes(input, start, length))) {
+      throw new MalformedDataException("the string at byte " + start + " is not valid UTF-8");
+    }
+    return value;
   }
 
   /**

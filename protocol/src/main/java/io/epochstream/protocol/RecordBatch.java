@@ -59,8 +59,15 @@ public final class RecordBatch {
     return new RecordBatch(encoded, records.size());
   }
 
-  /** Returns a batch with the UTF-8 encoding of each of {@code records}. */
+  /**
+   * Returns a batch with the UTF-8 encoding of each of {@code records}.
+   *
+   * @throws IllegalArgumentException if a record contains an unpaired surrogate
+   */
   public static RecordBatch ofStrings(String... records) {
+    for (String record : records) {
+      Fields.checkUnicode("a record", record);
+    }
     return of(Arrays.stream(records).map(record -> record.getBytes(UTF_8)).toList());
   }
 

@@ -1,10 +1,7 @@
 package io.epochstream.client.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.WireProtocol;
@@ -23,10 +20,6 @@ final class RequestTracker implements RequestQueue.Listener {
 
   private static final long MAX_PENDING_BYTES = 512L << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 192;
-
-  static final Response.Refused MALFORMED_NAME =
-      new Response.Refused(
-          ErrorCode.INVALID_REQUEST, "the stream name contains an unpaired surrogate");
 
   final EventLoop loop;
   final Topology topology;
@@ -57,8 +50,7 @@ final class RequestTracker implements RequestQueue.Listener {
   }
 
   void addRequest(Request request, BindingGuard guard, Consumer<Response> callback) {
-    int payloadBytes = WireProtocol.getPayloadBytes(request);
-    Response.Refused refusal = checkAdmission(request, guard, payloadBytes);
+    Response.Refused refusal = checkAdmission(request, guard);
     if (refusal != null) {
       loop.execute(() -> callback.accept(refusal));
       return;
@@ -69,15 +61,20 @@ final class RequestTracker implements RequestQueue.Listener {
       pipeline = new RequestPipeline(this, key, request.getRoutingHash());
       pipelines.put(key, pipeline);
     }
+    int payloadBytes = WireProtocol.getPayloadBytes(request);
     pendingBytes +=
         payloadBytes + (pipeline.addRequest(request, guard, callback) ? REQUEST_OVERHEAD_BYTES : 0);
   }
 
-  private Response.@Nullable Refused checkAdmission(
-      Request request, BindingGuard guard, int payloadBytes) {
+  private Response.@Nullable Refused checkAdmission(Request request, BindingGuard guard) {
     if (topology.isClosed()) {
       return RoutingChannel.CLOSED;
     }
+    Response.Refused fieldRefusal = RequestFields.findRefusal(request);
+    if (fieldRefusal != null) {
+      return fieldRefusal;
+    }
+    int payloadBytes = WireProtocol.getPayloadBytes(request);
     if (payloadBytes > MAX_PAYLOAD_BYTES) {
       return new Response.Refused(
           ErrorCode.LIMIT_EXCEEDED,
@@ -91,24 +88,8 @@ final class RequestTracker implements RequestQueue.Listener {
           ErrorCode.OVERLOADED,
           "the client already holds " + pendingBytes + " bytes of unanswered requests");
     }
-    if (!hasWellFormedName(request)) {
-      return MALFORMED_NAME;
-    }
     // The first transmission may use a cached incarnation.
     return IncarnationBinder.needsBinding(request) ? guard.findRefusal() : null;
-  }
-
-  /** An append is not checked, because it has no effect unless its open was accepted. */
-  private static boolean hasWellFormedName(Request request) {
-    if (request instanceof Command command) {
-      return command instanceof Command.Append || isWellFormed(command.stream());
-    }
-    return !(request instanceof Query.StreamQuery query) || isWellFormed(query.stream());
-  }
-
-  /** Encoding replaces an unpaired surrogate with '?', which would name another stream. */
-  static boolean isWellFormed(String text) {
-    return new String(text.getBytes(UTF_8), UTF_8).equals(text);
   }
 
   /** Records the final response. The caller must later call {@link #runCallbacks}. */

@@ -1,5 +1,6 @@
 package io.epochstream.client.cluster;
 
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.DelayLog;
@@ -46,10 +47,12 @@ final class SubscriptionTracker {
     Subscription subscription = new Subscription(this, stream, provisional, subscriber, waitNanos);
     subscriptions.add(subscription);
     waitingSubscriptions.add(subscription);
-    if (topology.isClosed()) {
-      loop.execute(() -> subscription.failSubscription(RoutingChannel.CLOSED));
-    } else if (!RequestTracker.isWellFormed(stream)) {
-      loop.execute(() -> subscription.failSubscription(RequestTracker.MALFORMED_NAME));
+    Response.Refused refusal =
+        topology.isClosed()
+            ? RoutingChannel.CLOSED
+            : RequestFields.findRefusal(new Query.Describe(stream));
+    if (refusal != null) {
+      loop.execute(() -> subscription.failSubscription(refusal));
     } else {
       subscription.updateRoute();
     }

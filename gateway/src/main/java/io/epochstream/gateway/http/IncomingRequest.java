@@ -1,8 +1,10 @@
 package io.epochstream.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import io.epochstream.protocol.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -14,7 +16,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -192,11 +193,15 @@ public final class IncomingRequest {
 
   /** Refuses replaced bytes, which would make different URLs name one stream. */
   private String checkUtf8(String decoded) {
-    if (decoded.indexOf(0xFFFD) >= 0
-        && !target.uri().toUpperCase(Locale.ROOT).contains("%EF%BF%BD")) {
+    if (decoded.indexOf(0xFFFD) >= 0 && !isTargetUtf8()) {
       throw RefusalException.invalidRequest(
           "the URL is not percent-encoded UTF-8: %s", target.uri());
     }
     return decoded;
+  }
+
+  private boolean isTargetUtf8() {
+    String bytes = decodeTarget(() -> QueryStringDecoder.decodeComponent(target.uri(), ISO_8859_1));
+    return Utf8.isWellFormed(bytes.getBytes(ISO_8859_1));
   }
 }
