@@ -106,7 +106,7 @@ public final class AsyncClient implements AutoCloseable {
       loopExecutor.execute(
           () -> {
             ReaderSubscription reader =
-                new ReaderSubscription(loop, channel, tailHub, stream, view, readers::remove);
+                new ReaderSubscription(loop, tailHub, stream, view, readers::remove);
             readers.add(reader);
             reader.start(start, subscriber);
           });

@@ -3,17 +3,14 @@ package io.epochstream.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
-import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
-import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.Flow;
@@ -33,7 +30,6 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   private static final long RESUME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
-  private final ClusterChannel channel;
   private final TailHub hub;
   private final String stream;
   private final TailView view;
@@ -45,20 +41,17 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   private @Nullable TailCursor cursor;
   private Response.@Nullable Refused failure;
-  private Cancellable ttlRenewer = () -> {};
   private long demand;
   private boolean started;
   private boolean caughtUp;
 
   ReaderSubscription(
       EventLoop loop,
-      ClusterChannel channel,
       TailHub hub,
       String stream,
       TailView view,
       Consumer<ReaderSubscription> terminationListener) {
     this.loop = loop;
-    this.channel = channel;
     this.hub = hub;
     this.stream = stream;
     this.view = view;
@@ -93,15 +86,6 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   @Override
   public void onStart(@Nullable StreamInfo info) {
     started = true;
-    if (info != null) {
-      onCreated(info);
-    }
-  }
-
-  @Override
-  public void onCreated(StreamInfo info) {
-    ttlRenewer.cancel();
-    ttlRenewer = TtlRenewer.start(loop, channel, info);
   }
 
   @Override
@@ -167,11 +151,14 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     }
   }
 
-  /** Keeps a subscriber's exception from the other readers of the stream. */
+  /**
+   * Keeps a subscriber's failure from the other readers of the stream. Kotlin and Scala code can
+   * throw checked exceptions.
+   */
   private void signalSubscriber(Runnable signal) {
     try {
       signal.run();
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOG.error("A Flow.Subscriber threw an exception, so its subscription is cancelled", e);
       releaseResources();
     }
@@ -179,7 +166,6 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   private void releaseResources() {
     subscriber = null;
-    ttlRenewer.cancel();
     queuedEvents.clear();
     requireNonNull(cursor).cancel();
     terminationListener.accept(this);

@@ -21,7 +21,7 @@ public interface ClusterChannel {
    * Response.NotLeader} or, for incarnation 0, {@link Response.NotCreated}. Requests for one stream
    * reach each leader in call order. A request is resent across failovers, unless it is not
    * idempotent and may have been applied. In that case, or after the request timeout, it is refused
-   * with {@code UNAVAILABLE}.
+   * with {@code UNAVAILABLE}. A {@code Query.Read} restarts the stream's TTL before its response.
    */
   @InternalApi
   void send(Request request, Consumer<Response> callback);

@@ -4,20 +4,23 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.client.RecordPage;
 import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A read of at most {@code limit} committed records and about 1 MiB, without a subscription. */
 @InternalApi
 public record PageRead(
-    BiConsumer<Query, Consumer<Response>> sender,
+    BiConsumer<Request, Consumer<Response>> sender,
     String stream,
     int limit,
     Consumer<RecordPage> onPage,
@@ -39,7 +42,12 @@ public record PageRead(
   private void resolveStart(TailPosition start, StreamInfo info) {
     long offset = start.resolveOffset(info);
     if (offset == info.nextOffset()) {
-      onPage.accept(new RecordPage(info, offset, RecordBatch.EMPTY));
+      // The channel renews the TTL only for a Query.Read, which this page does not need.
+      TtlRenewer.deliverAfterRenewal(
+          sender,
+          new Response.Records(info, List.of()),
+          response ->
+              handleResponse(start, new TailPosition(info.incarnation(), offset), response));
     } else {
       readRecords(start, new TailPosition(info.incarnation(), offset));
     }

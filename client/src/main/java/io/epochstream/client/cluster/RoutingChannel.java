@@ -2,9 +2,12 @@ package io.epochstream.client.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
@@ -62,7 +65,12 @@ public final class RoutingChannel implements ClusterChannel {
   @Override
   @InternalApi
   public void send(Request request, BindingGuard guard, Consumer<Response> callback) {
-    requests.addRequest(request, guard, callback);
+    requests.addRequest(
+        request,
+        guard,
+        request instanceof Query.Read
+            ? response -> TtlRenewer.deliverAfterRenewal(this::send, response, callback)
+            : callback);
     scheduleTick();
   }
 
@@ -127,10 +135,11 @@ public final class RoutingChannel implements ClusterChannel {
   static <T> void invokeCallback(EventLoop loop, Consumer<T> callback, T argument) {
     try {
       callback.accept(argument);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       loop.execute(
           () -> {
-            throw e;
+            Throwables.throwIfUnchecked(e);
+            throw new IllegalStateException("a callback threw a checked exception", e);
           });
     }
   }

@@ -9,6 +9,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One subscription and its cursors. It tracks the tail offset and each visible attempt's record
- * count, and keeps no records: a cursor that misses an event reads it from the shard.
+ * count, and keeps no records: a cursor that misses an event reads it from the shard. It renews the
+ * stream's TTL for as long as it has a cursor.
  */
 final class StreamFeed implements ClusterChannel.Subscriber {
   /** The events that a read returned, or its refusal. */
   record Page(List<TailEvent> events, long sizeBytes, Response.@Nullable Refused refusal) {}
 
+  private final EventLoop loop;
   private final ClusterChannel channel;
   private final PageScheduler pageScheduler;
   private final String stream;
@@ -38,6 +41,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   /** A copy of {@link #cursors} to iterate over, since listeners open and cancel cursors. */
   private @Nullable List<TailCursor> cursorList;
 
+  private Cancellable ttlRenewer = () -> {};
   private long incarnation;
   private long snapshotCount;
   private long nextOffset;
@@ -45,11 +49,13 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private boolean closed;
 
   StreamFeed(
+      EventLoop loop,
       ClusterChannel channel,
       PageScheduler pageScheduler,
       String stream,
       TailView view,
       Runnable onClosed) {
+    this.loop = loop;
     this.channel = channel;
     this.pageScheduler = pageScheduler;
     this.stream = stream;
@@ -99,8 +105,13 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     }
   }
 
+  /** Describes the stream and restarts its TTL, so no cursor starts before a renewal. */
   void describeStream(Consumer<Response> callback) {
-    pageScheduler.sendQuery(channel, new Query.Describe(stream), /* expectedBytes= */ 0, callback);
+    pageScheduler.sendQuery(
+        channel,
+        new Query.Describe(stream),
+        /* expectedBytes= */ 0,
+        response -> TtlRenewer.deliverAfterRenewal(channel::send, response, callback));
   }
 
   boolean isReading(Query query) {
@@ -223,6 +234,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     for (StreamChange.StagedAttempt attempt : change.attempts()) {
       stagedCounts.setCount(attempt.producer(), attempt.epoch(), attempt.recordCount());
     }
+    ttlRenewer.cancel();
+    if (info != null && !closed) {
+      ttlRenewer = TtlRenewer.start(loop, channel, info);
+    }
     getCursors().forEach(cursor -> cursor.onSnapshot(info));
   }
 
@@ -243,6 +258,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     if (!closed) {
       closed = true;
       subscription.cancel();
+      ttlRenewer.cancel();
       onClosed.run();
     }
   }

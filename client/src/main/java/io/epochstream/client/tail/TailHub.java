@@ -56,7 +56,12 @@ public final class TailHub {
             key,
             unused ->
                 new StreamFeed(
-                    channel, pageScheduler, key.stream(), key.view(), () -> feeds.remove(key)));
+                    loop,
+                    channel,
+                    pageScheduler,
+                    key.stream(),
+                    key.view(),
+                    () -> feeds.remove(key)));
     TailCursor cursor = new TailCursor(loop, feed, start, reset, listener);
     feed.addCursor(cursor);
     cursor.describeStream();

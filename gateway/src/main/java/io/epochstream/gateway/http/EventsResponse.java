@@ -184,7 +184,6 @@ final class EventsResponse {
     public void onCreated(StreamInfo stream) {
       kind = ContentKind.of(stream.contentType());
       eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), false);
-      exchange.renewTtlUntilFinished(stream);
     }
 
     @Override

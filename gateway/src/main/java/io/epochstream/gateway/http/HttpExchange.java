@@ -3,14 +3,11 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstream.client.tail.PageScheduler;
-import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
@@ -342,17 +339,6 @@ public final class HttpExchange {
             onSuccess.accept(type.cast(response));
           }
         });
-  }
-
-  /** Restarts the TTL, if any, of a stream that this request was allowed to read. */
-  void renewTtl(StreamInfo stream) {
-    if (stream.expiry().ttlMs() != Expiry.UNSET) {
-      gateway.getChannel().send(new Command.RenewTtl(stream.name()), response -> {});
-    }
-  }
-
-  void renewTtlUntilFinished(StreamInfo stream) {
-    cancelOnFinish(TtlRenewer.start(getLoop(), gateway.getChannel(), stream));
   }
 
   /** Runs a step of an unfinished request, so that its failure affects no other connection. */

@@ -83,7 +83,6 @@ final class StreamReadEndpoint {
         name,
         start,
         page -> {
-          exchange.renewTtl(page.stream());
           if (mode.isEmpty()) {
             sendPage(exchange, page, !start.isRelativeToTail());
           } else if (page.records().getRecordCount() > 0 || page.stream().hasEnded()) {

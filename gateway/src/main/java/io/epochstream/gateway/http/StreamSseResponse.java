@@ -59,7 +59,6 @@ final class StreamSseResponse implements TailListener {
       return;
     }
     kind = ContentKind.of(stream.contentType());
-    exchange.renewTtlUntilFinished(stream);
     exchange.runHandler(
         () ->
             aligner.seekToOffset(

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 /** A cluster channel that a test answers, and a loop whose tasks and clock that test advances. */
 final class ScriptedCluster extends ManualLoop implements ClusterChannel {
   final ArrayDeque<Consumer<Response>> callbacks = new ArrayDeque<>();
+  final List<Request> requests = new ArrayList<>();
   final List<Subscriber> subscribers = new ArrayList<>();
 
   void sendResponse(Response response) {
@@ -21,6 +22,7 @@ final class ScriptedCluster extends ManualLoop implements ClusterChannel {
 
   @Override
   public void send(Request request, Consumer<Response> callback) {
+    requests.add(request);
     callbacks.add(callback);
   }
 

@@ -6,7 +6,10 @@ import io.epochstream.client.AsyncClient;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailHub;
+import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.client.tail.TtlRenewer;
@@ -18,6 +21,8 @@ import java.util.concurrent.Flow;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TtlRenewalTest {
   private static final String EXPIRING = "expiring";
@@ -76,6 +81,68 @@ class TtlRenewalTest {
 
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Described.class);
+  }
+
+  /** The reader's host fails in the callback, which loses any renewal that has not committed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"query", "page", "empty page", "tail"})
+  void readRestartsTheTtlBeforeItsResult(String readKind) {
+    client.createStream(EXPIRING, 10_000);
+    SimulatedClient host = cluster.addClient("reader");
+    ClusterChannel channel = host.openChannel(ChannelOptions.DEFAULT);
+    cluster.runFor(Duration.ofSeconds(7));
+
+    Object result =
+        cluster.awaitResult(
+            "the read",
+            host.loop,
+            callback ->
+                startRead(
+                    readKind,
+                    host,
+                    channel,
+                    value -> {
+                      channel.close();
+                      callback.accept(value);
+                    }));
+    host.kill();
+
+    assertThat(result).isNotInstanceOf(Response.Refused.class);
+    cluster.runFor(Duration.ofSeconds(8));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  private static void startRead(
+      String readKind, SimulatedClient host, ClusterChannel channel, Consumer<Object> callback) {
+    PageRead pageRead =
+        new PageRead(channel::send, EXPIRING, 1, callback::accept, callback::accept);
+    switch (readKind) {
+      case "query" -> channel.send(new Query.Read(EXPIRING, 0, 0, 1), callback::accept);
+      case "page" -> pageRead.start(TailPosition.START);
+      case "empty page" -> pageRead.start(TailPosition.NOW);
+      default ->
+          new TailHub(host.loop, channel)
+              .openCursor(
+                  EXPIRING,
+                  TailView.COMMITTED,
+                  TailPosition.START,
+                  new TailListener() {
+                    @Override
+                    public void onStart(StreamInfo stream) {
+                      callback.accept(stream);
+                    }
+
+                    @Override
+                    public void onEvent(TailEvent event) {}
+
+                    @Override
+                    public void onFailure(Response.Refused refusal) {}
+                  });
+    }
   }
 
   private record IdleSubscriber(Consumer<Flow.Subscription> callback)
