@@ -35,8 +35,9 @@ final class ProducerRowFormat {
   static ProducerState readProducer(ByteBuf input) {
     ProducerState producer = new ProducerState(readString(input));
     producer.setFences(TaskFences.readFrom(input));
-    producer.attempts = new Attempt[readLength(input)];
-    Arrays.setAll(producer.attempts, index -> readAttempt(input, producer.getName()));
+    Attempt[] attempts = new Attempt[readLength(input)];
+    Arrays.setAll(attempts, index -> readAttempt(input, producer.getName()));
+    producer.setAttempts(attempts);
     producer.outcomeHistory = Fields.readBytes(input);
     producer.plainPosition = readPlainPosition(input);
     producer.version = 1;

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProducerState {
   private static final Attempt[] NO_ATTEMPTS = {};
 
+  // Heap sizes without strings, including the objects that a replica adds for each.
+  private static final int PRODUCER_BYTES = 350;
+  private static final int ATTEMPT_BYTES = 700;
+
   private final String name;
   private final boolean isOwner;
   // The fields of the TaskFences, so that an idle producer keeps no object for them.
@@ -39,6 +43,12 @@ public final class ProducerState {
   /** Whether the stream's active producer count includes this producer. Not stored. */
   boolean isCountedActive;
 
+  /** The size with which the {@link ProducerTable} counts this producer. Not stored. */
+  long countedBytes;
+
+  /** The estimated heap size of {@link #attempts}. */
+  private long attemptBytes;
+
   ProducerState(String name) {
     isOwner = name.equals(AttemptId.DEFAULT_PRODUCER);
     // All owners share one String, which therefore stays in the CPU's cache.
@@ -57,7 +67,29 @@ public final class ProducerState {
     copy.plainPosition = plainPosition;
     copy.version = version;
     copy.isCountedActive = isCountedActive;
+    copy.countedBytes = countedBytes;
+    copy.attemptBytes = attemptBytes;
     return copy;
+  }
+
+  /** Returns the heap size of this producer, with its fences and undecided attempts. */
+  long estimateBytes() {
+    // A plain position holds a second copy of the name.
+    long nameBytes = isOwner ? 0 : (plainPosition == null ? 2L : 4L) * name.length();
+    return PRODUCER_BYTES + nameBytes + (long) Long.BYTES * fenceEntries.length + attemptBytes;
+  }
+
+  private static long estimateBytes(Attempt attempt) {
+    return ATTEMPT_BYTES + 2L * (attempt.getWriter().length() + attempt.reference.length());
+  }
+
+  /** Sets the attempts of a decoded row, which are in the order of their epochs. */
+  void setAttempts(Attempt[] decodedAttempts) {
+    attempts = decodedAttempts;
+    attemptBytes = 0;
+    for (Attempt attempt : attempts) {
+      attemptBytes += estimateBytes(attempt);
+    }
   }
 
   public String getName() {
@@ -104,11 +136,13 @@ public final class ProducerState {
     attempts = Arrays.copyOf(attempts, attempts.length + 1);
     System.arraycopy(attempts, index, attempts, index + 1, attempts.length - 1 - index);
     attempts[index] = attempt;
+    attemptBytes += estimateBytes(attempt);
   }
 
   void removeAttempt(Epoch epoch) {
     int index = indexOfAttempt(epoch);
     attempts[index].isDecided = true;
+    attemptBytes -= estimateBytes(attempts[index]);
     Attempt[] remaining =
         attempts.length == 1 ? NO_ATTEMPTS : Arrays.copyOf(attempts, attempts.length - 1);
     System.arraycopy(attempts, index + 1, remaining, index, remaining.length - index);

@@ -43,6 +43,12 @@ final class ProducerTable {
   private long unloadedRowCount;
   private int activeCount;
 
+  /** The estimated heap size of the active producers. */
+  private long activeBytes;
+
+  /** The same for the idle producers in memory. Valid only in the applied table. */
+  private long idleBytes;
+
   ProducerTable() {
     applied = null;
   }
@@ -54,6 +60,7 @@ final class ProducerTable {
     incarnation = applied.incarnation;
     rowCount = applied.rowCount;
     activeCount = applied.activeCount;
+    activeBytes = applied.activeBytes;
   }
 
   /**
@@ -68,6 +75,8 @@ final class ProducerTable {
     this.rowCount = rowCount;
     this.unloadedRowCount = rowCount;
     this.activeCount = activeCount;
+    activeBytes = 0;
+    idleBytes = 0;
   }
 
   long getRowCount() {
@@ -76,6 +85,14 @@ final class ProducerTable {
 
   int getActiveCount() {
     return activeCount;
+  }
+
+  long getActiveBytes() {
+    return activeBytes;
+  }
+
+  long getIdleBytes() {
+    return idleBytes;
   }
 
   int getLoadedCount() {
@@ -109,9 +126,14 @@ final class ProducerTable {
     checkState(
         applied == null, "producer %s must be loaded into the applied state", producer.getName());
     if (producer.isOwner()) {
+      if (owner != null) {
+        subtractSize(owner);
+      }
       owner = producer;
+      addSize(producer);
     } else if (isMissing(producer.getName())) {
       addProducer(producer);
+      addSize(producer);
       unloadedRowCount -= producer.hasRow() ? 1 : 0;
     }
   }
@@ -147,9 +169,28 @@ final class ProducerTable {
       rowCount++;
     }
     producer.version++;
+    subtractSize(producer);
     if (producer.isCountedActive != producer.isActive()) {
       producer.isCountedActive = producer.isActive();
       activeCount += producer.isActive() ? 1 : -1;
+    }
+    addSize(producer);
+  }
+
+  private void addSize(ProducerState producer) {
+    producer.countedBytes = producer.estimateBytes();
+    addBytes(producer.isCountedActive, producer.countedBytes);
+  }
+
+  private void subtractSize(ProducerState producer) {
+    addBytes(producer.isCountedActive, -producer.countedBytes);
+  }
+
+  private void addBytes(boolean isActive, long byteCount) {
+    if (isActive) {
+      activeBytes += byteCount;
+    } else {
+      idleBytes += byteCount;
     }
   }
 
@@ -232,6 +273,7 @@ final class ProducerTable {
       ProducerState producer = iterator.next();
       if (!producer.isActive() && !copies.containsKey(producer.getName())) {
         iterator.remove();
+        subtractSize(producer);
         unloadedRowCount += producer.hasRow() ? 1 : 0;
       }
     }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class StreamState {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** The heap size of a cached stream without its strings and producers. */
+  private static final int STREAM_BYTES = 550;
+
   private final String name;
   final ProducerTable producers;
   StreamHeader header;
@@ -174,6 +177,36 @@ public final class StreamState {
    */
   public long getProducerRowCount() {
     return producers.getRowCount();
+  }
+
+  /** Returns the heap size of the applied state, with the producers that are in memory. */
+  public long estimateBytes() {
+    int characterCount =
+        name.length()
+            + header.contentType.length()
+            + header.reference.length()
+            + (header.streamSequence == null ? 0 : header.streamSequence.length())
+            + (header.closure == null ? 0 : header.closure.reason().length());
+    return STREAM_BYTES + 2L * characterCount + getActiveProducerBytes() + producers.getIdleBytes();
+  }
+
+  /** Returns the heap size of the active producers, without which the stream cannot be loaded. */
+  public long getActiveProducerBytes() {
+    return producers.getActiveBytes();
+  }
+
+  /** Returns whether the task of {@code id} has an undecided attempt. */
+  public boolean hasAttemptOfTask(AttemptId id) {
+    return !producers.get(id.producer()).listTaskAttempts(id.epoch()).isEmpty();
+  }
+
+  /** Returns whether an abort of {@code id} would add a task to an active producer's fences. */
+  public boolean isNewTaskOfActiveProducer(AttemptId id) {
+    ProducerState producer = producers.get(id.producer());
+    TaskFences fences = producer.getFences();
+    return producer.isActive()
+        && fences.isAboveFence(id.epoch())
+        && !fences.isTaskWritable(id.epoch());
   }
 
   /** Returns the number of producers in memory. */

@@ -5,6 +5,8 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.RequestSize;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.replication.Pressure;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.shard.overload.AttemptRateLimiter;
@@ -72,14 +74,13 @@ public final class Admission {
   }
 
   static long estimateBytes(@Nullable Request request) {
-    RecordBatch records = findRecords(request);
-    if (records != null) {
-      // The records exist in the command and in its log entry.
-      return REQUEST_OVERHEAD_BYTES + 2L * records.getSizeBytes();
+    if (request == null) {
+      return REQUEST_OVERHEAD_BYTES;
     }
-    return request instanceof Command.Open open
-        ? REQUEST_OVERHEAD_BYTES + 32L * open.concurrentTasks().size()
-        : REQUEST_OVERHEAD_BYTES;
+    // The records exist in the command and in its log entry.
+    return REQUEST_OVERHEAD_BYTES
+        + 2L * WireProtocol.getPayloadBytes(request)
+        + RequestSize.estimateFieldBytes(request);
   }
 
   /**

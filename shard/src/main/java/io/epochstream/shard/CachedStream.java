@@ -55,7 +55,12 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   boolean firstSubscriptionKnown;
 
   long lastUseMs;
+
+  /** The stream's estimated size, without {@link #residentBytes}. */
   long accountedBytes;
+
+  /** The size of the active producers if it keeps the stream in memory, and otherwise 0. */
+  long residentBytes;
 
   /** Whether a producer row was loaded since eviction last considered the stream. */
   boolean hasLoadedProducer;
@@ -140,6 +145,7 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
 
   boolean isEvictable() {
     return state != null
+        && residentBytes == 0
         && pinCount == 0
         && leaderPinCount == 0
         && openChanges == null

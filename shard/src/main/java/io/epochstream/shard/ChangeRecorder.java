@@ -29,6 +29,9 @@ final class ChangeRecorder implements StreamEffects {
 
   private static final int PRODUCER_BYTES = 512;
 
+  /** The size of an ordinary stream, for which the writer's constant per changed stream stands. */
+  private static final int ORDINARY_STREAM_BYTES = 2048;
+
   private final ShardState shard;
   private final StreamCache cache;
   private final StoreWriter writer;
@@ -97,7 +100,7 @@ final class ChangeRecorder implements StreamEffects {
 
   private void addToOpenBatch(ActiveAttempt active) {
     writer.captureStream(active.stream);
-    writer.markChanged(active.stream);
+    markStreamChanged(active.stream);
     active.attachTo(writer.getFragments());
 
     markProducerChanged(active.stream, active.streamState.getProducer(active.getAttempt()));
@@ -120,7 +123,19 @@ final class ChangeRecorder implements StreamEffects {
         state.getChangeCount() != changeCount,
         "stream %s differs from the leader's: a logged operation changed nothing",
         stream.name);
+    cache.updateSizeEstimate(stream);
+    markStreamChanged(stream);
+  }
+
+  /** A changed stream cannot be evicted before its write, so its size counts as unwritten. */
+  private void markStreamChanged(CachedStream stream) {
     writer.markChanged(stream);
+    StreamChanges changes = writer.openChanges(stream);
+    long addedBytes = stream.accountedBytes - ORDINARY_STREAM_BYTES - changes.pinnedBytes;
+    if (addedBytes > 0) {
+      changes.pinnedBytes += addedBytes;
+      writer.addUnwrittenBytes(addedBytes);
+    }
   }
 
   @Override

@@ -313,9 +313,13 @@ final class Leader {
       @Nullable AttemptHandle handle,
       Consumer<Response> originalCallback) {
     StreamState speculative = stream.getSpeculativeState();
-    if (!attemptLists.admitsCommand(command, speculative)) {
+    Response overload =
+        attemptLists.admitsCommand(command, speculative)
+            ? AttemptMemoryLimit.checkCommand(context, stream, command)
+            : ResponseSize.BUFFERS_FULL;
+    if (overload != null) {
       context.counters.addCount(ShardCounters.Counter.BACKPRESSURE_REFUSALS, 1);
-      originalCallback.accept(ResponseSize.BUFFERS_FULL);
+      originalCallback.accept(overload);
       return;
     }
     long changeCount = speculative.getChangeCount();

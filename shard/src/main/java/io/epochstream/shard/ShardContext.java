@@ -40,8 +40,13 @@ public final class ShardContext {
   final SlabPool slabPool = new SlabPool();
   final ShardCounters counters = new ShardCounters();
 
-  /** Memory that eviction can free. */
+  /** The memory of cached streams. */
   final MemoryAccount cacheMemory = new MemoryAccount(null);
+
+  /**
+   * The part of {@link #cacheMemory} that {@link AttemptMemoryLimit} bounds instead of eviction.
+   */
+  final MemoryAccount residentMemory = new MemoryAccount(cacheMemory);
 
   /** Requests in progress and changes that are not in the store yet. Admission bounds it. */
   final MemoryAccount pendingMemory = new MemoryAccount(null);

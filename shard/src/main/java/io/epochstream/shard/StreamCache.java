@@ -43,14 +43,11 @@ final class StreamCache {
 
   private static final long NO_CUTOFF = Long.MIN_VALUE;
 
-  private static final int STREAM_BYTES = 550;
-  private static final int PRODUCER_BYTES = 350;
-  private static final int ATTEMPT_BYTES = 700;
-
   private final ShardContext context;
   private final BlockingExecutor readExecutor;
   private final Consumer<CachedStream> loadListener;
   private final MemoryAccount memory;
+  private final MemoryAccount residentMemory;
   private final StreamRowCache evictedRows;
   private final ChainedTable<CachedStream> streams = new ChainedTable<>(CachedStream[]::new);
 
@@ -87,6 +84,7 @@ final class StreamCache {
     this.readExecutor = readExecutor;
     this.loadListener = loadListener;
     this.memory = new MemoryAccount(context.cacheMemory);
+    residentMemory = new MemoryAccount(context.residentMemory);
     evictedRows = new StreamRowCache(context);
   }
 
@@ -252,11 +250,10 @@ final class StreamCache {
 
   void updateSizeEstimate(CachedStream stream) {
     StreamState state = stream.getState();
-    long bytes =
-        STREAM_BYTES
-            + 2L * stream.name.length()
-            + (long) PRODUCER_BYTES * state.getLoadedProducerCount()
-            + (long) ATTEMPT_BYTES * state.getUndecidedAttemptCount();
+    long residentBytes = AttemptMemoryLimit.getResidentBytes(state);
+    residentMemory.addBytes(residentBytes - stream.residentBytes);
+    stream.residentBytes = residentBytes;
+    long bytes = state.estimateBytes() - residentBytes;
 
     memory.addBytes(bytes - stream.accountedBytes);
     stream.accountedBytes = bytes;
@@ -308,6 +305,7 @@ final class StreamCache {
   void close() {
     closed = true;
     memory.releaseAll();
+    residentMemory.releaseAll();
     evictedRows.setCapacityBytes(0);
   }
 
@@ -374,6 +372,7 @@ final class StreamCache {
             if (stream.producerGeneration == load.generation()) {
               stream.getState().loadProducer(load.producer(), row);
               stream.hasLoadedProducer = true;
+              updateSizeEstimate(stream);
             }
             loadListener.accept(stream);
           };

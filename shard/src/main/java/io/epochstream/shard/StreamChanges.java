@@ -23,6 +23,9 @@ final class StreamChanges {
   /** The stream's earliest entry in {@link UnwrittenDeadlines}. */
   long queuedDeadlineMs = StreamState.NO_DEADLINE;
 
+  /** The part of the stream's size that the batch has counted as unwritten bytes. */
+  long pinnedBytes;
+
   /** The latest commit row. Most streams have no other. */
   @Nullable UnwrittenCommits lastCommits;
 

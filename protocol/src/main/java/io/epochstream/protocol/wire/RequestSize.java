@@ -1,0 +1,64 @@
+package io.epochstream.protocol.wire;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the memory that a decoded request takes besides its records. */
+public final class RequestSize {
+  /** A boxed number and the reference to it. */
+  private static final int TASK_BYTES = 32;
+
+  private RequestSize() {}
+
+  /**
+   * Returns the size of the strings and lists of {@code request}. For an append it returns 0,
+   * because the appends of an attempt share their names.
+   */
+  public static long estimateFieldBytes(Request request) {
+    // Keeps this method small enough to be inlined on the path of an append.
+    return request instanceof Command.Append ? 0 : estimateOtherFieldBytes(request);
+  }
+
+  /** Returns the size of the names in {@code id}. */
+  public static long estimateNameBytes(AttemptId id) {
+    return estimateBytes(id.stream()) + estimateBytes(id.producer()) + estimateBytes(id.writer());
+  }
+
+  private static long estimateOtherFieldBytes(Request request) {
+    if (request instanceof Command.Open open) {
+      return estimateNameBytes(open.attempt())
+          + estimateBytes(open.contentType())
+          + estimateBytes(open.reference())
+          + (long) TASK_BYTES * open.concurrentTasks().size();
+    } else if (request instanceof Command.AttemptCommand command) {
+      return estimateNameBytes(command.attempt());
+    } else if (request instanceof Command.PlainAppend append) {
+      return estimateBytes(append.stream())
+          + estimateBytes(append.contentType())
+          + estimateBytes(append.streamSequence())
+          + (append.producer() == null ? 0 : estimateBytes(append.producer().id()));
+    } else if (request instanceof Command.Create create) {
+      return estimateBytes(create.stream()) + estimateBytes(create.contentType());
+    } else if (request instanceof Command.Close close) {
+      return estimateBytes(close.stream()) + estimateBytes(close.reason());
+    } else if (request instanceof Command command) {
+      return estimateBytes(command.stream());
+    } else if (request instanceof Query.ReadStaged read) {
+      return estimateBytes(read.stream()) + estimateBytes(read.producer());
+    } else if (request instanceof Query.StreamQuery query) {
+      return estimateBytes(query.stream());
+    } else if (request instanceof Query.ListStreams listing) {
+      return estimateBytes(listing.prefix()) + estimateBytes(listing.cursor().position());
+    } else if (request instanceof Query.ListAttempts listing) {
+      return estimateBytes(listing.name()) + estimateBytes(listing.cursor().position());
+    }
+    return estimateBytes(((Query.ScanQuery) request).cursor().position());
+  }
+
+  private static long estimateBytes(@Nullable String text) {
+    return text == null ? 0 : (long) Character.BYTES * text.length();
+  }
+}

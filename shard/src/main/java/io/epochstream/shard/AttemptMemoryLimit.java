@@ -1,0 +1,57 @@
+package io.epochstream.shard;
+
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the memory of streams with many undecided attempts. A stream is loaded with all of them,
+ * so eviction is no bound: any request can load it again. Such a stream therefore stays
+ * <i>resident</i>, and a leader lets the resident streams of its node grow only up to a share of
+ * the memory budget. The check precedes the log, so it does not affect how an entry applies.
+ */
+final class AttemptMemoryLimit {
+  private static final long MAX_EVICTABLE_BYTES = 256 << 10;
+
+  // Shares of the memory budget. Commands that let a task finish are refused last.
+  private static final int NEW_TASK_PERCENT = 40;
+  private static final int RETRY_PERCENT = 50;
+  private static final int NEW_FENCE_PERCENT = 60;
+
+  private AttemptMemoryLimit() {}
+
+  /** Returns the size of the active producers of a resident stream, and 0 for any other stream. */
+  static long getResidentBytes(StreamState stream) {
+    long activeBytes = stream.getActiveProducerBytes();
+    return activeBytes > MAX_EVICTABLE_BYTES ? activeBytes : 0;
+  }
+
+  /** Returns null if {@code command}, whose producer must be loaded, may run on {@code stream}. */
+  static Response.@Nullable Refused checkCommand(
+      ShardContext context, CachedStream stream, Command command) {
+    StreamState speculative = stream.getSpeculativeState();
+    long streamBytes = getResidentBytes(speculative);
+    if (streamBytes == 0) {
+      return null;
+    }
+    int percent;
+    if (command instanceof Command.Open open && speculative.findAttempt(open.attempt()) == null) {
+      percent = speculative.hasAttemptOfTask(open.attempt()) ? RETRY_PERCENT : NEW_TASK_PERCENT;
+    } else if (command instanceof Command.Abort abort
+        && speculative.isNewTaskOfActiveProducer(abort.attempt())) {
+      percent = NEW_FENCE_PERCENT;
+    } else {
+      return null;
+    }
+    long nodeBytes = context.residentMemory.getBytes() - stream.residentBytes + streamBytes;
+    long limitBytes = context.settings.memoryBudgetBytes() / 100 * percent;
+    return nodeBytes <= limitBytes
+        ? null
+        : new Response.Refused(
+            ErrorCode.OVERLOADED,
+            "undecided attempts use %d bytes on the leader's node, %d of them in stream '%s'; the limit for this request is %d, which is %d%% of --stream-memory-bytes"
+                .formatted(nodeBytes, streamBytes, stream.name, limitBytes, percent));
+  }
+}
