@@ -80,9 +80,6 @@ final class AttemptWrites {
   private @Nullable Refused checkOpen(
       Command.Open command, StreamState stream, ProducerState producer, TaskFences fences) {
     AttemptId id = command.attempt();
-    if (stream.isClosed()) {
-      return Refusals.refuseClosed(stream, shard.getTimeMs());
-    }
     long thresholdMs = lifecycle.getStartThresholdMs(stream);
     if (command.startedAtMs() <= thresholdMs) {
       return Refusals.refuseAttempt(
@@ -92,6 +89,9 @@ final class AttemptWrites {
               + command.startedAtMs()
               + " is not after the threshold "
               + thresholdMs);
+    }
+    if (stream.isClosed()) {
+      return Refusals.refuseClosed(stream, shard.getTimeMs());
     }
     if (!fences.isAboveFence(id.epoch())) {
       return Refusals.refuseFenced(id, producer);

@@ -160,7 +160,9 @@ final class ReferenceModel {
     } else if (command instanceof Command.Abort abort) {
       return executeAbort(abort, entry);
     } else if (!entry.isUndecided() && !canOpen(entry)) {
-      return closedAtMs != 0 ? "STREAM_CLOSED" : "FENCED";
+      boolean precedesDelete =
+          command instanceof Command.Open open && open.startedAtMs() <= thresholdMs;
+      return closedAtMs != 0 && !precedesDelete ? "STREAM_CLOSED" : "FENCED";
     } else if (command instanceof Command.Open open) {
       return executeOpen(open, entry);
     } else if (!entry.isUndecided()) {

@@ -86,6 +86,9 @@ class StreamLifecycleTest {
     assertRefused(replica.execute(zombie), ErrorCode.FENCED);
     assertThat(replica.stream.getIncarnation()).isEqualTo(2);
     assertThat(replica.committed).containsExactly("reused");
+
+    replica.closeStream();
+    assertRefused(replica.execute(zombie), ErrorCode.FENCED);
   }
 
   @Test
