@@ -36,4 +36,4 @@ once more at each attempt.
 
 ## What remains
 
-Eight deleted names in a row still hide a later one. That takes at least seven resets of one execution, each after its end.
+Eight deleted names in a row still hid a later one. [Stream ownership](stream-ownership.md) fixes that, and removes the cache of names.

@@ -75,8 +75,6 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
       }
       // The retry or the resolver repeats a lost abort.
       this.#writer.then((writer) => writer.abort()).catch(() => {});
-      // A close may have raced with a reset of the run.
-      this.#streams.locator.invalidateName(this.#getRun());
       throw error instanceof CompleteAsyncError
         ? createUsageFailure("an activity that writes to a stream cannot complete asynchronously")
         : error;

@@ -1,20 +1,26 @@
 import type { EpochStreamClient } from "../client.js";
 import type { StreamDescription } from "../stream-admin.js";
-import { END_REASONS, type HistoryReader } from "./history-reader.js";
-import { getClaimState, parseReference, type Reference, type Run } from "./reference.js";
+import { END_REASONS, type HistoryReader, type RunInfo } from "./history-reader.js";
+import { getClaimState, parseReference, type Run } from "./reference.js";
 
 /** A search ends after this many unclaimed names in a row, because fewer may have been deleted. */
 const FIRST_RUN_LOOKAHEAD = 2;
 /** Each reset of an ended workflow uses one more name. */
-const LATER_RUN_LOOKAHEAD = 8;
+export const LATER_RUN_LOOKAHEAD = 8;
+/** Starts the reference of an index stream. The highest claimed index follows. */
+export const INDEX_REFERENCE_PREFIX = "temporal2-index/";
+/** Bounds the histories that one search reads to find a reset. */
+const MAX_PREVIOUS_RUNS = 64;
 const MAX_NAME_BYTES = 1024;
 const MAX_SUFFIX_BYTES = 48;
 
-interface SearchResult {
+export interface SearchResult {
   /** The chain's confirmed claim alone, or else its tentative claims in candidate order. */
   claims: StreamDescription[];
-  /** The candidate to claim if `claims` is empty. */
-  freeName: string;
+  /** That of the confirmed claim, or else that of the candidate after the last claimed one. */
+  index: number;
+  /** Whether another chain has claimed the first candidate. */
+  isFirstNameForeign: boolean;
 }
 
 /** Reads the claims on a run chain's candidate names, by the rules in docs/temporal-formats.md. */
@@ -31,13 +37,20 @@ export class CandidateSearch {
 
   async findClaims(run: Run): Promise<SearchResult> {
     const { firstRunId } = await this.#history.getRunInfo(run);
-    const lookahead = run.runId === firstRunId ? FIRST_RUN_LOOKAHEAD : LATER_RUN_LOOKAHEAD;
+    const isFirstRun = run.runId === firstRunId;
+    const lookahead = isFirstRun ? FIRST_RUN_LOOKAHEAD : LATER_RUN_LOOKAHEAD;
+    let storedIndex = isFirstRun ? 0 : undefined;
     const streams: (StreamDescription | undefined)[] = [];
     const claims: StreamDescription[] = [];
+    let isFirstNameForeign = false;
     let freeIndex = 0;
-    for (let index = 0; index < freeIndex + lookahead; index++) {
+    for (
+      let index = 0;
+      index < freeIndex + lookahead || index <= (storedIndex ??= await this.#readStoredIndex(run));
+      index++
+    ) {
       if (index === streams.length) {
-        const length = index === freeIndex ? 2 : freeIndex + lookahead - index;
+        const length = index === freeIndex ? 2 : Math.max(1, freeIndex + lookahead - index);
         const requests = Array.from({ length }, (_, offset) => this.#findClaimedStream(run, index + offset));
         streams.push(...(await Promise.all(requests)));
       }
@@ -46,14 +59,22 @@ export class CandidateSearch {
         continue;
       }
       freeIndex = index + 1;
-      if (await this.#isUsable(stream, run, index)) {
+      if (!(await this.isOwnedByChain(stream, run))) {
+        isFirstNameForeign ||= index === 0;
+      } else if (isUnrevoked(stream) && !(await this.#isClosedBeforeReset(stream, run, index))) {
         if (getClaimState(stream.reference) === "confirmed") {
-          return { claims: [stream], freeName: "" };
+          return { claims: [stream], index, isFirstNameForeign };
         }
         claims.push(stream);
       }
     }
-    return { claims, freeName: await this.getCandidateName(run, freeIndex) };
+    return { claims, index: freeIndex, isFirstNameForeign };
+  }
+
+  /** Names the stream that tells a search how far to read if the lookahead is too short. */
+  async getIndexStreamName(run: Run): Promise<string> {
+    const { firstRunId } = await this.#history.getRunInfo(run);
+    return `${addSuffix(this.#streamPrefix + run.workflowId, firstRunId)}~index`;
   }
 
   async getCandidateName(run: Run, index: number): Promise<string> {
@@ -61,39 +82,27 @@ export class CandidateSearch {
     return formatName(this.#streamPrefix + run.workflowId, firstRunId, index);
   }
 
-  async #isUsable(stream: StreamDescription, run: Run, index: number): Promise<boolean> {
-    const owner = parseReference(stream.reference);
-    return (
-      owner !== undefined &&
-      isUnrevoked(stream) &&
-      (await this.#isOwnedByChain(stream, owner, run)) &&
-      !(await this.#isClosedBeforeReset(stream, owner, run, index))
-    );
+  async #readStoredIndex(run: Run): Promise<number> {
+    const stream = await this.#client.admin.describeStream(await this.getIndexStreamName(run));
+    return stream?.reference.startsWith(INDEX_REFERENCE_PREFIX)
+      ? Number(stream.reference.slice(INDEX_REFERENCE_PREFIX.length))
+      : 0;
   }
 
-  async #isOwnedByChain(stream: StreamDescription, owner: Reference, run: Run): Promise<boolean> {
-    if (owner.run.namespace !== run.namespace || owner.run.workflowId !== run.workflowId) {
+  async isOwnedByChain(stream: StreamDescription, run: Run): Promise<boolean> {
+    const owner = parseReference(stream.reference);
+    if (owner?.run.namespace !== run.namespace || owner.run.workflowId !== run.workflowId) {
       return false;
     }
     const firstRunId = owner.firstRunId ?? (await this.#history.findRunInfo(owner.run))?.firstRunId;
     return firstRunId ? firstRunId === (await this.#history.getRunInfo(run)).firstRunId : !stream.closed;
   }
 
-  async #isClosedBeforeReset(
-    stream: StreamDescription,
-    owner: Reference,
-    run: Run,
-    index: number,
-  ): Promise<boolean> {
-    const info = await this.#history.getRunInfo(run);
-    if (!stream.closed || run.runId === info.firstRunId) {
+  async #isClosedBeforeReset(stream: StreamDescription, run: Run, index: number): Promise<boolean> {
+    if (!stream.closed || run.runId === (await this.#history.getRunInfo(run)).firstRunId) {
       return false;
     }
-    const lastWriterRunNumber = (await this.#history.findRunInfo(owner.run))?.runNumber ?? 0;
-    if (
-      info.runNumber > lastWriterRunNumber &&
-      (info.isReset || isUnrevoked(await this.#findClaimedStream(run, index + 1)))
-    ) {
+    if (await this.#followsResetAfterLastRun(stream, run, index)) {
       return true;
     }
     // Only a reset lets a chain run after its end.
@@ -101,6 +110,24 @@ export class CandidateSearch {
       Object.values(END_REASONS).includes(stream.endReason ?? "") &&
       (await this.#history.describeRun(run)).isRunning
     );
+  }
+
+  /** Returns whether `run` descends from a reset after the run that `stream` names. */
+  async #followsResetAfterLastRun(stream: StreamDescription, run: Run, index: number): Promise<boolean> {
+    const lastRun = parseReference(stream.reference)?.run;
+    const lastRunNumber = (lastRun && (await this.#history.findRunInfo(lastRun)))?.runNumber ?? 0;
+    let info: RunInfo | undefined = await this.#history.getRunInfo(run);
+    for (let runCount = 0; info !== undefined && runCount < MAX_PREVIOUS_RUNS; runCount++) {
+      if (info.runNumber <= lastRunNumber) {
+        return false;
+      }
+      if (info.isReset || info.previousRunId === "") {
+        return info.isReset;
+      }
+      info = await this.#history.findRunInfo({ ...run, runId: info.previousRunId });
+    }
+    // Only a reset makes a chain claim a second name.
+    return isUnrevoked(await this.#findClaimedStream(run, index + 1));
   }
 
   async #findClaimedStream(run: Run, index: number): Promise<StreamDescription | undefined> {
@@ -116,15 +143,16 @@ function isUnrevoked(stream: StreamDescription | undefined): boolean {
 
 /** Returns a valid stream name for any `baseName`. The run id keeps a truncated name unique. */
 function formatName(baseName: string, firstRunId: string, index: number): string {
-  const printableName = baseName.replace(/\p{Cc}/gu, "_");
-  const isValid = printableName === baseName && Buffer.byteLength(baseName) <= MAX_NAME_BYTES;
+  const isValid = !/\p{Cc}/u.test(baseName) && Buffer.byteLength(baseName) <= MAX_NAME_BYTES;
   const number = isValid ? index : index + 1;
-  if (number === 0) {
-    return baseName;
-  }
+  return number === 0 ? baseName : addSuffix(baseName, firstRunId) + (number === 1 ? "" : `~${number}`);
+}
+
+function addSuffix(baseName: string, firstRunId: string): string {
+  const printableName = baseName.replace(/\p{Cc}/gu, "_");
   const { read } = new TextEncoder().encodeInto(
     printableName,
     new Uint8Array(MAX_NAME_BYTES - MAX_SUFFIX_BYTES),
   );
-  return `${printableName.slice(0, read)}~${firstRunId}${number === 1 ? "" : `~${number}`}`;
+  return `${printableName.slice(0, read)}~${firstRunId}`;
 }

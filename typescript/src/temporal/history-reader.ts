@@ -11,6 +11,8 @@ export interface RunInfo {
   runNumber: number;
   firstRunId: string;
   isReset: boolean;
+  /** The run that continued as this one or was retried by it, or an empty string. */
+  previousRunId: string;
   /** The top-level ancestor of a child workflow. */
   root: Run | undefined;
 }
@@ -107,6 +109,13 @@ export class HistoryReader {
     };
   }
 
+  /** Resolves to the latest run of the chain of `run`, or to `undefined` if that chain has ended. */
+  async findCurrentRun(run: Run): Promise<Run | undefined> {
+    const { runId, firstRunId, endReason } = await this.describeRun({ ...run, runId: "" });
+    const isRunning = endReason === undefined && firstRunId === (await this.getRunInfo(run)).firstRunId;
+    return isRunning ? { ...run, runId } : undefined;
+  }
+
   /** Returns the id of the newest event that scheduled `activityId`. */
   async getScheduledEventId(run: Run, activityId: string): Promise<number> {
     for await (const event of this.readEventsInReverse(run)) {
@@ -161,6 +170,7 @@ export class HistoryReader {
       runNumber,
       firstRunId: started.firstExecutionRunId!,
       isReset,
+      previousRunId: started.continuedExecutionRunId ?? "",
       root: root ? { namespace: run.namespace, workflowId: root.workflowId!, runId: root.runId! } : undefined,
     };
   }

@@ -1,27 +1,39 @@
+import type { AttemptWriter } from "../attempt-writer.js";
 import type { EpochStreamClient } from "../client.js";
 import { hasCode } from "../error.js";
 import type { Epoch } from "../events.js";
 import type { StreamDescription } from "../stream-admin.js";
-import { CandidateSearch } from "./candidate-search.js";
-import type { HistoryReader } from "./history-reader.js";
-import { PromiseCache } from "./promise-cache.js";
-import { type ClaimState, getClaimState, type Run } from "./reference.js";
+import {
+  CandidateSearch,
+  INDEX_REFERENCE_PREFIX,
+  LATER_RUN_LOOKAHEAD,
+  type SearchResult,
+} from "./candidate-search.js";
+import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
+import { type ClaimState, getClaimState, parseReference, type Run } from "./reference.js";
 
 // Both are below the epoch of any real attempt, and a stream accepts each of them once.
 const CLAIM_EPOCH: Epoch = [0, 0, 1];
 const DECISION_EPOCH: Epoch = [0, 0, 2];
+
+const PROBE_PRODUCER = "probe";
+const PROBE_CONTENT_TYPE = "application/x-epochstream-probe";
 
 interface Transition {
   name: string;
   state: ClaimState;
 }
 
-/** Makes all workers and readers of a run chain agree on one stream. docs/temporal-formats.md has the protocol. */
+/**
+ * Makes all workers and readers of a run chain agree on one stream. docs/temporal-formats.md has the protocol.
+ *
+ * No name is cached. Each search runs after the `startedAtMs` of the `open` that it serves, so the cluster
+ * refuses that `open` if the stream is deleted after the search.
+ */
 export class StreamLocator {
   readonly #client: EpochStreamClient;
   readonly #history: HistoryReader;
   readonly #search: CandidateSearch;
-  readonly #names = new PromiseCache<string>();
 
   constructor(client: EpochStreamClient, history: HistoryReader, streamPrefix: string) {
     this.#client = client;
@@ -34,34 +46,73 @@ export class StreamLocator {
     return (await this.#search.findClaims(run)).claims[0];
   }
 
-  /** Claims a stream if necessary. Rejects with `FENCED` if `startedAtMs` precedes a deletion of its name. */
+  /**
+   * Claims a stream if necessary. `startedAtMs` must precede the call. Rejects with `FENCED` if the chain's
+   * stream may have been deleted after that time, or at any time if the chain has ended.
+   */
   async locateStream(run: Run, startedAtMs: number): Promise<string> {
-    let lookup: Promise<string> | undefined;
-    const lookUpOnce = () => (lookup ??= this.#claimStream(run, startedAtMs));
-    const name = await this.#names.getOrLoad(run.runId, lookUpOnce);
-    // If any other name is deleted, the next search may choose an earlier one.
-    return name === (await this.#search.getCandidateName(run, 0)) ? name : lookUpOnce();
+    const result = await this.#search.findClaims(run);
+    if (result.claims.length > 0) {
+      return this.#claimStream(run, startedAtMs, result);
+    }
+    const currentRun = await this.#history.findCurrentRun(run);
+    if (currentRun === undefined) {
+      // Otherwise a reader or a zombie would recreate a deleted stream as an empty one.
+      return this.#claimStream(run, await this.#getEarliestClaimTimeMs(run, result.index));
+    }
+    // A later run may own a name that the search of an earlier one does not reach.
+    return this.#claimStream(currentRun, startedAtMs, currentRun.runId === run.runId ? result : undefined);
   }
 
-  /** Makes the next `locateStream` for `run` ask the cluster. */
-  invalidateName(run: Run): void {
-    this.#names.delete(run.runId);
+  /**
+   * Makes the reference of `stream` name its chain's `lastRun`, so that a search can tell whether a reset
+   * preceded the close. Resolves to false if the stream was replaced, or a reset run has used it.
+   */
+  async prepareClose({ stream, reference }: StreamDescription, lastRun: Run): Promise<boolean> {
+    if (namesRun(reference, lastRun) || getClaimState(reference) !== "confirmed") {
+      return true;
+    }
+    const startedAtMs = Date.now();
+    const current = await this.#client.admin.describeStream(stream);
+    return (
+      current !== undefined &&
+      getClaimState(current.reference) === "confirmed" &&
+      (await this.#search.isOwnedByChain(current, lastRun)) &&
+      (await this.#recordRun(stream, lastRun, startedAtMs)) &&
+      namesRun((await this.#client.admin.describeStream(stream))?.reference ?? "", lastRun)
+    );
   }
 
-  async #claimStream(run: Run, startedAtMs: number): Promise<string> {
+  /**
+   * Resolves to the start of the chain: it can have skipped the candidate at `index` only if that was deleted
+   * later. A reset run that needs a further name starts its own stream instead.
+   */
+  async #getEarliestClaimTimeMs(run: Run, index: number): Promise<number> {
+    const { isReset, firstRunId } = await this.#history.getRunInfo(run);
+    const startRun = isReset && index > 0 ? run : { ...run, runId: firstRunId };
+    const status = await this.#history.describeRun(startRun).catch(ignoreNotFound);
+    return (status ?? (await this.#history.describeRun(run))).startedAtMs;
+  }
+
+  async #claimStream(run: Run, startedAtMs: number, firstResult?: SearchResult): Promise<string> {
     let knownClaim = "";
     let refused: Transition | undefined;
-    for (;;) {
-      const { claims, freeName } = await this.#search.findClaims(run);
+    for (let result = firstResult; ; result = undefined) {
+      const { claims, index, isFirstNameForeign } = result ?? (await this.#search.findClaims(run));
+      await this.#storeIndex(run, index, startedAtMs);
       // A closed stream accepts no transition, so its tentative claim competes with no other.
       const [first, second] = claims.filter(
         ({ closed, reference }) => !closed && getClaimState(reference) === "tentative",
       );
       let transition: Transition;
       if (claims[0] === undefined) {
-        transition = { name: freeName, state: "tentative" };
+        transition = { name: await this.#search.getCandidateName(run, index), state: "tentative" };
       } else if (first === undefined) {
-        return claims[0].stream;
+        const { stream, closed, reference } = claims[0];
+        if (closed || namesRun(reference, run) || (await this.#recordRun(stream, run, startedAtMs))) {
+          return stream;
+        }
+        continue;
       } else if (second !== undefined) {
         transition = { name: second.stream, state: "revoked" };
       } else if (first.stream === knownClaim) {
@@ -71,6 +122,9 @@ export class StreamLocator {
         continue;
       }
       try {
+        if (transition.state === "tentative" && isFirstNameForeign) {
+          await this.#checkNotDeletedSince(await this.#search.getCandidateName(run, 0), startedAtMs);
+        }
         await this.#applyTransition(run, transition, startedAtMs);
       } catch (error) {
         // If another process had caused the first refusal, the search would have shown its change.
@@ -81,10 +135,65 @@ export class StreamLocator {
         refused = transition;
         continue;
       }
-      if (transition.state === "confirmed") {
+      if (transition.state === "confirmed" && (await this.#recordRun(transition.name, run, startedAtMs))) {
         return transition.name;
       }
       knownClaim = transition.name;
+    }
+  }
+
+  /** Makes the stream's reference name `run`, unless it names a later run. Resolves to false if it is closed. */
+  async #recordRun(name: string, run: Run, startedAtMs: number): Promise<boolean> {
+    const { runNumber, firstRunId } = await this.#history.getRunInfo(run);
+    return (
+      run.runId === firstRunId ||
+      this.#raiseReference(name, [runNumber, 0, 0], startedAtMs, await this.#history.getReference(run))
+    );
+  }
+
+  /** Lets a search reach the candidate at `index`, even if all earlier ones are deleted. */
+  async #storeIndex(run: Run, index: number, startedAtMs: number): Promise<void> {
+    if (index >= LATER_RUN_LOOKAHEAD) {
+      const name = await this.#search.getIndexStreamName(run);
+      await this.#raiseReference(name, [0, 0, index], startedAtMs, INDEX_REFERENCE_PREFIX + index);
+    }
+  }
+
+  /** Stores `reference` unless `epoch` is fenced. Resolves to false if the stream is closed. */
+  async #raiseReference(
+    stream: string,
+    epoch: Epoch,
+    startedAtMs: number,
+    reference: string,
+  ): Promise<boolean> {
+    try {
+      abortAttempt(await this.#client.openAttempt({ stream, epoch, startedAtMs, reference }));
+      return true;
+    } catch (error) {
+      if (!hasCode(error, "FENCED", "WRITER_CONFLICT", "STREAM_CLOSED")) {
+        throw error;
+      }
+      return !hasCode(error, "STREAM_CLOSED");
+    }
+  }
+
+  /**
+   * Rejects with `FENCED` if an incarnation of `stream` was deleted after `startedAtMs`. The cluster checks
+   * that before the closed flag and the content type, one of which refuses this attempt otherwise.
+   */
+  async #checkNotDeletedSince(stream: string, startedAtMs: number): Promise<void> {
+    try {
+      await this.#client.openAttempt({
+        stream,
+        epoch: CLAIM_EPOCH,
+        startedAtMs,
+        producer: PROBE_PRODUCER,
+        contentType: PROBE_CONTENT_TYPE,
+      });
+    } catch (error) {
+      if (!hasCode(error, "STREAM_CLOSED", "STREAM_CONFLICT")) {
+        throw error;
+      }
     }
   }
 
@@ -97,8 +206,16 @@ export class StreamLocator {
       reference: await this.#history.getReference(run, state),
     });
     if (isDecision) {
-      // The owner's first attempt or the resolver repeats a lost abort.
-      writer.abort().catch(() => {});
+      abortAttempt(writer);
     }
   }
+}
+
+/** Does not wait: the owner's next attempt, the resolver or a timeout repeats a lost abort. */
+function abortAttempt(writer: AttemptWriter): void {
+  writer.abort().catch(() => {});
+}
+
+function namesRun(reference: string, run: Run): boolean {
+  return parseReference(reference)?.run.runId === run.runId;
 }

@@ -27,13 +27,13 @@ const CLAIM_RETRY_INTERVAL_MS = 500;
 
 /** Maps Temporal runs to streams, producers and epochs. */
 export class WorkflowStreams {
-  readonly locator: StreamLocator;
+  readonly #locator: StreamLocator;
   readonly #client: EpochStreamClient;
   readonly #history: HistoryReader;
   readonly #separateChildStreams: boolean;
 
   constructor(client: EpochStreamClient, history: HistoryReader, options: NamingOptions) {
-    this.locator = new StreamLocator(client, history, options.streamPrefix ?? "");
+    this.#locator = new StreamLocator(client, history, options.streamPrefix ?? "");
     this.#client = client;
     this.#history = history;
     this.#separateChildStreams = options.separateChildStreams ?? false;
@@ -56,7 +56,7 @@ export class WorkflowStreams {
     const attemptNumber =
       startedAtMs * ATTEMPTS_PER_MILLISECOND + (activity.attempt % ATTEMPTS_PER_MILLISECOND);
     return this.#client.openAttempt({
-      stream: await this.locator.locateStream(owner, startedAtMs),
+      stream: await this.#locator.locateStream(owner, startedAtMs),
       producer: header ? chainProducer : `${ACTIVITY_PRODUCER_PREFIX}${run.runId}/${task}`,
       epoch: [runNumber, task, attemptNumber],
       concurrentTasks,
@@ -69,17 +69,9 @@ export class WorkflowStreams {
 
   /** Returns the name of the stream that `execution` writes to, and creates that stream. */
   async getStreamName(execution: Run): Promise<string> {
-    const latest = await this.#history.describeRun({ ...execution, runId: "" });
-    const run = { ...execution, runId: execution.runId || latest.runId };
-    const owner = await this.#getOwner(run);
-    // A cached name may have been deleted, and claimed by a later execution.
-    this.locator.invalidateName(owner);
-    const isChainRunning =
-      latest.isRunning && latest.firstRunId === (await this.#history.getRunInfo(run)).firstRunId;
-    // An ended run claims with its start time, so that a deleted stream does not return as an empty one.
-    const name = isChainRunning
-      ? await this.#locateRunningStream(owner)
-      : await this.locator.locateStream(owner, (await this.#history.describeRun(owner)).startedAtMs);
+    const { runId } = await this.#history.describeRun(execution);
+    const owner = await this.#getOwner({ ...execution, runId });
+    const name = await this.#locateStreamWithRetries(owner);
     // The workflow may have ended before its stream existed.
     await this.closeIfChainEnded(owner);
     return name;
@@ -87,24 +79,32 @@ export class WorkflowStreams {
 
   /** Closes the stream that `run` owns, if the latest run of its chain has ended. */
   async closeIfChainEnded(run: Run): Promise<void> {
-    const stream = await this.locator.findStream(run);
+    const stream = await this.#locator.findStream(run);
     if (stream === undefined || stream.closed) {
       return;
     }
     // Temporal starts a retry or a cron run in the transaction that closes its predecessor.
-    const { firstRunId, endReason } = await this.#history.describeRun({ ...run, runId: "" });
-    if (endReason !== undefined && firstRunId === (await this.#history.getRunInfo(run)).firstRunId) {
+    const { runId, firstRunId, endReason } = await this.#history.describeRun({ ...run, runId: "" });
+    if (
+      endReason !== undefined &&
+      firstRunId === (await this.#history.getRunInfo(run)).firstRunId &&
+      (await this.#locator.prepareClose(stream, { ...run, runId }))
+    ) {
       await this.#client.admin.closeStream(stream, endReason);
     }
   }
 
   /** Retries, because a name stays fenced for the clock skew margin after its deletion. */
-  async #locateRunningStream(owner: Run): Promise<string> {
+  async #locateStreamWithRetries(owner: Run): Promise<string> {
     for (let retryCount = 0; ; retryCount++) {
       try {
-        return await this.locator.locateStream(owner, Date.now());
+        return await this.#locator.locateStream(owner, Date.now());
       } catch (error) {
-        if (!hasCode(error, "FENCED") || retryCount === MAX_CLAIM_RETRIES) {
+        if (
+          !hasCode(error, "FENCED") ||
+          retryCount === MAX_CLAIM_RETRIES ||
+          (await this.#hasChainEnded(owner))
+        ) {
           throw error;
         }
         await waitForDelay(CLAIM_RETRY_INTERVAL_MS);
@@ -120,8 +120,8 @@ export class WorkflowStreams {
     }
     // This process may have cached the root's history before another one found it deleted.
     const [ownStream, rootStream] = await Promise.all([
-      this.locator.findStream(run),
-      this.locator.findStream(root),
+      this.#locator.findStream(run),
+      this.#locator.findStream(root),
     ]);
     if (ownStream !== undefined) {
       return run;
@@ -132,10 +132,6 @@ export class WorkflowStreams {
   }
 
   async #hasChainEnded(run: Run): Promise<boolean> {
-    const latest = await this.#history.describeRun({ ...run, runId: "" }).catch(ignoreNotFound);
-    return (
-      latest?.firstRunId !== (await this.#history.getRunInfo(run)).firstRunId ||
-      latest.endReason !== undefined
-    );
+    return (await this.#history.findCurrentRun(run).catch(ignoreNotFound)) === undefined;
   }
 }

@@ -12,5 +12,7 @@ export async function expectFailure(issueTitle, assertion) {
     if (error?.name === "AssertionError") return;
     throw error;
   }
-  throw new Error(`The known issue "${issueTitle}" did not occur. If it is fixed, unwrap the assertion and remove its README entry.`);
+  throw new Error(
+    `The known issue "${issueTitle}" did not occur. If it is fixed, unwrap the assertion and remove its README entry.`,
+  );
 }

@@ -25,6 +25,15 @@ public interface EndedWorkflow {
     return false;
   }
 
+  /**
+   * Returns whether a workflow for which none of {@link #streams} exists can still own a stream,
+   * although too rarely for {@link #needsLookup}. The resolver then looks it up with spare
+   * requests. Must not block.
+   */
+  default boolean needsBackgroundLookup() {
+    return false;
+  }
+
   /** Asks the engine for the other possible names of the workflow's stream. May block. */
   default List<String> lookUpStreams() {
     return List.of();

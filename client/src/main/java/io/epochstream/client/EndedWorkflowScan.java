@@ -38,6 +38,9 @@ final class EndedWorkflowScan {
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(2);
 
+  /** A lookup that has waited this long is left to the sweep. */
+  private static final Duration BACKGROUND_LOOKUP_LIFETIME = Duration.ofMinutes(5);
+
   /** Engines allow far fewer listings than other requests. */
   private static final long PAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -49,6 +52,8 @@ final class EndedWorkflowScan {
 
   private final EventLoop loop;
   private final ScanRequests requests;
+  private final ScanRequests backgroundRequests;
+  private final CheckQueue backgroundLookups;
   private final ResolverSource source;
   private final ResolverCheckpoint checkpoint;
   private final Duration pollInterval;
@@ -102,12 +107,16 @@ final class EndedWorkflowScan {
 
   EndedWorkflowScan(
       ScanRequests requests,
+      ScanRequests backgroundRequests,
       ResolverSource source,
       String checkpointStream,
       Duration pollInterval,
       BooleanSupplier stopCondition) {
     this.loop = requests.loop;
     this.requests = requests;
+    this.backgroundRequests = backgroundRequests;
+    backgroundLookups =
+        new CheckQueue(loop, backgroundRequests.engineQueue, BACKGROUND_LOOKUP_LIFETIME);
     this.source = source;
     this.checkpoint = new ResolverCheckpoint(requests.admin, checkpointStream);
     this.pollInterval = pollInterval;
@@ -183,16 +192,33 @@ final class EndedWorkflowScan {
 
   private CompletableFuture<Boolean> closeWorkflowStreams(EndedWorkflow workflow) {
     return closeStreams(workflow.streams())
-        .thenCompose(
-            existing ->
-                workflow.needsLookup(existing)
-                    ? requests.queryEngine(workflow::lookUpStreams).thenCompose(this::closeStreams)
-                    : CompletableFuture.completedFuture(existing))
+        .thenCompose(existing -> closeOtherStreams(workflow, existing))
         .thenCompose(
             existing ->
                 existing.isEmpty()
                     ? createAndCloseIfTailed(workflow.streams().get(0))
                     : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<List<StreamInfo>> closeOtherStreams(
+      EndedWorkflow workflow, List<StreamInfo> existing) {
+    if (workflow.needsLookup(existing)) {
+      return requests.queryEngine(workflow::lookUpStreams).thenCompose(this::closeStreams);
+    }
+    if (existing.isEmpty() && workflow.needsBackgroundLookup()) {
+      backgroundLookups.offerItem(
+          workflow,
+          0,
+          () ->
+              backgroundRequests
+                  .queryEngine(workflow::lookUpStreams)
+                  .thenCompose(
+                      names ->
+                          workflow.streams().containsAll(names)
+                              ? CompletableFuture.completedFuture(false)
+                              : closeStreams(names).thenApply(found -> !found.isEmpty())));
+    }
+    return CompletableFuture.completedFuture(existing);
   }
 
   /** A workflow that never wrote gets a stream only if a reader waits for it. */

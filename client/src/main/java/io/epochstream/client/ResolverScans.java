@@ -102,6 +102,7 @@ final class ResolverScans {
     if (share.listsEndedWorkflows()) {
       new EndedWorkflowScan(
               createRequests(URGENT_WEIGHT, /* polling= */ false),
+              createRequests(BACKGROUND_WEIGHT, /* polling= */ true),
               groupSource,
               checkpointStream,
               options.pollInterval(),

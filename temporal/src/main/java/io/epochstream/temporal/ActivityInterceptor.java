@@ -68,7 +68,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       prepareOutput(info);
       return output;
     } catch (RuntimeException | Error e) {
-      abortOutput(info);
+      abortOutput();
       throw e;
     }
   }
@@ -131,10 +131,9 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
         info.getStartToCloseTimeout());
   }
 
-  private synchronized void abortOutput(ActivityInfo info) {
+  private synchronized void abortOutput() {
     if (writer != null) {
       streams.abortAttempt(writer.getId());
-      streams.invalidateName(getRun(info));
     }
   }
 

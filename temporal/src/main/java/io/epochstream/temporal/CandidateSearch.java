@@ -3,6 +3,7 @@ package io.epochstream.temporal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.protocol.Limits;
@@ -11,9 +12,11 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,12 @@ record CandidateSearch(
   /** Each reset of an ended workflow uses one more name. */
   static final int LATER_RUN_LOOKAHEAD = 8;
 
+  /** Starts the reference of an index stream. The highest claimed index follows. */
+  static final String INDEX_REFERENCE_PREFIX = "temporal2-index/";
+
+  /** Bounds the histories that one search reads to find a reset. */
+  private static final int MAX_PREVIOUS_RUNS = 64;
+
   private static final int MAX_SUFFIX_BYTES = 48;
   private static final Set<String> WORKFLOW_END_REASONS =
       Set.of("completed", "failed", "canceled", "terminated", "timed-out");
@@ -46,38 +55,57 @@ record CandidateSearch(
    *
    * @param claims the chain's confirmed claim alone, or else its tentative claims in candidate
    *     order
-   * @param freeName the candidate to claim if {@code claims} is empty
+   * @param index that of the confirmed claim, or else that of the candidate after the last claimed
+   *     one
+   * @param isFirstNameForeign whether another chain has claimed the first candidate
    */
-  record Result(List<StreamInfo> claims, String freeName) {}
+  record Result(List<StreamInfo> claims, int index, boolean isFirstNameForeign) {}
 
   Result findClaims(RunReference run) {
-    int lookahead =
-        run.runId().equals(history.getRunInfo(run).firstRunId())
-            ? FIRST_RUN_LOOKAHEAD
-            : LATER_RUN_LOOKAHEAD;
+    boolean isFirstRun = history.isFirstRun(run);
+    int lookahead = isFirstRun ? FIRST_RUN_LOOKAHEAD : LATER_RUN_LOOKAHEAD;
+    IntSupplier storedIndex = Suppliers.memoize(() -> isFirstRun ? 0 : readStoredIndex(run))::get;
     List<CompletableFuture<Candidate>> requests = new ArrayList<>();
     List<StreamInfo> tentativeClaims = new ArrayList<>();
+    boolean isFirstNameForeign = false;
     int freeIndex = 0;
-    for (int index = 0; index < freeIndex + lookahead; index++) {
-      while (requests.size() < freeIndex + (index == freeIndex ? 2 : lookahead)) {
+    for (int index = 0; index < freeIndex + lookahead || index <= storedIndex.getAsInt(); index++) {
+      int endIndex = Math.max(index + 1, freeIndex + (index == freeIndex ? 2 : lookahead));
+      while (requests.size() < endIndex) {
         requests.add(describeCandidate(run, requests.size()));
       }
-      StreamInfo stream = awaitCandidate(requests.get(index)).stream();
+      StreamInfo stream = awaitResult(requests.get(index)).stream();
       if (stream == null) {
         continue;
       }
       freeIndex = index + 1;
-      if (!isUnrevoked(stream)
-          || !isOwnedByChain(stream, run)
-          || isClosedBeforeReset(stream, run, index)) {
+      if (!isOwnedByChain(stream, run)) {
+        isFirstNameForeign |= index == 0;
+        continue;
+      }
+      if (!isUnrevoked(stream) || isClosedBeforeReset(stream, run, index)) {
         continue;
       }
       if (ClaimState.fromReference(stream.reference()) == ClaimState.CONFIRMED) {
-        return new Result(List.of(stream), "");
+        return new Result(List.of(stream), index, isFirstNameForeign);
       }
       tentativeClaims.add(stream);
     }
-    return new Result(tentativeClaims, getCandidateName(run, freeIndex));
+    return new Result(tentativeClaims, freeIndex, isFirstNameForeign);
+  }
+
+  /** Names the stream that tells a search how far to read if the lookahead is too short. */
+  String getIndexStreamName(RunReference run) {
+    return addSuffix(streamNamer.apply(run.workflowId()), history.getRunInfo(run).firstRunId())
+        + "~index";
+  }
+
+  private int readStoredIndex(RunReference run) {
+    return findStream(getIndexStreamName(run))
+        .map(StreamInfo::reference)
+        .filter(reference -> reference.startsWith(INDEX_REFERENCE_PREFIX))
+        .map(reference -> Integer.parseInt(reference.substring(INDEX_REFERENCE_PREFIX.length())))
+        .orElse(0);
   }
 
   String getCandidateName(RunReference run, int index) {
@@ -89,7 +117,7 @@ record CandidateSearch(
     return stream != null && ClaimState.fromReference(stream.reference()) != ClaimState.REVOKED;
   }
 
-  private boolean isOwnedByChain(StreamInfo stream, RunReference run) {
+  boolean isOwnedByChain(StreamInfo stream, RunReference run) {
     StoredReference owner = StoredReference.fromText(stream.reference()).orElse(null);
     if (owner == null || !owner.run().withRunId(run.runId()).equals(run)) {
       return false;
@@ -104,18 +132,10 @@ record CandidateSearch(
   }
 
   private boolean isClosedBeforeReset(StreamInfo stream, RunReference run, int index) {
-    HistoryReader.RunInfo info = history.getRunInfo(run);
-    if (!stream.closed() || run.runId().equals(info.firstRunId())) {
+    if (!stream.closed() || history.isFirstRun(run)) {
       return false;
     }
-    long lastWriterRunNumber =
-        StoredReference.fromText(stream.reference())
-            .flatMap(owner -> history.findRunInfo(owner.run()))
-            .map(HistoryReader.RunInfo::runNumber)
-            .orElse(0L);
-    if (info.runNumber() > lastWriterRunNumber
-        && (info.isReset()
-            || isUnrevoked(awaitCandidate(describeCandidate(run, index + 1)).stream()))) {
+    if (followsResetAfterLastRun(stream, run, index)) {
       return true;
     }
     // Only a reset lets a chain run after its end.
@@ -123,24 +143,57 @@ record CandidateSearch(
     return endReason != null && WORKFLOW_END_REASONS.contains(endReason) && history.isRunning(run);
   }
 
+  /** Returns whether {@code run} descends from a reset after the run that {@code stream} names. */
+  private boolean followsResetAfterLastRun(StreamInfo stream, RunReference run, int index) {
+    long lastRunNumber =
+        StoredReference.fromText(stream.reference())
+            .flatMap(owner -> history.findRunInfo(owner.run()))
+            .map(HistoryReader.RunInfo::runNumber)
+            .orElse(0L);
+    HistoryReader.RunInfo info = history.getRunInfo(run);
+    for (int runCount = 0; info != null && runCount < MAX_PREVIOUS_RUNS; runCount++) {
+      if (info.runNumber() <= lastRunNumber) {
+        return false;
+      }
+      if (info.isReset() || info.previousRunId().isEmpty()) {
+        return info.isReset();
+      }
+      info = history.findRunInfo(run.withRunId(info.previousRunId())).orElse(null);
+    }
+    // Only a reset makes a chain claim a second name.
+    return isUnrevoked(awaitResult(describeCandidate(run, index + 1)).stream());
+  }
+
   private CompletableFuture<Candidate> describeCandidate(RunReference run, int index) {
     String name = getCandidateName(run, index);
+    return describeStream(name)
+        // An application may create a stream in advance, to set its expiry.
+        .thenApply(
+            found ->
+                new Candidate(
+                    name,
+                    found
+                        .filter(stream -> stream.closed() || !stream.reference().isEmpty())
+                        .orElse(null)));
+  }
+
+  Optional<StreamInfo> findStream(String name) {
+    return awaitResult(describeStream(name));
+  }
+
+  private CompletableFuture<Optional<StreamInfo>> describeStream(String name) {
     return client
         .getAdmin()
         .describeStream(name)
-        // An application may create a stream in advance, to set its expiry.
-        .thenApply(
-            stream ->
-                new Candidate(
-                    name, stream.closed() || !stream.reference().isEmpty() ? stream : null))
+        .thenApply(Optional::of)
         .exceptionallyCompose(
             error ->
                 error.getCause() instanceof StreamNotFoundException
-                    ? CompletableFuture.completedFuture(new Candidate(name, null))
+                    ? CompletableFuture.completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(error));
   }
 
-  private static Candidate awaitCandidate(CompletableFuture<Candidate> request) {
+  private static <T> T awaitResult(CompletableFuture<T> request) {
     try {
       return request.join();
     } catch (CompletionException e) {
@@ -152,15 +205,19 @@ record CandidateSearch(
    * Returns a valid stream name for any {@code baseName}. The run id keeps a truncated one unique.
    */
   static String formatName(String baseName, String firstRunId, int index) {
-    int maxNameBytes = Limits.DEFAULT.maxNameBytes();
-    String printable = CharMatcher.javaIsoControl().replaceFrom(baseName, '_');
-    boolean isValid = printable.equals(baseName) && baseName.getBytes(UTF_8).length <= maxNameBytes;
+    boolean isValid =
+        CharMatcher.javaIsoControl().matchesNoneOf(baseName)
+            && baseName.getBytes(UTF_8).length <= Limits.DEFAULT.maxNameBytes();
     int number = isValid ? index : index + 1;
-    if (number == 0) {
-      return baseName;
-    }
-    CharBuffer prefix = CharBuffer.wrap(printable);
-    UTF_8.newEncoder().encode(prefix, ByteBuffer.allocate(maxNameBytes - MAX_SUFFIX_BYTES), true);
-    return prefix.flip() + "~" + firstRunId + (number == 1 ? "" : "~" + number);
+    return number == 0
+        ? baseName
+        : addSuffix(baseName, firstRunId) + (number == 1 ? "" : "~" + number);
+  }
+
+  private static String addSuffix(String baseName, String firstRunId) {
+    CharBuffer prefix = CharBuffer.wrap(CharMatcher.javaIsoControl().replaceFrom(baseName, '_'));
+    int maxPrefixBytes = Limits.DEFAULT.maxNameBytes() - MAX_SUFFIX_BYTES;
+    UTF_8.newEncoder().encode(prefix, ByteBuffer.allocate(maxPrefixBytes), true);
+    return prefix.flip() + "~" + firstRunId;
   }
 }

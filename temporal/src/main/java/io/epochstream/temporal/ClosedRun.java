@@ -22,7 +22,10 @@ record ClosedRun(
     return listNames(run.runId(), 2);
   }
 
-  /** Spends no request on a workflow that a worker ended, if its id shows no sign of a stream. */
+  /**
+   * Spends no urgent request on a workflow that a worker ended, if its id shows no sign of a
+   * stream.
+   */
   @Override
   public boolean needsLookup(List<StreamInfo> existing) {
     if (existing.isEmpty()) {
@@ -34,11 +37,21 @@ record ClosedRun(
         .noneMatch(owner -> owner.run().equals(run) || owner.firstRunId().equals(run.runId()));
   }
 
+  /** The worker may have died before the close, and the id's first stream may be deleted. */
+  @Override
+  public boolean needsBackgroundLookup() {
+    return true;
+  }
+
   @Override
   public List<String> lookUpStreams() {
     return history
         .findRunInfo(run)
-        .map(info -> listNames(info.firstRunId(), CandidateSearch.LATER_RUN_LOOKAHEAD))
+        .map(
+            info ->
+                info.firstRunId().equals(run.runId())
+                    ? streams()
+                    : listNames(info.firstRunId(), CandidateSearch.LATER_RUN_LOOKAHEAD))
         .orElse(List.of());
   }
 

@@ -85,7 +85,6 @@ final class CompletionInterceptor implements ClientInterceptor {
     } catch (RuntimeException e) {
       // The SDK does not retry this status. It evicts the workflow, and the task times out.
       workflowTasks.invalidate(completion.getTaskToken());
-      streams.invalidateName(task.getRun(completion.getNamespace()));
       throw Status.FAILED_PRECONDITION
           .withDescription("the workflow task's stream output was not prepared: " + e.getMessage())
           .withCause(e)

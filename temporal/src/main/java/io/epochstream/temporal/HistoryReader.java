@@ -51,9 +51,15 @@ final class HistoryReader {
    *
    * @param runNumber increases from run to run of one workflow id
    * @param isReset whether a reset created the run
+   * @param previousRunId the run that continued as this one or was retried by it, or empty
    * @param root the top-level ancestor of a child workflow, or null
    */
-  record RunInfo(long runNumber, String firstRunId, boolean isReset, @Nullable RunReference root) {}
+  record RunInfo(
+      long runNumber,
+      String firstRunId,
+      boolean isReset,
+      String previousRunId,
+      @Nullable RunReference root) {}
 
   private record Page(History history, ByteString nextPageToken) {}
 
@@ -137,7 +143,12 @@ final class HistoryReader {
         started.hasRootWorkflowExecution() && started.hasParentWorkflowExecution()
             ? new RunReference(run.namespace(), started.getRootWorkflowExecution())
             : null;
-    return new RunInfo(firstOwnEvent.getTaskId(), started.getFirstExecutionRunId(), isReset, root);
+    return new RunInfo(
+        firstOwnEvent.getTaskId(),
+        started.getFirstExecutionRunId(),
+        isReset,
+        started.getContinuedExecutionRunId(),
+        root);
   }
 
   private Iterator<HistoryEvent> readEvents(RunReference run) {
@@ -197,6 +208,19 @@ final class HistoryReader {
   boolean isRunning(RunReference run) {
     return describeRun(run).getWorkflowExecutionInfo().getStatus()
         == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+  }
+
+  /** Returns the latest run of the chain of {@code run}, or empty if that chain has ended. */
+  Optional<RunReference> findCurrentRun(RunReference run) {
+    var latest = describeRun(run.withRunId("")).getWorkflowExecutionInfo();
+    return latest.getFirstRunId().equals(getRunInfo(run).firstRunId())
+            && TemporalOutcomeSource.toEndReason(latest.getStatus()).isEmpty()
+        ? Optional.of(run.withRunId(latest.getExecution().getRunId()))
+        : Optional.empty();
+  }
+
+  boolean isFirstRun(RunReference run) {
+    return run.runId().equals(getRunInfo(run).firstRunId());
   }
 
   DescribeWorkflowExecutionResponse describeRun(RunReference run) {

@@ -24,7 +24,7 @@ record OutcomeReader(HistoryReader history) {
   private record HistoryResult(Outcome outcome, String activityId) {}
 
   Outcome findOutcome(RunReference run, AttemptInfo attempt) {
-    if (StreamLocator.isClaimEpoch(attempt.id().epoch())) {
+    if (StreamLocator.isEmptyAttempt(attempt.id().epoch())) {
       return Outcome.FAILED;
     }
     return decideAttempt(

@@ -99,7 +99,7 @@ final class PolledWorkflowTask {
     completion.setIdentity(CompletionStamp.stampIdentity(completion.getIdentity(), writer.getId()));
   }
 
-  RunReference getRun(String namespace) {
+  private RunReference getRun(String namespace) {
     return new RunReference(namespace, execution);
   }
 

@@ -1,13 +1,15 @@
 package io.epochstream.temporal;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.EpochStreamException;
 import io.epochstream.client.FencedException;
 import io.epochstream.client.StreamClosedException;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
 import java.util.Optional;
@@ -21,24 +23,23 @@ import java.util.function.UnaryOperator;
  * claim existed, and after revoking every other claim that this search found. Of two claims, the
  * search for at least one finds the other, and a claim is confirmed or revoked but never both. So
  * at most one is confirmed. See journal/stream-name-claims.md.
+ *
+ * <p>No name is cached. Each search runs after the {@code startedAtMs} of the {@code open} that it
+ * serves, so the cluster refuses that {@code open} if the stream is deleted after the search. An
+ * attempt thus reaches only the incarnation whose owner its search has checked. See
+ * journal/stream-ownership.md.
  */
 final class StreamLocator {
   // Both are below the epoch of any real attempt, and a stream accepts each of them once.
   private static final Epoch CLAIM_EPOCH = new Epoch(0, 0, 1);
   private static final Epoch DECISION_EPOCH = new Epoch(0, 0, 2);
 
-  private static final int MAX_CACHED_RUNS = 20_000;
+  private static final String PROBE_PRODUCER = "probe";
+  private static final String PROBE_CONTENT_TYPE = "application/x-epochstream-probe";
 
   private final EpochStreamClient client;
   private final HistoryReader history;
   private final CandidateSearch search;
-
-  /**
-   * Holds only first candidates. If another name is deleted, the next search may choose an earlier
-   * one.
-   */
-  private final Cache<RunReference, String> streamNames =
-      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
 
   private record Transition(String name, ClaimState state) {}
 
@@ -49,8 +50,11 @@ final class StreamLocator {
     search = new CandidateSearch(client, history, streamNamer);
   }
 
-  static boolean isClaimEpoch(Epoch epoch) {
-    return epoch.isSameTask(CLAIM_EPOCH);
+  /**
+   * Returns whether {@code epoch} only stores a reference. No task of Temporal has the number 0.
+   */
+  static boolean isEmptyAttempt(Epoch epoch) {
+    return epoch.task() == 0;
   }
 
   /** Returns the stream that {@code run} owns, if its chain has claimed one. */
@@ -58,32 +62,58 @@ final class StreamLocator {
     return search.findClaims(run).claims().stream().findFirst();
   }
 
+  Optional<StreamInfo> findStreamByName(String name) {
+    return search.findStream(name);
+  }
+
   /**
    * Returns the name of the stream that {@code run} owns, after claiming one if necessary.
    *
-   * @throws FencedException if {@code startedAtMs} precedes a deletion of that name
+   * @param startedAtMs a time before this call
+   * @throws FencedException if a claim is necessary, and the chain's stream may have been deleted
+   *     after {@code startedAtMs}, or at any time if the chain has ended
    */
   String locateStream(RunReference run, long startedAtMs) {
-    String name = streamNames.getIfPresent(run);
-    if (name == null) {
-      name = claimStream(run, startedAtMs);
-      if (name.equals(search.getCandidateName(run, 0))) {
-        streamNames.put(run, name);
-      }
+    CandidateSearch.Result result = search.findClaims(run);
+    if (!result.claims().isEmpty()) {
+      return claimStream(run, startedAtMs, result);
     }
-    return name;
+    RunReference currentRun = history.findCurrentRun(run).orElse(null);
+    if (currentRun == null) {
+      // Otherwise a reader or a zombie would recreate a deleted stream as an empty one.
+      return claimStream(run, getEarliestClaimTimeMs(run, result.index()));
+    }
+    // A later run may own a name that the search of an earlier one does not reach.
+    return currentRun.equals(run)
+        ? claimStream(run, startedAtMs, result)
+        : claimStream(currentRun, startedAtMs);
   }
 
-  /** Makes the next call of {@link #locateStream} for {@code run} ask the cluster. */
-  void invalidateName(RunReference run) {
-    streamNames.invalidate(run);
+  /**
+   * Returns the start of the chain: it can have skipped the candidate at {@code index} only if that
+   * was deleted later. A reset run that needs a further name starts its own stream instead.
+   */
+  private long getEarliestClaimTimeMs(RunReference run, int index) {
+    HistoryReader.RunInfo info = history.getRunInfo(run);
+    RunReference startRun = info.isReset() && index > 0 ? run : run.withRunId(info.firstRunId());
+    return Timestamps.toMillis(
+        HistoryReader.findRetained(() -> history.describeRun(startRun))
+            .orElseGet(() -> history.describeRun(run))
+            .getWorkflowExecutionInfo()
+            .getStartTime());
   }
 
-  private String claimStream(RunReference run, long startedAtMs) {
+  /** Like {@link #locateStream}, but only deletions after {@code startedAtMs} refuse a claim. */
+  String claimStream(RunReference run, long startedAtMs) {
+    return claimStream(run, startedAtMs, search.findClaims(run));
+  }
+
+  private String claimStream(
+      RunReference run, long startedAtMs, CandidateSearch.Result firstResult) {
     String knownClaim = "";
     Transition refused = null;
-    while (true) {
-      CandidateSearch.Result result = search.findClaims(run);
+    for (CandidateSearch.Result result = firstResult; ; result = search.findClaims(run)) {
+      storeIndex(run, result.index(), startedAtMs);
       // A closed stream accepts no transition, so its tentative claim competes with no other.
       List<StreamInfo> openClaims =
           result.claims().stream()
@@ -94,9 +124,16 @@ final class StreamLocator {
               .toList();
       Transition transition;
       if (result.claims().isEmpty()) {
-        transition = new Transition(result.freeName(), ClaimState.TENTATIVE);
+        transition =
+            new Transition(search.getCandidateName(run, result.index()), ClaimState.TENTATIVE);
       } else if (openClaims.isEmpty()) {
-        return result.claims().get(0).name();
+        StreamInfo stream = result.claims().get(0);
+        if (stream.closed()
+            || namesRun(stream, run)
+            || recordRun(stream.name(), run, startedAtMs)) {
+          return stream.name();
+        }
+        continue;
       } else if (openClaims.size() > 1) {
         transition = new Transition(openClaims.get(1).name(), ClaimState.REVOKED);
       } else if (openClaims.get(0).name().equals(knownClaim)) {
@@ -106,6 +143,9 @@ final class StreamLocator {
         continue;
       }
       try {
+        if (transition.state() == ClaimState.TENTATIVE && result.isFirstNameForeign()) {
+          checkNotDeletedSince(search.getCandidateName(run, 0), startedAtMs);
+        }
         applyTransition(run, transition, startedAtMs);
       } catch (FencedException | StreamClosedException e) {
         // If another process had caused the first refusal, the search would have shown its change.
@@ -115,25 +155,132 @@ final class StreamLocator {
         refused = transition;
         continue;
       }
-      if (transition.state() == ClaimState.CONFIRMED) {
+      if (transition.state() == ClaimState.CONFIRMED
+          && recordRun(transition.name(), run, startedAtMs)) {
         return transition.name();
       }
       knownClaim = transition.name();
     }
   }
 
+  /**
+   * Returns the end marker's reason if the chain of {@code reference} has ended. The stream's
+   * reference then names the chain's last run, so that a search can tell whether a reset preceded
+   * the close.
+   */
+  Optional<String> prepareClose(String name, String reference) {
+    StoredReference owner = StoredReference.fromText(reference).orElse(null);
+    if (owner == null) {
+      return Optional.empty();
+    }
+    return new TemporalOutcomeSource(history)
+        .findChainEnd(owner)
+        .filter(
+            end ->
+                end.lastRun().equals(owner.run())
+                    || ClaimState.fromReference(reference) != ClaimState.CONFIRMED
+                    || recordLastRun(name, end.lastRun()))
+        .map(TemporalOutcomeSource.ChainEnd::reason);
+  }
+
+  /** Returns false if the stream was replaced, or a reset run has used it. */
+  private boolean recordLastRun(String name, RunReference lastRun) {
+    long startedAtMs = System.currentTimeMillis();
+    return search
+            .findStream(name)
+            .filter(stream -> ClaimState.fromReference(stream.reference()) == ClaimState.CONFIRMED)
+            .filter(stream -> search.isOwnedByChain(stream, lastRun))
+            .isPresent()
+        && recordRun(name, lastRun, startedAtMs)
+        && search.findStream(name).filter(stream -> namesRun(stream, lastRun)).isPresent();
+  }
+
+  private static boolean namesRun(StreamInfo stream, RunReference run) {
+    return StoredReference.fromText(stream.reference())
+        .filter(owner -> owner.run().equals(run))
+        .isPresent();
+  }
+
+  /**
+   * Makes the stream's reference name {@code run}, unless it names a later run. Returns false if
+   * the stream is closed.
+   */
+  private boolean recordRun(String name, RunReference run, long startedAtMs) {
+    if (history.isFirstRun(run)) {
+      return true;
+    }
+    try {
+      Epoch epoch = new Epoch(history.getRunInfo(run).runNumber(), 0, 0);
+      abortAttempt(storeReference(name, epoch, startedAtMs, history.getReference(run).toText()));
+      return true;
+    } catch (FencedException e) {
+      return true;
+    } catch (StreamClosedException e) {
+      return false;
+    }
+  }
+
+  /** Lets a search reach the candidate at {@code index}, even if all earlier ones are deleted. */
+  private void storeIndex(RunReference run, int index, long startedAtMs) {
+    if (index < CandidateSearch.LATER_RUN_LOOKAHEAD) {
+      return;
+    }
+    try {
+      abortAttempt(
+          storeReference(
+              search.getIndexStreamName(run),
+              new Epoch(0, 0, index),
+              startedAtMs,
+              CandidateSearch.INDEX_REFERENCE_PREFIX + index));
+    } catch (FencedException | StreamClosedException e) {
+      // The stream has this index or a higher one, or an administrator has closed or deleted it.
+    }
+  }
+
+  /**
+   * Throws {@link FencedException} if an incarnation of {@code name} was deleted after {@code
+   * startedAtMs}. The cluster checks that before the closed flag and the content type, one of which
+   * refuses this attempt otherwise.
+   */
+  private void checkNotDeletedSince(String name, long startedAtMs) {
+    try {
+      client
+          .openAttempt(
+              AttemptSpec.builder(name, CLAIM_EPOCH, startedAtMs)
+                  .producer(PROBE_PRODUCER)
+                  .contentType(PROBE_CONTENT_TYPE)
+                  .build())
+          .flush();
+    } catch (EpochStreamException e) {
+      if (e.getCode() != ErrorCode.STREAM_CLOSED && e.getCode() != ErrorCode.STREAM_CONFLICT) {
+        throw e;
+      }
+    }
+  }
+
   private void applyTransition(RunReference run, Transition transition, long startedAtMs) {
     boolean isDecision = transition.state() != ClaimState.TENTATIVE;
+    AttemptId attempt =
+        storeReference(
+            transition.name(),
+            isDecision ? DECISION_EPOCH : CLAIM_EPOCH,
+            startedAtMs,
+            history.getReference(run).toText(transition.state()));
+    if (isDecision) {
+      abortAttempt(attempt);
+    }
+  }
+
+  private AttemptId storeReference(String name, Epoch epoch, long startedAtMs, String reference) {
     AttemptWriter writer =
         client.openAttempt(
-            AttemptSpec.builder(
-                    transition.name(), isDecision ? DECISION_EPOCH : CLAIM_EPOCH, startedAtMs)
-                .reference(history.getReference(run).toText(transition.state()))
-                .build());
+            AttemptSpec.builder(name, epoch, startedAtMs).reference(reference).build());
     writer.flush();
-    if (isDecision) {
-      // The owner's first attempt or the resolver repeats a lost abort.
-      var unused = client.getAdmin().abortAttempt(writer.getId(), 0);
-    }
+    return writer.getId();
+  }
+
+  /** Does not wait: the owner's next attempt, the resolver or a timeout repeats a lost abort. */
+  private void abortAttempt(AttemptId attempt) {
+    var unused = client.getAdmin().abortAttempt(attempt, 0);
   }
 }

@@ -22,6 +22,9 @@ final class TemporalOutcomeSource implements OutcomeSource {
 
   private final HistoryReader history;
 
+  /** {@code lastRun} is the last known run if Temporal has deleted the chain. */
+  record ChainEnd(RunReference lastRun, String reason) {}
+
   TemporalOutcomeSource(HistoryReader history) {
     this.history = history;
   }
@@ -38,15 +41,20 @@ final class TemporalOutcomeSource implements OutcomeSource {
 
   @Override
   public Optional<String> getEndReason(String stream, String reference) {
-    StoredReference owner = StoredReference.fromText(reference).orElse(null);
-    if (owner == null) {
-      return Optional.empty();
+    return StoredReference.fromText(reference).flatMap(this::findChainEnd).map(ChainEnd::reason);
+  }
+
+  /** Returns empty unless the chain of {@code owner} has ended. */
+  Optional<ChainEnd> findChainEnd(StoredReference owner) {
+    WorkflowExecutionInfo last =
+        HistoryReader.findRetained(() -> describeLastRun(owner)).orElse(null);
+    if (last == null) {
+      return holdsOnlyCopyOfNamespace(owner)
+          ? Optional.of(new ChainEnd(owner.run(), UNKNOWN_END_REASON))
+          : Optional.empty();
     }
-    Optional<WorkflowExecutionStatus> status =
-        HistoryReader.findRetained(() -> getChainStatus(owner));
-    return status.isEmpty() && holdsOnlyCopyOfNamespace(owner)
-        ? Optional.of(UNKNOWN_END_REASON)
-        : status.flatMap(TemporalOutcomeSource::toEndReason);
+    RunReference lastRun = owner.run().withRunId(last.getExecution().getRunId());
+    return toEndReason(last.getStatus()).map(reason -> new ChainEnd(lastRun, reason));
   }
 
   static Optional<String> toEndReason(WorkflowExecutionStatus status) {
@@ -61,28 +69,25 @@ final class TemporalOutcomeSource implements OutcomeSource {
   }
 
   /** Temporal starts a chain's next run in the transaction that closes its predecessor. */
-  private WorkflowExecutionStatus getChainStatus(StoredReference owner) {
+  private WorkflowExecutionInfo describeLastRun(StoredReference owner) {
     String firstRunId =
         owner.firstRunId().isEmpty()
             ? history.getRunInfo(owner.run()).firstRunId()
             : owner.firstRunId();
     WorkflowExecutionInfo latest =
         history.describeRun(owner.run().withRunId("")).getWorkflowExecutionInfo();
-    return latest.getFirstRunId().equals(firstRunId)
-        ? latest.getStatus()
-        : getLastRunStatus(owner.run());
+    return latest.getFirstRunId().equals(firstRunId) ? latest : followRuns(owner.run());
   }
 
   /** Follows the runs of a chain whose workflow id a later chain has reused. */
-  private WorkflowExecutionStatus getLastRunStatus(RunReference knownRun) {
+  private WorkflowExecutionInfo followRuns(RunReference knownRun) {
     for (RunReference run = knownRun; ; ) {
       DescribeWorkflowExecutionResponse description = history.describeRun(run);
-      WorkflowExecutionStatus status = description.getWorkflowExecutionInfo().getStatus();
       String resetRunId = description.getWorkflowExtendedInfo().getResetRunId();
       String nextRunId =
           resetRunId.isEmpty() ? getNextRunId(history.readEventsInReverse(run).next()) : resetRunId;
       if (nextRunId.isEmpty()) {
-        return status;
+        return description.getWorkflowExecutionInfo();
       }
       run = run.withRunId(nextRunId);
     }

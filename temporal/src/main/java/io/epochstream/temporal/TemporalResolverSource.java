@@ -10,6 +10,8 @@ import io.epochstream.client.FencedException;
 import io.epochstream.client.Outcome;
 import io.epochstream.client.ResolverSource;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.StreamInfo;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.serviceclient.WorkflowServiceStubs;
@@ -65,9 +67,27 @@ public final class TemporalResolverSource implements ResolverSource {
     return outcomes.getOutcome(attempt);
   }
 
+  /** The caller closes the stream next, so this also stores the last run in its reference. */
   @Override
   public Optional<String> getEndReason(String stream, String reference) {
-    return outcomes.getEndReason(stream, reference);
+    return locator.prepareClose(stream, reference.isEmpty() ? claimIfEnded(stream) : reference);
+  }
+
+  /**
+   * Treats a stream that was created in advance like an absent one, and returns its reference. A
+   * stream with output or another content type belongs to a writer that stores no reference.
+   */
+  private String claimIfEnded(String name) {
+    boolean isClaimed =
+        locator.findStreamByName(name).filter(TemporalResolverSource::isUnused).isPresent()
+            && createStreamIfEnded(name);
+    return isClaimed ? locator.findStreamByName(name).map(StreamInfo::reference).orElse("") : "";
+  }
+
+  private static boolean isUnused(StreamInfo stream) {
+    return stream.nextOffset() == 0
+        && stream.undecidedAttemptCount() == 0
+        && ContentKind.of(stream.contentType()) == ContentKind.JSON;
   }
 
   @Override
@@ -135,9 +155,8 @@ public final class TemporalResolverSource implements ResolverSource {
       return false;
     }
     RunReference run = new RunReference(namespace, latest.getExecution());
-    locator.invalidateName(run);
     try {
-      return locator.locateStream(run, Timestamps.toMillis(latest.getCloseTime())).equals(stream);
+      return locator.claimStream(run, Timestamps.toMillis(latest.getCloseTime())).equals(stream);
     } catch (FencedException e) {
       // The stream was deleted after the workflow's end, so its reader awaits the next execution.
       return false;

@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
@@ -17,8 +16,6 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.StreamInfo;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -79,37 +76,23 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Returns the name of the stream that {@code execution} writes to, and creates that stream. */
   String getStreamName(RunReference execution) {
-    WorkflowExecutionInfo latest =
-        history.describeRun(execution.withRunId("")).getWorkflowExecutionInfo();
     RunReference run =
-        execution.runId().isEmpty()
-            ? execution.withRunId(latest.getExecution().getRunId())
-            : execution;
+        execution.withRunId(
+            history.describeRun(execution).getWorkflowExecutionInfo().getExecution().getRunId());
     RunReference owner = getOwner(run);
-    // A cached name may have been deleted, and claimed by a later execution.
-    locator.invalidateName(owner);
-    boolean isChainRunning =
-        latest.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
-            && latest.getFirstRunId().equals(history.getRunInfo(run).firstRunId());
-    String name = isChainRunning ? locateRunningStream(owner) : locateEndedStream(owner);
+    String name = locateStreamWithRetries(owner);
     // The workflow may have ended before its stream existed.
     closeIfChainEnded(owner);
     return name;
   }
 
-  /** Claims with the run's start time, so that a deleted stream does not return as an empty one. */
-  private String locateEndedStream(RunReference owner) {
-    var startTime = history.describeRun(owner).getWorkflowExecutionInfo().getStartTime();
-    return locator.locateStream(owner, Timestamps.toMillis(startTime));
-  }
-
   /** Retries, because a name stays fenced for the clock skew margin after its deletion. */
-  private String locateRunningStream(RunReference owner) {
+  private String locateStreamWithRetries(RunReference owner) {
     for (int retryCount = 0; ; retryCount++) {
       try {
         return locator.locateStream(owner, System.currentTimeMillis());
       } catch (FencedException e) {
-        if (retryCount == MAX_CLAIM_RETRIES) {
+        if (retryCount == MAX_CLAIM_RETRIES || history.findCurrentRun(owner).isEmpty()) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(CLAIM_RETRY_INTERVAL);
@@ -161,11 +144,6 @@ final class WorkflowStreams implements AutoCloseable {
             .timeout(timeout)
             .reference(history.getReference(run).toText())
             .build());
-  }
-
-  /** Call it when an attempt of {@code run} fails: a close may have raced with the run's reset. */
-  void invalidateName(RunReference run) {
-    locator.invalidateName(run);
   }
 
   /**
@@ -269,8 +247,8 @@ final class WorkflowStreams implements AutoCloseable {
           if (stream == null || stream.closed()) {
             return;
           }
-          outcomes
-              .getEndReason(stream.name(), stream.reference())
+          locator
+              .prepareClose(stream.name(), stream.reference())
               .ifPresent(
                   reason ->
                       client

@@ -200,7 +200,7 @@ class StreamNamingTest extends TemporalTestBase {
 
     assertThat(getStreamName(second)).isEqualTo(workflowId);
     assertThat(readStream()).containsExactly("second", "end:completed");
-    assertThat(getStreamName(first)).isNotEqualTo(workflowId);
+    assertThatThrownBy(() -> getStreamName(first)).isInstanceOf(FencedException.class);
   }
 
   @Test

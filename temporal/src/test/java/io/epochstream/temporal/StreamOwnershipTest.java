@@ -1,0 +1,233 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.OwnershipTestBase.WriterKind.ACTIVITY;
+import static io.epochstream.temporal.OwnershipTestBase.WriterKind.CHILD;
+import static io.epochstream.temporal.TestWorker.FAST_RESOLVER;
+import static io.epochstream.temporal.TestWorker.IDLE_RESOLVER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.epochstream.client.AttemptWriter;
+import io.epochstream.client.FencedException;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
+import io.temporal.api.common.v1.WorkflowExecution;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No execution gets the stream, the records or the end marker of another one. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class StreamOwnershipTest extends OwnershipTestBase {
+
+  @Test
+  void childClaimsTheDeletedStreamOfItsRootAgain() throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(CHILD, "before the delete");
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    writeRecord(CHILD, "after the delete");
+
+    assertThat(findStream(baseName).orElseThrow().reference()).contains(currentRun.getRunId());
+    endRun("completed");
+    assertThat(readStream(baseName)).containsExactly("after the delete", "end:completed");
+    startExecution();
+    assertThat(worker.getStreamName(currentRun)).isNotEqualTo(baseName);
+  }
+
+  @Test
+  void zombieDoesNotTakeOverTheStreamOfTheNextExecution() throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution first = startExecution();
+    writeRecord(ACTIVITY, "first");
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    Runnable resumeZombie = startZombie(ACTIVITY, "zombie");
+    endRun("terminated");
+    startExecution();
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(baseName);
+
+    resumeZombie.run();
+
+    assertThatThrownBy(() -> worker.getStreamName(first)).isInstanceOf(FencedException.class);
+    writeRecord(ACTIVITY, "second");
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(baseName);
+    endRun("completed");
+    assertThat(readStream(baseName)).containsExactly("second", "end:completed");
+  }
+
+  /** The worker closes the stream after a completion, and the resolver after a termination. */
+  @ParameterizedTest
+  @ValueSource(strings = {"completed", "terminated"})
+  void resetRunWithoutOutputKeepsTheStreamThatItEnded(String reason) {
+    startWorker(reason.equals("terminated") ? FAST_RESOLVER : IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    resetCurrentRun();
+    endRun(reason);
+
+    assertThat(readStream(baseName)).containsExactly("first run", "end:" + reason);
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(baseName);
+  }
+
+  @Test
+  void resetRunKeepsAStreamThatAnAdministratorCloses() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    assertThat(worker.getStreamName(resetCurrentRun())).isEqualTo(baseName);
+
+    client.getAdmin().closeStream(baseName, 0, "closed").join();
+
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(baseName);
+  }
+
+  /** Release 0.2.0 closed a stream without storing the last run. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterRunKeepsItsStreamWhenItIsResetAfterTheClose(boolean storesLastRun) {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    endRun("continued");
+    WorkflowExecution secondRun = currentRun;
+    if (storesLastRun) {
+      endRun("completed");
+    } else {
+      endRun("terminated");
+      client.getAdmin().closeStream(baseName, 0, "terminated").join();
+    }
+    readStream(baseName);
+
+    assertThat(worker.getStreamName(resetCurrentRun())).isNotEqualTo(baseName);
+    assertThat(worker.getStreamName(secondRun)).isEqualTo(baseName);
+  }
+
+  @Test
+  void deletedSecondNameDoesNotReturnAsTheFirstName() throws InterruptedException {
+    String name = startSecondExecutionWithoutTheFirstStream(FENCE_DURATION_MS);
+    endRun("completed");
+    readStream(name);
+    deleteStream(name);
+
+    assertThatThrownBy(() -> worker.getStreamName(currentRun)).isInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void executionWithoutOutputGetsAnEndMarkerAfterItsIdIsReused() {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution first = startExecution();
+    endRun("failed");
+    startExecution();
+    writeRecord(ACTIVITY, "second");
+
+    assertThat(readStream(worker.getStreamName(first))).containsExactly("end:failed");
+  }
+
+  @Test
+  void streamThatWasCreatedInAdvanceEndsWithoutAWrite() {
+    startWorker(FAST_RESOLVER);
+    createStream(new Expiry(Duration.ofDays(1).toMillis(), Expiry.UNSET));
+    startExecution();
+    endRun("failed");
+
+    poll().until(() -> findStream(baseName).orElseThrow().closed());
+    assertThat(readStream(baseName)).containsExactly("end:failed");
+  }
+
+  @Test
+  void resolverDoesNotClaimTheOutputOfAWriterWithoutAReference() {
+    startWorker(IDLE_RESOLVER);
+    AttemptWriter writer =
+        client.openAttempt(baseName, new Epoch(0, 0, 0), System.currentTimeMillis());
+    writer.append("1");
+    writer.prepare();
+    writer.commit();
+    startExecution();
+    endRun("completed");
+    var source =
+        new TemporalResolverSource(
+            client, worker.getClient().getWorkflowServiceStubs(), "default", streamNamer);
+
+    assertThat(source.getEndReason(baseName, "")).isEmpty();
+  }
+
+  @Test
+  void resetRunKeepsItsStreamBehindAnyNumberOfDeletedNames() {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    List<String> earlierNames = new ArrayList<>();
+    for (int index = 0; index <= CandidateSearch.LATER_RUN_LOOKAHEAD; index++) {
+      earlierNames.add(worker.getStreamName(currentRun));
+      endRun("completed");
+      readStream(earlierNames.get(index));
+      resetCurrentRun();
+    }
+    String name = worker.getStreamName(currentRun);
+    earlierNames.forEach(this::deleteStream);
+
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(name);
+    catchThrowable(() -> worker.getStreamName(firstRun));
+    writeRecord(ACTIVITY, "last run");
+    endRun("completed");
+    assertThat(readStream(name)).containsExactly("last run", "end:completed");
+  }
+
+  /** Only Temporal's list reveals the end, and the list lacks the first run id. */
+  @Test
+  void listEndsALaterExecutionWhoseWorkerDidNotCloseItsStream() throws InterruptedException {
+    String name = startSecondExecutionWithoutTheFirstStream(0);
+    // A worker that names streams differently completes the run, and finds no stream to close.
+    startWorker(createPluginBuilder());
+    endRun("completed");
+    assertThat(findStream(name).orElseThrow().closed()).isFalse();
+
+    startWorker(IDLE_RESOLVER.withPollInterval(Duration.ofMillis(500)));
+
+    poll().until(() -> findStream(name).orElseThrow().closed());
+  }
+
+  @Test
+  void earlierRunWhoseStreamIsDeletedDoesNotGetTheStreamOfAResetRun() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    writeRecord(ACTIVITY, "first run");
+    endRun("completed");
+    readStream(baseName);
+    worker.getStreamName(resetCurrentRun());
+    deleteStream(baseName);
+
+    Throwable failure = catchThrowable(() -> worker.getStreamName(firstRun));
+
+    KnownIssues.expectFailure(
+        "A run whose stream is deleted gets the stream of a later reset",
+        () -> assertThat(failure).isInstanceOf(FencedException.class));
+  }
+
+  /**
+   * Returns the second execution's stream. Its second run starts {@code delayMs} after the delete.
+   */
+  private String startSecondExecutionWithoutTheFirstStream(long delayMs)
+      throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first");
+    endRun("completed");
+    readStream(baseName);
+    String name = worker.getStreamName(startExecution());
+    deleteStream(baseName);
+    Thread.sleep(delayMs);
+    endRun("continued");
+    return name;
+  }
+}

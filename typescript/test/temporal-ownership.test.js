@@ -1,0 +1,172 @@
+// No execution gets the stream, the records or the end marker of another one.
+import { setTimeout as waitForDelay } from "node:timers/promises";
+import { test } from "vitest";
+import { write } from "../dist/temporal/index.js";
+import { createFixture, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
+import { followStream } from "./support/transcript.js";
+
+/** Exceeds the cluster's clock skew margin, for which a deleted name stays fenced. */
+const FENCE_DURATION_MS = 2100;
+const RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL = 1;
+const { admin } = plugin.client;
+
+async function createOwnershipFixture(context, namespace = "default") {
+  const fixture = await createFixture(context, namespace);
+  const { expect, temporalClient, testId } = fixture;
+  const getHandle = (runId) => temporalClient.workflow.getHandle(testId, runId);
+  const findFirstTask = async (runId) =>
+    (await getHandle(runId).fetchHistory()).events.find(
+      (event) => event.workflowTaskCompletedEventAttributes,
+    );
+  return {
+    ...fixture,
+    baseName: STREAM_PREFIX + testId,
+    getHandle,
+    getStreamName: (runId) => plugin.getStreamName(temporalClient, { workflowId: testId, runId }),
+    /** Resolves to the run id. */
+    startExecution: async (steps) =>
+      (
+        await temporalClient.workflow.start("runSteps", {
+          workflowId: testId,
+          taskQueue: "shared",
+          args: [steps],
+        })
+      ).firstExecutionRunId,
+    /** Resets to the first task, without the run's signals. Resolves to the new run's id. */
+    async resetRun(runId) {
+      await expect.poll(() => findFirstTask(runId)).toBeDefined();
+      const reply = await temporalClient.workflowService.resetWorkflowExecution({
+        namespace,
+        workflowExecution: { workflowId: testId, runId },
+        workflowTaskFinishEventId: (await findFirstTask(runId)).eventId,
+        resetReapplyExcludeTypes: [RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL],
+        requestId: crypto.randomUUID(),
+      });
+      return reply.runId;
+    },
+    waitForStream: (name, fields) => expect.poll(() => admin.describeStream(name)).toMatchObject(fields),
+    expectTranscript: (name, ...items) =>
+      followStream(context, plugin.client, name).expectTranscript(...items),
+  };
+}
+
+async function deleteStream(name) {
+  await admin.deleteStream(await admin.describeStream(name));
+}
+
+test.concurrent("a child claims the deleted stream of its root again", async (context) => {
+  const { expect, baseName, startExecution, getHandle, waitForStream, expectTranscript } =
+    await createOwnershipFixture(context);
+  const runId = await startExecution([["child", ["before"]], ["waitForSignal"], ["child", ["after"]]]);
+  await waitForStream(baseName, { nextOffset: 1 });
+  await deleteStream(baseName);
+  await waitForDelay(FENCE_DURATION_MS);
+  await getHandle().signal("resume");
+  await getHandle().result();
+  expect((await admin.describeStream(baseName)).reference).toContain(runId);
+  await expectTranscript(baseName, "after", "end:completed");
+});
+
+test.concurrent("a zombie does not take over the stream of the next execution", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, baseName, scripts, startExecution, getHandle, getStreamName, createLatch } = fixture;
+  const [started, resumed, finished] = [createLatch(), createLatch(), createLatch()];
+  scripts.zombie = async () => {
+    started.release();
+    await resumed;
+    await write("zombie").finally(finished.release);
+  };
+  await startExecution(["first", ["waitForSignal"], "zombie"]);
+  await fixture.waitForStream(baseName, { nextOffset: 1 });
+  await deleteStream(baseName);
+  await waitForDelay(FENCE_DURATION_MS);
+  await getHandle().signal("resume");
+  await started;
+  await getHandle().terminate();
+  const secondRunId = await startExecution([["waitForSignal"], "second"]);
+  expect(await getStreamName(secondRunId)).toBe(baseName);
+
+  resumed.release();
+  await finished;
+
+  expect(await getStreamName(secondRunId)).toBe(baseName);
+  await getHandle().signal("resume");
+  await fixture.expectTranscript(baseName, "second", "end:completed");
+});
+
+test.concurrent("a reset run without own output keeps the stream that it ended", async (context) => {
+  const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+    await createOwnershipFixture(context);
+  const firstRunId = await startExecution([["waitForSignal"]]);
+  expect(await getStreamName(firstRunId)).toBe(baseName);
+  const runId = await resetRun(firstRunId);
+  await getHandle().signal("resume");
+  await waitForStream(baseName, { endReason: "completed" });
+  expect(await getStreamName(runId)).toBe(baseName);
+});
+
+test.concurrent("a later run keeps its stream when it is reset after the close", async (context) => {
+  const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+    await createOwnershipFixture(context);
+  await startExecution(["first run", ["continueAsNew", []]]);
+  await waitForStream(baseName, { endReason: "completed" });
+  const { runId } = await getHandle().describe();
+  expect(await getStreamName(await resetRun(runId))).not.toBe(baseName);
+  expect(await getStreamName(runId)).toBe(baseName);
+});
+
+test.concurrent("a deleted stream does not return after its workflow id is reused", async (context) => {
+  const { expect, baseName, startExecution, getStreamName, waitForStream } =
+    await createOwnershipFixture(context);
+  const runId = await startExecution(["first"]);
+  await waitForStream(baseName, { closed: true });
+  await deleteStream(baseName);
+  await waitForDelay(FENCE_DURATION_MS);
+  await startExecution(["second"]);
+  await waitForStream(baseName, { closed: true });
+  await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
+});
+
+test.concurrent("an execution without output gets a stream after its id is reused", async (context) => {
+  const { expect, baseName, startExecution, getHandle, getStreamName, waitForStream } =
+    await createOwnershipFixture(context);
+  const runId = await startExecution([]);
+  await getHandle().result();
+  await startExecution(["second", ["waitForSignal"], "last"]);
+  await waitForStream(baseName, { nextOffset: 1 });
+  expect(await getStreamName(runId)).toBe(`${baseName}~${runId}`);
+  await getHandle().signal("resume");
+  await waitForStream(baseName, { nextOffset: 2, endReason: "completed" });
+});
+
+test.concurrent("a reset run keeps its stream behind any number of deleted names", async (context) => {
+  const { expect, startExecution, resetRun, getHandle, getStreamName, waitForStream, expectTranscript } =
+    await createOwnershipFixture(context);
+  let runId = await startExecution([["waitForSignal"], "record"]);
+  const earlierNames = [];
+  while (earlierNames.length < 9) {
+    earlierNames.push(await getStreamName(runId));
+    await getHandle().signal("resume");
+    await waitForStream(earlierNames.at(-1), { closed: true });
+    runId = await resetRun(runId);
+  }
+  const name = await getStreamName(runId);
+  await Promise.all(earlierNames.map(deleteStream));
+  expect(await getStreamName(runId)).toBe(name);
+  await getHandle().signal("resume");
+  await expectTranscript(name, "record", "end:completed");
+});
+
+test.concurrent("a stream that was created in advance ends without a write", async (context) => {
+  const { expect, baseName, startExecution, expectTranscript } = await createOwnershipFixture(
+    context,
+    "resolved",
+  );
+  const reply = await fetch(`${urls[0]}/v1/stream/${encodeURIComponent(baseName)}`, {
+    method: "PUT",
+    headers: { "Content-Type": "application/json", "Stream-TTL": "86400" },
+  });
+  expect(reply.status).toBe(201);
+  await startExecution([["fail"]]);
+  await expectTranscript(baseName, "end:failed");
+});
