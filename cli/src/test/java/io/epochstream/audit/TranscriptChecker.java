@@ -243,6 +243,10 @@ final class TranscriptChecker {
         }
         case "records", "commit" -> {
           List<String> provisionalRecords = provisionalByEpoch.removeAll(epoch);
+          checkPromise(
+              Promise.WITHDRAWAL_FIRST,
+              provisionalByEpoch.keySet().stream().noneMatch(held -> isReplacedBy(held, event)),
+              event);
           List<String> records =
               event.type().equals("commit") ? provisionalRecords : event.getRecords();
           checkPromise(
@@ -272,6 +276,32 @@ final class TranscriptChecker {
       }
     }
     checkPromise(Promise.END_MARKER, endCount == 1, endCount + " end markers");
+  }
+
+  /**
+   * Returns whether the attempt of {@code committed} rules out the same producer's {@code epoch}.
+   */
+  private boolean isReplacedBy(JsonNode epoch, Event committed) {
+    Attempt held = parseAttempt(committed, epoch);
+    Attempt winner = parseAttempt(committed, committed.data().path("epoch"));
+    return held.getTaskKey().equals(winner.getTaskKey())
+        || concurrentTasks.keySet().stream()
+            .anyMatch(
+                opened ->
+                    opened.getTaskKey().equals(winner.getTaskKey())
+                        && opened.number() == winner.number()
+                        && Attempt.EPOCH_ORDER.compare(opened, held) > 0
+                        && !namesAsConcurrent(opened, held));
+  }
+
+  private static Attempt parseAttempt(Event event, JsonNode epoch) {
+    return new Attempt(
+        event.data().path("stream").asText(),
+        event.data().path("producer").asText(),
+        epoch.path(0).asInt(),
+        epoch.path(1).asInt(),
+        epoch.path(2).asInt(),
+        /* writer= */ "");
   }
 
   /** A staged record may lack an acknowledgement, unless its write had to be refused. */

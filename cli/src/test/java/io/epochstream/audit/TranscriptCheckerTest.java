@@ -123,6 +123,20 @@ class TranscriptCheckerTest {
   }
 
   @Test
+  void detectsAWithdrawalAfterTheCommittedRetry() {
+    addReaderThatHolds(FAILED);
+    assertOnlyBroken(Promise.WITHDRAWAL_FIRST);
+  }
+
+  @Test
+  void acceptsAHeldLowerTaskOnlyIfItIsConcurrent() {
+    addReaderThatHolds(new Attempt("stream", "workflow", 0, 0, 1, "lower"));
+    assertOnlyBroken(Promise.WITHDRAWAL_FIRST);
+    addExchange(COMPLETED, "open", Map.of("concurrentTasks", List.of(0)), Map.of());
+    assertThat(findBrokenPromises("a", "b")).doesNotContain(Promise.WITHDRAWAL_FIRST);
+  }
+
+  @Test
   void detectsAListingWithoutAPreparedAttempt() {
     transcript.listings.add(new Transcript.Listing(COMPLETED, 0, List.of()));
     assertOnlyBroken(Promise.CURRENT_LISTINGS);
@@ -152,6 +166,28 @@ class TranscriptCheckerTest {
     transcript.predecessors.put(COMPLETED, List.of(child));
     assertThat(findBrokenPromises("a", "b", "c")).contains(Promise.CAUSAL_ORDER);
     assertThat(findBrokenPromises("c", "a", "b")).doesNotContain(Promise.CAUSAL_ORDER);
+  }
+
+  /** Adds a reader that drops {@code attempt} only after the completed attempt's records. */
+  private void addReaderThatHolds(Attempt attempt) {
+    Event records =
+        createEvent(
+            "records",
+            Map.of(
+                "producer",
+                COMPLETED.producer(),
+                "epoch",
+                COMPLETED.getEpoch(),
+                "offset",
+                0,
+                "records",
+                List.of("a", "b")));
+    transcript.readerEvents.add(
+        List.of(
+            createProvisionalEvent(attempt, "withdrawn"),
+            records,
+            createEvent("reset", Map.of()),
+            END));
   }
 
   private void addWithdrawnEvent(Event event) {

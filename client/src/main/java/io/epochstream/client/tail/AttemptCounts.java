@@ -59,6 +59,10 @@ final class AttemptCounts {
     return keys;
   }
 
+  boolean isEmpty() {
+    return latestProducer == null && (otherCounts == null || otherCounts.isEmpty());
+  }
+
   void clear() {
     latestProducer = null;
     otherCounts = null;

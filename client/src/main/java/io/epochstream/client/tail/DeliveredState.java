@@ -51,6 +51,10 @@ final class DeliveredState {
     return provisionalCounts.getCount(producer, epoch);
   }
 
+  boolean hasProvisionalRecords() {
+    return !provisionalCounts.isEmpty();
+  }
+
   List<AttemptKey> listProvisionalAttempts() {
     return provisionalCounts.listAttempts();
   }
@@ -84,6 +88,9 @@ final class DeliveredState {
       commitAttempt(commit.attemptKey(), commit.offset() + commit.recordCount());
     } else if (event instanceof TailEvent.Withdraw withdraw) {
       provisionalCounts.removeAttempt(withdraw.attemptKey());
+    } else if (event instanceof TailEvent.Reset) {
+      partialCommit = null;
+      provisionalCounts.clear();
     }
   }
 

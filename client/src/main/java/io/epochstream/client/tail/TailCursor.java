@@ -1,5 +1,7 @@
 package io.epochstream.client.tail;
 
+import com.google.common.collect.ImmutableListMultimap;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
@@ -8,8 +10,10 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,15 @@ public final class TailCursor implements Cancellable {
    * its predecessor's withdrawal, or follow its own committed copy.
    */
   private boolean outcomesDelivered;
+
+  /** The withdrawals of delivered attempts that arrived while the cursor took no live events. */
+  private final List<TailEvent.Withdraw> missedWithdrawals = new ArrayList<>();
+
+  /**
+   * By producer, the delivered attempts that the last snapshot omitted. Each was withdrawn, or
+   * committed at an offset that the cursor has not reached.
+   */
+  private ImmutableListMultimap<String, Epoch> omittedAttempts = ImmutableListMultimap.of();
 
   /** The remainder of the current scan of the feed's attempts for undelivered records. */
   private Iterator<AttemptKey> unscannedAttempts = Collections.emptyIterator();
@@ -157,6 +170,12 @@ public final class TailCursor implements Cancellable {
 
   void onSnapshot(@Nullable StreamInfo info) {
     outcomesDelivered = false;
+    omittedAttempts =
+        delivered.listProvisionalAttempts().stream()
+            .filter(key -> feed.getStagedCounts().getCount(key.producer(), key.epoch()) == 0)
+            .collect(
+                ImmutableListMultimap.toImmutableListMultimap(
+                    AttemptKey::producer, AttemptKey::epoch));
     if (started && delivered.getIncarnation() == 0 && info != null && pendingRequestCount == 0) {
       bindIncarnation(info, 0);
     }
@@ -175,6 +194,9 @@ public final class TailCursor implements Cancellable {
 
   void onCommitted(TailEvent.Commit commit, TailEvent.@Nullable Records records) {
     boolean contiguous = acceptsLiveEvents() && delivered.getOffset() == commit.offset();
+    if (contiguous) {
+      dropReplacedAttempts(commit);
+    }
     if (contiguous
         && delivered.getProvisionalCount(commit.producer(), commit.epoch())
             == commit.recordCount()) {
@@ -191,10 +213,43 @@ public final class TailCursor implements Cancellable {
   }
 
   void onWithdrawn(TailEvent.Withdraw event) {
-    if (!acceptsLiveEvents()) {
-      outcomesDelivered = false;
-    } else if (delivered.getProvisionalCount(event.producer(), event.epoch()) > 0) {
+    if (acceptsLiveEvents()) {
+      deliverWithdrawal(event);
+      return;
+    }
+    outcomesDelivered = false;
+    if (delivered.getProvisionalCount(event.producer(), event.epoch()) > 0) {
+      missedWithdrawals.add(event);
+    }
+  }
+
+  private void deliverWithdrawal(TailEvent.Withdraw event) {
+    if (delivered.getProvisionalCount(event.producer(), event.epoch()) > 0) {
       deliverEvent(event);
+    }
+  }
+
+  /**
+   * Makes the consumer drop each attempt that {@code committed} retried or superseded, before it
+   * gets that event. The feed must have seen the commit.
+   */
+  private void dropReplacedAttempts(TailEvent.AttemptEvent committed) {
+    if (outcomesDelivered) {
+      return;
+    }
+    missedWithdrawals.forEach(this::deliverWithdrawal);
+    missedWithdrawals.clear();
+    String producer = committed.producer();
+    for (Epoch epoch : omittedAttempts.get(producer)) {
+      if (epoch.equals(committed.epoch()) || delivered.getProvisionalCount(producer, epoch) == 0) {
+        continue;
+      }
+      if (epoch.isSameTask(committed.epoch())) {
+        deliverEvent(new TailEvent.Withdraw(feed.getStream(), producer, epoch));
+      } else if (epoch.compareTo(committed.epoch()) < 0) {
+        // A withdrawal would be false for a concurrent task that has committed at a later offset.
+        deliverEvent(new TailEvent.Reset(feed.getStream()));
+      }
     }
   }
 
@@ -245,6 +300,8 @@ public final class TailCursor implements Cancellable {
     // withdrawn.
     if (!outcomesDelivered) {
       outcomesDelivered = true;
+      missedWithdrawals.clear();
+      omittedAttempts = ImmutableListMultimap.of();
       for (AttemptKey key : delivered.listProvisionalAttempts()) {
         if (feed.getStagedCounts().getCount(key.producer(), key.epoch()) == 0) {
           deliverEvent(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
@@ -367,10 +424,12 @@ public final class TailCursor implements Cancellable {
   private void deliverIfContiguous(TailEvent event) {
     if (event instanceof TailEvent.Records records
         && records.offset() == delivered.getReadOffset()) {
-      if (delivered.getPartialCommit() == null) {
-        deliverEvent(records);
-      } else {
+      if (delivered.getPartialCommit() != null) {
         deliverRemainder(records);
+      } else if (records.offset() < feed.getNextOffset() || !delivered.hasProvisionalRecords()) {
+        // Records beyond the feed's tail may follow a withdrawal that the feed has not seen.
+        dropReplacedAttempts(records);
+        deliverEvent(records);
       }
     } else if (event instanceof TailEvent.Provisional staged
         && delivered.getIncarnation() == feed.getIncarnation()) {

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Applies events as a browser would, checks each against the earlier ones, and resumes after an
@@ -25,6 +26,10 @@ final class CheckingReader implements TailListener {
   final TailView view;
   private final TailHub hub;
   private final Set<Epoch> decidedEpochs = new HashSet<>();
+
+  /** Whether at most one of two attempts may be shown, because the later one replaces the other. */
+  BiPredicate<Epoch, Epoch> isExclusive = Epoch::isSameTask;
+
   TailCursor cursor;
   Response.Refused failure;
   long startOffset = -1;
@@ -59,6 +64,7 @@ final class CheckingReader implements TailListener {
     if (event instanceof TailEvent.Records records) {
       assertThat(records.offset()).isEqualTo(nextOffset);
       decideAttempt(records.epoch());
+      checkReplacedAttemptsDropped(records.epoch());
       committed.addAll(decodeRecords(records.records()));
     } else if (event instanceof TailEvent.Provisional staged) {
       assertThat(view).isEqualTo(TailView.PROVISIONAL);
@@ -66,7 +72,7 @@ final class CheckingReader implements TailListener {
       List<String> records =
           provisional.computeIfAbsent(staged.epoch(), unused -> new ArrayList<>());
       assertThat(provisional.keySet())
-          .filteredOn(staged.epoch()::isSameTask)
+          .filteredOn(shown -> isExclusive.test(shown, staged.epoch()))
           .as("shown attempts of one task")
           .hasSize(1);
       assertThat(staged.sequence()).isEqualTo(records.size());
@@ -75,6 +81,7 @@ final class CheckingReader implements TailListener {
       assertThat(commit.offset()).isEqualTo(nextOffset);
       assertThat(provisional.get(commit.epoch())).hasSize((int) commit.recordCount());
       committed.addAll(decideAttempt(commit.epoch()));
+      checkReplacedAttemptsDropped(commit.epoch());
     } else if (event instanceof TailEvent.Withdraw withdraw) {
       assertThat(decideAttempt(withdraw.epoch())).isNotEmpty();
     } else if (event instanceof TailEvent.Reset) {
@@ -97,6 +104,12 @@ final class CheckingReader implements TailListener {
     } else {
       failure = refusal;
     }
+  }
+
+  private void checkReplacedAttemptsDropped(Epoch committedEpoch) {
+    assertThat(provisional.keySet())
+        .as("attempts that are shown with the committed %s", committedEpoch)
+        .noneMatch(shown -> isExclusive.test(shown, committedEpoch));
   }
 
   private List<String> decideAttempt(Epoch epoch) {

@@ -18,9 +18,11 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -42,6 +44,7 @@ final class FakeStream implements ClusterChannel, EventLoop {
   final List<String> committed = new ArrayList<>();
   final Map<Epoch, List<String>> visible = new LinkedHashMap<>();
   final Map<Epoch, List<String>> hidden = new LinkedHashMap<>();
+  final Set<Epoch> withdrawnEpochs = new HashSet<>();
   final List<Request> requests = new ArrayList<>();
   private final List<Epoch> committedEpochs = new ArrayList<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -83,6 +86,7 @@ final class FakeStream implements ClusterChannel, EventLoop {
 
   /** Hides an attempt, which may still commit. */
   void withdrawAttempt(Epoch epoch) {
+    withdrawnEpochs.add(epoch);
     hidden.put(epoch, visible.remove(epoch));
     publishChange(true, new StreamChange.Withdrawn(PRODUCER, epoch));
   }

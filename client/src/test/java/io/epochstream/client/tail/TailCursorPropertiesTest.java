@@ -30,9 +30,13 @@ class TailCursorPropertiesTest {
       }
       if (step % 20 == 0) {
         TailView view = random.nextInt(3) == 0 ? TailView.COMMITTED : TailView.PROVISIONAL;
-        readers.add(
+        CheckingReader reader =
             new CheckingReader(
-                hub, view, random.nextBoolean() ? TailPosition.START : TailPosition.NOW));
+                hub, view, random.nextBoolean() ? TailPosition.START : TailPosition.NOW);
+        // The tasks in one element of runningEpochs are sequential, and the others concurrent.
+        reader.isExclusive =
+            (first, second) -> (first.task() - second.task()) % runningEpochs.length == 0;
+        readers.add(reader);
       }
       injectFault(stream, readers.get(random.nextInt(readers.size())));
       for (int i = random.nextInt(maxDeliveriesPerStep); i > 0; i--) {
@@ -57,6 +61,9 @@ class TailCursorPropertiesTest {
       assertThat(reader.provisional)
           .isEqualTo(reader.view == TailView.PROVISIONAL ? stream.visible : Map.of());
       assertThat(reader.events).hasAtLeastOneElementOfType(TailEvent.CaughtUp.class);
+      assertThat(reader.events)
+          .filteredOn(TailEvent.Withdraw.class::isInstance)
+          .allMatch(event -> stream.withdrawnEpochs.contains(((TailEvent.Withdraw) event).epoch()));
       assertThat(reader.ended).isEqualTo(ended);
       reader.cursor.cancel();
     }
@@ -71,7 +78,11 @@ class TailCursorPropertiesTest {
       stream.stageRecords(epoch, stream.getRandom().nextInt(1, 4));
     } else if (choice == 7) {
       stream.withdrawAttempt(epoch);
-      runningEpochs[index] = new Epoch(0, epoch.task(), epoch.attempt() + 1);
+      boolean isSuperseded = stream.getRandom().nextInt(3) == 0;
+      runningEpochs[index] =
+          isSuperseded
+              ? new Epoch(0, epoch.task() + runningEpochs.length, 0)
+              : new Epoch(0, epoch.task(), epoch.attempt() + 1);
     } else {
       boolean hiddenPredecessorWins = choice == 8 && epoch.attempt() > 0;
       if (hiddenPredecessorWins) {

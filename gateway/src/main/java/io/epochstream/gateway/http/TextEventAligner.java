@@ -42,6 +42,8 @@ final class TextEventAligner {
       committedAligner = requireNonNull(attemptAligners.remove(commit.attemptKey()));
     } else if (event instanceof TailEvent.Withdraw withdraw) {
       attemptAligners.remove(withdraw.attemptKey());
+    } else if (event instanceof TailEvent.Reset) {
+      attemptAligners.clear();
     }
     return event;
   }

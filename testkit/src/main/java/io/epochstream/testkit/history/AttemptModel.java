@@ -24,6 +24,9 @@ final class AttemptModel {
   /** The promise that a write after the fence would break, or null while there is no fence. */
   @Nullable Promise fencePromise;
 
+  /** The first acknowledged epoch of a later task that fenced this attempt. */
+  @Nullable Epoch supersedingEpoch;
+
   boolean openAcknowledged;
 
   /** Whether the attempt is in its stream's {@link SettledAttempts}. */
@@ -89,6 +92,17 @@ final class AttemptModel {
   boolean isSameTask(AttemptModel other) {
     return start.epoch().isSameTask(other.start.epoch())
         && start.producer().equals(other.start.producer());
+  }
+
+  /**
+   * Returns whether this attempt has an outcome before {@code other} can commit, because both have
+   * one task or because {@code other} follows the task that superseded this one.
+   */
+  boolean isDecidedBeforeCommitOf(AttemptModel other) {
+    return isSameTask(other)
+        || (supersedingEpoch != null
+            && start.producer().equals(other.start.producer())
+            && other.start.epoch().compareTo(supersedingEpoch) >= 0);
   }
 
   void fence(Promise promise) {

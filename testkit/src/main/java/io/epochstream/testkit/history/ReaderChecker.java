@@ -117,6 +117,11 @@ final class ReaderChecker {
 
   private void checkCommitted(
       long timeNanos, AttemptModel attempt, long attemptOffset, long nextSequence) {
+    for (ProvisionalCopy copy : copies) {
+      if (copy.attempt.isDecidedBeforeCommitOf(attempt)) {
+        reportLateWithdrawal(copy, attempt);
+      }
+    }
     if (!attempt.isCompleted()) {
       Promise promise = attempt.start.replay() ? Promise.REPLAY : Promise.COMMITTED_ONLY;
       violations.report(
@@ -187,18 +192,22 @@ final class ReaderChecker {
   private ProvisionalCopy addCopy(AttemptModel attempt) {
     for (ProvisionalCopy other : copies) {
       if (other.attempt.isSameTask(attempt)) {
-        violations.report(
-            Promise.COMMITTED_ONLY,
-            stream,
-            "%s got records of %s before the withdrawal of %s",
-            this,
-            attempt,
-            other.attempt);
+        reportLateWithdrawal(other, attempt);
       }
     }
     ProvisionalCopy copy = new ProvisionalCopy(attempt);
     copies.add(copy);
     return copy;
+  }
+
+  private void reportLateWithdrawal(ProvisionalCopy copy, AttemptModel successor) {
+    violations.report(
+        Promise.COMMITTED_ONLY,
+        stream,
+        "%s got records of %s before the withdrawal of %s",
+        this,
+        successor,
+        copy.attempt);
   }
 
   private @Nullable ProvisionalCopy findCopy(String producer, Epoch epoch) {

@@ -69,6 +69,8 @@ final class StreamModel {
           && attempt.supersedes(other, concurrentTasks)) {
         other.fence(Promise.FENCING);
         other.lastAllowedWrite = 0;
+      } else if (!attempt.isSameTask(other) && attempt.supersedes(other, concurrentTasks)) {
+        other.supersedingEpoch = attempt.start.epoch();
       }
     }
     fenceAttempts(Promise.FENCING, other -> attempt.supersedes(other, concurrentTasks));

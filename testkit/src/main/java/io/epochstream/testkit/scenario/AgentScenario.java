@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A small, checked load with every engine fault at a high rate. Each agent runs one workflow after
  * another, with parallel steps and a child workflow. A committed and a provisional reader tail each
- * stream and keep reconnecting. All calls and callbacks are on the given loop.
+ * stream, and keep reconnecting and pausing. All calls and callbacks are on the given loop.
  */
 public final class AgentScenario {
   private static final int WORKER_COUNT = 3;
@@ -47,6 +47,7 @@ public final class AgentScenario {
   private static final Sampler STEP_GAP_MS = Sampler.ofUniform(0, 400);
   private static final Sampler RECONNECT_GAP_MS = Sampler.ofUniform(0, 1000);
   private static final Sampler OFFLINE_MS = Sampler.ofUniform(0, 300);
+  private static final Sampler PAUSE_MS = Sampler.ofUniform(0, 1000);
   private static final long READER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** The size limit of records, unless the caller gives another. */
@@ -79,6 +80,7 @@ public final class AgentScenario {
   private final TailHub hub;
   private final SplittableRandom random;
   private final SplittableRandom readerRandom;
+  private final SplittableRandom pauseRandom;
   private final String streamPrefix;
   private final List<Agent> agents = new ArrayList<>();
   private final List<RecordedReader> readers = new ArrayList<>();
@@ -105,6 +107,7 @@ public final class AgentScenario {
     this.history = history;
     random = new SplittableRandom(seed);
     readerRandom = random.split();
+    pauseRandom = new SplittableRandom(~seed);
     streamPrefix = "agents/" + seed + "/";
     EngineOptions options =
         new EngineOptions(
@@ -228,6 +231,9 @@ public final class AgentScenario {
             readers
                 .get(readerRandom.nextInt(readers.size()))
                 .reconnect(OFFLINE_MS.sampleMillisAsNanos(readerRandom));
+            readers
+                .get(pauseRandom.nextInt(readers.size()))
+                .pauseDelivery(PAUSE_MS.sampleMillisAsNanos(pauseRandom));
           }
           scheduleReconnect();
         });

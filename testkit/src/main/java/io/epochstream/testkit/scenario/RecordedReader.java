@@ -29,6 +29,7 @@ public final class RecordedReader implements TailListener {
   private final Consumer<TailEvent> consumer;
   private TailCursor cursor;
   private Cancellable resumeTimer = () -> {};
+  private Cancellable pauseTimer = () -> {};
   private boolean ended;
 
   /** Connects at {@code start}. Each event is recorded, and then passed to {@code consumer}. */
@@ -55,6 +56,19 @@ public final class RecordedReader implements TailListener {
     scheduleResume(offlineNanos, history::onResume);
   }
 
+  /** Takes no events for {@code durationNanos}, as a consumer with a full socket does. */
+  public void pauseDelivery(long durationNanos) {
+    cursor.pause();
+    pauseTimer.cancel();
+    pauseTimer =
+        loop.schedule(
+            durationNanos,
+            () -> {
+              history.onResume();
+              cursor.resume();
+            });
+  }
+
   private void scheduleResume(long delayNanos, Runnable onResume) {
     disconnect();
     if (!ended) {
@@ -71,6 +85,7 @@ public final class RecordedReader implements TailListener {
   private void disconnect() {
     cursor.cancel();
     resumeTimer.cancel();
+    pauseTimer.cancel();
   }
 
   public boolean hasEnded() {

@@ -199,6 +199,28 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void findsCommittedRetryBeforeWithdrawal() {
+      attempt.deliverProvisional(provisionalReader, 0);
+      Writer retry = builder.startAttempt(2, 2).completeWithRecords(1).commitAt(0);
+      assertBreaks(
+          Promise.COMMITTED_ONLY,
+          "before the withdrawal",
+          () -> retry.deliverRecords(provisionalReader, 0));
+    }
+
+    @Test
+    void findsSupersedingTaskBeforeWithdrawal() {
+      attempt.deliverProvisional(provisionalReader, 0);
+      Writer concurrent = builder.startAttempt(4, 1, 2L).completeWithRecords(1).commitAt(0);
+      concurrent.deliverRecords(provisionalReader, 0);
+      Writer successor = builder.startAttempt(6, 1).completeWithRecords(1).commitAt(1);
+      assertBreaks(
+          Promise.COMMITTED_ONLY,
+          "before the withdrawal",
+          () -> successor.deliverRecords(provisionalReader, 1));
+    }
+
+    @Test
     void findsProvisionalRecordLeftAtEndMarker() {
       attempt.deliverProvisional(provisionalReader, 0);
       history.add(new HistoryEvent.WorkflowTerminated(STREAM));
