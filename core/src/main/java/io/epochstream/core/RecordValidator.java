@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each record of a JSON stream is exactly one JSON value. Readers get records spliced
- * into arrays without parsing, so one invalid record would corrupt or forge its neighbors.
+ * into arrays without parsing, so one invalid record would corrupt or forge its neighbors. The
+ * records of a text stream must pass its {@link TextValidator}.
  *
  * <p>The check needs the stream's content type, so it runs at the leader, once, before the command
  * is logged.
@@ -23,19 +24,47 @@ public final class RecordValidator {
    */
   public static @Nullable Refused validate(Command command, StreamState stream) {
     if (command instanceof Command.Append append) {
-      return acceptsJson(stream) ? validateJson(append.records()) : null;
+      if (acceptsJson(stream)) {
+        return validateJson(append.records());
+      }
+      TextValidator text = findTextValidator(stream);
+      return text == null ? null : text.validateRecords(append.records(), /* endsStream= */ false);
     }
     if (command instanceof Command.PlainAppend append) {
       // The state machine refuses another content type, and that refusal takes precedence.
-      return acceptsJson(stream) && stream.header.matchesContentType(append.contentType())
-          ? validateJson(append.records())
-          : null;
+      if (!stream.exists()
+          || stream.isClosed()
+          || !stream.header.matchesContentType(append.contentType())) {
+        return null;
+      }
+      Refused refusal =
+          validateRecords(stream.header.contentType, append.records(), append.close());
+      // The media types are equal, but the request may declare another charset.
+      return refusal != null
+              || stream.getContentKind() != ContentKind.TEXT
+              || append.contentType().equals(stream.header.contentType)
+          ? refusal
+          : validateRecords(append.contentType(), append.records(), append.close());
     }
-    if (command instanceof Command.Create create
-        && ContentKind.of(create.contentType()) == ContentKind.JSON) {
-      return validateJson(create.records());
-    }
-    return null;
+    return command instanceof Command.Create create
+        ? validateRecords(create.contentType(), create.records(), create.close())
+        : null;
+  }
+
+  private static @Nullable Refused validateRecords(
+      String contentType, RecordBatch records, boolean endsStream) {
+    return switch (ContentKind.of(contentType)) {
+      case JSON -> validateJson(records);
+      case TEXT -> TextValidator.of(contentType).validateRecords(records, endsStream);
+      case BINARY -> null;
+    };
+  }
+
+  /** Returns the check of the records appended to {@code stream}, or null if they are not text. */
+  public static @Nullable TextValidator findTextValidator(StreamState stream) {
+    return stream.exists() && !stream.isClosed() && stream.getContentKind() == ContentKind.TEXT
+        ? TextValidator.of(stream.header.contentType)
+        : null;
   }
 
   /** Returns whether the records appended to {@code stream} must pass {@link #validateJson}. */

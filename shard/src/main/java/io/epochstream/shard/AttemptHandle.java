@@ -6,6 +6,7 @@ import io.epochstream.core.Attempt;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.core.TextValidator;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class AttemptHandle {
   private @Nullable StreamState view;
   private @Nullable Attempt attempt;
   private boolean requiresJson;
+  private @Nullable TextValidator textValidator;
 
   /** The attempt's stream, or null if the handle is not bound. */
   @Nullable CachedStream stream;
@@ -40,6 +42,7 @@ public final class AttemptHandle {
     stream = attempt == null ? null : cachedStream;
     view = attempt == null ? null : speculative;
     requiresJson = RecordValidator.acceptsJson(speculative);
+    textValidator = RecordValidator.findTextValidator(speculative);
     deadlineMs = speculative.getNextDeadlineMs();
   }
 
@@ -62,6 +65,8 @@ public final class AttemptHandle {
         && (!requiresJson
             || isValidatedJson
             || RecordValidator.validateJson(append.records()) == null)
+        && (textValidator == null
+            || textValidator.validateRecords(append.records(), /* endsStream= */ false) == null)
         && machine.tryAppend(
             getView(),
             getAttempt(),

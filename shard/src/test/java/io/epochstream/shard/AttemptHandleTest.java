@@ -8,6 +8,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import java.util.ArrayList;
@@ -57,6 +58,15 @@ class AttemptHandleTest {
 
     assertRefused(attempt.append(0, "{"), ErrorCode.INVALID_REQUEST);
     assertThat(callWithHandle(attempt.append(0, "{}"))).isEqualTo(new Response.Appended(1));
+  }
+
+  @Test
+  void recordsOfATextStreamAreStillValidated() {
+    callWithHandle(attempt.open());
+    RecordBatch invalid = RecordBatch.of(List.of(new byte[] {'d', (byte) 0xE9, 'j'}));
+
+    assertRefused(new Command.Append(attempt.id(), 0, invalid), ErrorCode.INVALID_REQUEST);
+    assertThat(callWithHandle(attempt.append(0, "déj"))).isEqualTo(new Response.Appended(1));
   }
 
   @Test
