@@ -13,6 +13,14 @@ function parseBigIntOrDouble(text: string): bigint | number {
   return isIntegerText(text) ? BigInt(text) : Number(text);
 }
 
+/** An unsafe integer may print as `token` and still have another value. */
+function isInexactNumber(token: string): boolean {
+  const value = Number(token);
+  return (
+    LONG_NUMBER.test(token) && (isIntegerText(token) ? !Number.isSafeInteger(value) : String(value) !== token)
+  );
+}
+
 /** Returns a prefix that no record contains. Node.js 20 has neither `JSON.rawJSON` nor a reviver's source text. */
 function createMarker(): string {
   return `${crypto.getRandomValues(new Uint32Array(4)).join("-")}:`;
@@ -27,8 +35,7 @@ export function parseJson(json: string, parseNumber: NumberParser = parseBigIntO
   let isInString = false;
   const markedJson = json.replace(ESCAPE_QUOTE_OR_NUMBER, (token) => {
     isInString = isInString !== (token === '"');
-    const isInexact = !isInString && LONG_NUMBER.test(token) && String(Number(token)) !== token;
-    return isInexact ? `"${marker}${token}"` : token;
+    return !isInString && isInexactNumber(token) ? `"${marker}${token}"` : token;
   });
   return JSON.parse(markedJson, (_, value: unknown) =>
     typeof value === "string" && value.startsWith(marker) ? parseNumber(value.slice(marker.length)) : value,

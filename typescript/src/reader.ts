@@ -111,7 +111,13 @@ function createEventsQuery(
   timeouts: ReaderTimeouts,
 ): URLSearchParams {
   const query = createQuery(options, ["view", "offset", "last", "lastEventId", "caughtUp"]);
-  streams.forEach((stream) => query.append("stream", stream));
+  for (const stream of streams) {
+    // A URL would carry U+FFFD instead, which names another stream.
+    if (/\p{Surrogate}/u.test(stream)) {
+      throw new TypeError(`the stream name ${JSON.stringify(stream)} has an unpaired surrogate`);
+    }
+    query.append("stream", stream);
+  }
   query.set("keepAliveMs", String(timeouts.keepAliveMs));
   if (options.view === "provisional") {
     query.set("activeKeepAliveMs", String(timeouts.activeKeepAliveMs));

@@ -99,7 +99,7 @@ test("integers beyond 2^53 keep their digits, and every other value its type", a
   const client = new EpochStreamClient({ urls: writerUrl });
   const records = [
     { id: 9007199254740993n, nested: [-123456789012345678901234567890n] },
-    ['\\" 9007199254740993 \\', "9007199254740993", 0.1 + 0.2, 1e20, 1e-300, Number.MAX_SAFE_INTEGER],
+    ['\\" 9007199254740993 \\', "9007199254740993", 0.1 + 0.2, 1e21, 1e-300, Number.MAX_SAFE_INTEGER],
     9007199254740995n,
   ];
   await commitRecords(client, "text/numbers", [0, 1, 1], records, { close: true });
@@ -112,4 +112,17 @@ test("integers beyond 2^53 keep their digits, and every other value its type", a
 test("parseNumber gets the text of each number that a double would change", () => {
   const json = "[1.50, 0.12345678901234567890, 1e400, 12345678901234567890]";
   expect(parseJson(json, String)).toEqual([1.5, "0.12345678901234567890", "1e400", "12345678901234567890"]);
+});
+
+test("every integer beyond the safe range is a bigint, whatever its last digits", () => {
+  for (const firstId of [2n ** 53n, 1234567890123456000n, -(10n ** 20n) - 1000n]) {
+    const ids = Array.from({ length: 2000 }, (_, index) => firstId + BigInt(index));
+    expect(parseJson(`[${ids}]`)).toEqual(ids);
+  }
+});
+
+test("a reader refuses a name that its URL would change into another stream's name", async () => {
+  const client = new EpochStreamClient({ urls: writerUrl });
+  await commitRecords(client, "text/\ufffd", [0, 1, 1], ["other stream"], { close: true });
+  await expect(startReader(client, "text/\ud800").finished).rejects.toThrow("unpaired surrogate");
 });

@@ -1,0 +1,13 @@
+# A 64-bit integer was read as another number
+
+An independent model-run test of the TypeScript client read about one 64-bit id in 300 as a `number` with another value.
+
+**Cause.** The parser kept a number if it printed as the same text. A double prints its shortest unique digits padded with zeros, so
+1234567890123456800 passed although the nearest double is 1234567890123456768.
+
+**Fix.** Every integer outside the safe range goes to `parseNumber`. The Java client passes records on as bytes.
+
+**Cost.** A `number` between 2^53 and 10^21 that was appended comes back as a `bigint`. The existing test's example of a value that stays
+a `number` changed from 1e20 to 1e21 for that reason.
+
+**Test.** `text.test.js`, "every integer beyond the safe range is a bigint".
