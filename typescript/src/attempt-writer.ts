@@ -1,9 +1,16 @@
 import { type AppendBatcher, MAX_BATCH_BYTES } from "./append-batcher.js";
-import { hasCode } from "./error.js";
+import { EpochStreamError, hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
 import { getUtf8Length, stringifyJson } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
-import { DEFAULT_PRODUCER, type Outcome, StreamAdmin, type WriterId } from "./stream-admin.js";
+import {
+  DEFAULT_PRODUCER,
+  describeAttempt,
+  type Outcome,
+  StreamAdmin,
+  type WriterId,
+} from "./stream-admin.js";
+import { awaitCallback } from "./timeout.js";
 
 /** The server's limit on the prepared attempts in one reply. */
 const MAX_LISTED_ATTEMPTS = 1024;
@@ -175,7 +182,15 @@ export class AttemptWriter<T = unknown> {
   }
 
   async #resolvePredecessor(attempt: PreparedAttempt): Promise<void> {
-    const outcome = await this.#options.getOutcome?.(attempt);
+    const timeoutMs = this.#pool.writeTimeoutMs;
+    const createError = () =>
+      new EpochStreamError({
+        status: 409,
+        code: "IN_DOUBT",
+        detail: `getOutcome returned nothing within ${timeoutMs} ms for ${describeAttempt(attempt)}`,
+        prepared: [attempt],
+      });
+    const outcome = await awaitCallback(this.#options.getOutcome?.(attempt), timeoutMs, createError);
     await new StreamAdmin(this.#pool).deliverOutcome(attempt, outcome ?? "unknown");
   }
 

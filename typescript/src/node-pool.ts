@@ -1,6 +1,7 @@
 import { type BackendResult, convertFailure } from "./backend.js";
 import { type EpochStreamError, readResponseError } from "./error.js";
 import { getUtf8Length } from "./json.js";
+import { RequestTimer } from "./timeout.js";
 import { TokenCache } from "./token-cache.js";
 
 export interface ClientOptions {
@@ -16,6 +17,8 @@ export interface ClientOptions {
 export interface Target {
   url: string;
   token: string | undefined;
+  /** Whether `token` was stored before this request, and so may have expired since. */
+  isTokenCached?: boolean;
   /** The original `url`, if a hedge has replaced it. */
   slowerUrl?: string;
 }
@@ -30,6 +33,7 @@ const TIMEOUT_GROWTH = 1.25;
 /** A timeout starts at this multiple of the last latency, so a slow cluster gets no extra resends. */
 const LATENCIES_PER_TIMEOUT = 3;
 const MIN_UPLOAD_BYTES_PER_MS = 100;
+const MAX_UPLOAD_TIMEOUT_GROWTH = 10;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2_000;
 
@@ -54,8 +58,9 @@ export class NodePool {
   }
 
   async getTarget(signal?: AbortSignal): Promise<Target> {
+    const isTokenCached = this.#token instanceof TokenCache && this.#token.hasToken;
     const token = this.#token instanceof TokenCache ? await this.#token.getToken(signal) : this.#token;
-    return { url: this.#urls[0]!, token };
+    return { url: this.#urls[0]!, token, isTokenCached };
   }
 
   /** Returns the URL that follows the current one, if there are several. */
@@ -82,8 +87,8 @@ export class NodePool {
     const { status } = error.problem;
     if (status === 401 && target && this.#token instanceof TokenCache) {
       this.#token.discardToken(target.token);
-      // A second 401 in a row is final, since its token was new. An empty token is a backend's error body.
-      if (previousError?.problem.status !== 401 || target.token === "") {
+      // A second 401 in a row is final if its token was new. An empty token is a backend's error body.
+      if (previousError?.problem.status !== 401 || target.isTokenCached || target.token === "") {
         return error;
       }
     }
@@ -135,31 +140,51 @@ export class NodePool {
   ): Promise<{ headers: Headers; text: string }> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
     const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
-    let timeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS + uploadMs, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
+    const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
-    for (let failureCount = 0; ; failureCount++, timeoutMs *= TIMEOUT_GROWTH) {
+    for (let failureCount = 0; ; failureCount++) {
+      const growth = TIMEOUT_GROWTH ** failureCount;
+      const timeoutMs = Math.min(firstTimeoutMs * growth, MAX_REQUEST_TIMEOUT_MS);
+      const timer = new RequestTimer();
       let target: Target | undefined;
       try {
         target = await this.getTarget();
         const headers = createHeaders(target, { "Content-Type": "application/json", ...extraHeaders });
-        const signal = AbortSignal.timeout(Math.ceil(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
+        // `fetch` does not report an upload's progress.
+        timer.restart(timeoutMs + uploadMs * Math.min(growth, MAX_UPLOAD_TIMEOUT_GROWTH));
         const startMs = performance.now();
-        const response = await fetch(target.url + path, { method, headers, body, signal });
+        const response = await fetch(target.url + path, { method, headers, body, signal: timer.signal });
         if (!response.ok || !isNodeResponse(response)) {
           throw await readResponseError(response);
         }
-        const text = await response.text();
         this.#lastLatencyMs = performance.now() - startMs;
+        const text = await readText(response, () => timer.restart(timeoutMs));
         this.handleSuccess(target);
         return { headers: response.headers, text };
       } catch (cause) {
         error = this.handleFailure(target, cause, error);
+      } finally {
+        timer.stop();
       }
       // A process that was frozen past the deadline, as serverless ones are, still gets one resend.
       if (failureCount > 0 && performance.now() >= deadlineMs) {
         throw error;
       }
       await waitForBackoff(failureCount);
+    }
+  }
+}
+
+/** Like `response.text()`, but calls `onProgress` at the start and after each chunk. */
+async function readText({ body }: Response, onProgress: () => void): Promise<string> {
+  const reader = body?.getReader();
+  const decoder = new TextDecoder();
+  for (let text = ""; ;) {
+    onProgress();
+    const chunk = (await reader?.read())?.value;
+    text += decoder.decode(chunk, { stream: chunk !== undefined });
+    if (chunk === undefined) {
+      return text;
     }
   }
 }

@@ -2,11 +2,13 @@ import type { PreparedAttempt } from "./events.js";
 import { waitForDelay } from "./node-pool.js";
 import {
   type AttemptDescription,
+  describeAttempt,
   isDecided,
   type Outcome,
   type StreamAdmin,
   type StreamDescription,
 } from "./stream-admin.js";
+import { awaitCallback } from "./timeout.js";
 
 /** Reports a workflow engine's decisions. A call that throws decides nothing, and is repeated later. */
 export interface OutcomeSource {
@@ -33,6 +35,8 @@ export interface ResolverOptions {
 /** Each scan starts at most 200 queries per second, which bounds its load on the engine. */
 const QUERY_INTERVAL_MS = 5;
 const MAX_CONCURRENT_QUERIES = 16;
+/** A later answer is still delivered, but no longer counts as a concurrent query. */
+const QUERY_TIMEOUT_MS = 10_000;
 
 export async function runResolver(
   admin: StreamAdmin,
@@ -47,6 +51,7 @@ export async function runResolver(
     sweepIdleThresholdMs = 60_000,
   } = options;
   const onError = options.onError ?? ((error) => console.error("epochstream resolver:", error));
+  const reportError = (error: unknown) => signal?.aborted || onError(error);
 
   async function closeIfEnded(stream: StreamDescription | undefined): Promise<void> {
     if (stream !== undefined && !stream.closed) {
@@ -65,31 +70,38 @@ export async function runResolver(
     }
   }
 
+  /** Starts one query for each listed item. A scan skips the items whose query is still pending. */
   async function repeatScan<Item>(
     listItems: () => AsyncIterable<Item>,
+    describeItem: (item: Item) => string,
     handleItem: (item: Item) => Promise<void>,
     intervalMs: number,
   ): Promise<void> {
+    const queries = new Map<string, Promise<unknown>>();
     while (!signal?.aborted) {
-      const queries = new Set<Promise<unknown>>();
       try {
         for await (const item of listItems()) {
           if (signal?.aborted) {
             break;
           }
-          const query: Promise<unknown> = handleItem(item)
-            .catch(onError)
-            .finally(() => queries.delete(query));
-          queries.add(query);
+          const description = describeItem(item);
+          if (queries.has(description)) {
+            continue;
+          }
+          const createError = () =>
+            new Error(`${description} was not resolved within ${QUERY_TIMEOUT_MS} ms`);
+          const query = awaitCallback(handleItem(item), QUERY_TIMEOUT_MS, createError)
+            .catch(reportError)
+            .finally(() => queries.delete(description));
+          queries.set(description, query);
           if (queries.size >= MAX_CONCURRENT_QUERIES) {
-            await Promise.race(queries);
+            await awaitCallback(Promise.race(queries.values()), Infinity, createError, signal);
           }
           await waitForDelay(QUERY_INTERVAL_MS, signal);
         }
       } catch (error) {
-        onError(error);
+        reportError(error);
       }
-      await Promise.all(queries);
       await waitForDelay(intervalMs, signal);
     }
   }
@@ -97,12 +109,14 @@ export async function runResolver(
   await Promise.all([
     repeatScan(
       () => admin.listAttempts({ prefix, minIdleMs: idleThresholdMs }),
+      describeAttempt,
       resolveAttempt,
       pollIntervalMs,
     ),
     source.getEndReason &&
       repeatScan(
         () => admin.listOpenStreams({ prefix, minIdleMs: sweepIdleThresholdMs }),
+        ({ stream }) => `stream ${JSON.stringify(stream)}`,
         closeIfEnded,
         sweepIdleThresholdMs,
       ),

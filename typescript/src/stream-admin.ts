@@ -102,6 +102,10 @@ export class StreamAdmin {
   }
 }
 
+export function describeAttempt({ stream, producer, epoch }: WriterId): string {
+  return `attempt ${JSON.stringify(epoch)} of producer ${JSON.stringify(producer)} in stream ${JSON.stringify(stream)}`;
+}
+
 export function isDecided(outcome: Outcome): boolean {
   return outcome === "completed" || outcome === "failed";
 }

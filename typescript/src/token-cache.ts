@@ -1,4 +1,5 @@
 import { type BackendResult, readBackendResult } from "./backend.js";
+import { awaitCallback } from "./timeout.js";
 
 const TOKEN_TIMEOUT_MS = 10_000;
 /** The characters of a bearer token in RFC 6750. */
@@ -14,23 +15,20 @@ export class TokenCache {
     this.#createToken = createToken;
   }
 
+  get hasToken(): boolean {
+    return this.#token !== undefined;
+  }
+
   async getToken(signal?: AbortSignal): Promise<string> {
     if (this.#token !== undefined) {
       return this.#token;
     }
     const pendingToken = (this.#pendingToken ??= this.#fetchToken());
     // Each caller has its own timer: a serverless runtime abandons the calls of a finished request.
-    let failWait!: () => void;
-    const failure = new Promise<never>((_, reject) => {
-      failWait = () => reject(new Error(`it returned nothing within ${TOKEN_TIMEOUT_MS} ms`));
-    });
-    const timer = setTimeout(failWait, TOKEN_TIMEOUT_MS);
-    signal?.addEventListener("abort", failWait);
+    const createError = () => new Error(`it returned nothing within ${TOKEN_TIMEOUT_MS} ms`);
     try {
-      return await Promise.race([pendingToken, failure]);
+      return await awaitCallback(pendingToken, TOKEN_TIMEOUT_MS, createError, signal);
     } finally {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", failWait);
       if (this.#pendingToken === pendingToken) {
         this.#pendingToken = undefined;
       }

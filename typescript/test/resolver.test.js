@@ -1,5 +1,6 @@
-import { expect, inject, onTestFinished, test } from "vitest";
+import { expect, inject, onTestFinished, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
+import { runResolver } from "../src/resolver.js";
 import { commitRecords, stageRecords, startReader } from "./support/streams.js";
 
 const client = new EpochStreamClient({ urls: inject("nodeUrls") });
@@ -68,3 +69,55 @@ test("closeStream does not close another incarnation", async () => {
   await client.admin.closeStream({ stream, incarnation: incarnation + 1 }, "completed");
   expect(await client.admin.describeStream(stream)).toMatchObject({ closed: false });
 });
+
+test("unanswered queries time out, delay no other stream for long, and do not outlast the signal", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => vi.useRealTimers());
+  const attempts = Array.from({ length: 20 }, (_, index) => ({ stream: `silent/${index}` }));
+  const admin = {
+    async *listAttempts() {
+      yield* attempts;
+    },
+    deliverOutcome: vi.fn(async () => {}),
+    describeStream: async () => undefined,
+  };
+  const getOutcome = vi.fn(({ stream }) => (stream === "answered" ? "completed" : new Promise(() => {})));
+  const errors = [];
+  const controller = new AbortController();
+  const onStop = vi.fn();
+  runResolver(
+    admin,
+    { getOutcome },
+    { signal: controller.signal, onError: (error) => errors.push(error) },
+  ).then(onStop);
+  attempts.push({ stream: "answered" });
+  await vi.advanceTimersByTimeAsync(11_000);
+  expect(admin.deliverOutcome).toHaveBeenCalledWith({ stream: "answered" }, "completed");
+  expect(errors[0].message).toContain("silent/0");
+
+  // One pending query is neither repeated nor awaited by the next scans.
+  attempts.splice(1, 19);
+  await vi.advanceTimersByTimeAsync(30_000);
+  getOutcome.mockClear();
+  await vi.advanceTimersByTimeAsync(9_000);
+  const countQueries = (name) => getOutcome.mock.calls.filter(([{ stream }]) => stream === name).length;
+  expect(countQueries("silent/0")).toBeLessThanOrEqual(1);
+  expect(countQueries("answered")).toBeGreaterThanOrEqual(8);
+
+  controller.abort();
+  await vi.advanceTimersByTimeAsync(1);
+  expect(onStop).toHaveBeenCalled();
+});
+
+test.for(["workflow", "child"])(
+  "prepare does not wait for an unanswered query about %s",
+  async (producer) => {
+    const stream = `resolver/unanswered/${producer}`;
+    await (await stageRecords(client, stream, [0, 1, 1], ["lost commit"], { producer })).prepare();
+    const shortTimeoutClient = new EpochStreamClient({ urls: inject("nodeUrls"), writeTimeoutMs: 300 });
+    const writer = await stageRecords(shortTimeoutClient, stream, [0, 2, 1], [], {
+      getOutcome: () => new Promise(() => {}),
+    });
+    await expect(writer.prepare()).rejects.toMatchObject({ code: "IN_DOUBT" });
+  },
+);

@@ -1,0 +1,11 @@
+# One unanswered query stopped the TypeScript resolver
+
+An independent model-run test of the TypeScript client let one `getOutcome` call hang. `runResolver` then resolved no stream, and
+reported nothing. `prepare` waited for its own `getOutcome` without a limit too.
+
+**Cause.** A scan awaited all its queries, and no call into the application had a timeout.
+
+**Fix.** A query fails after 10 s, though a later answer is still delivered. A scan skips the pending queries instead of awaiting them.
+`prepare` rejects with `IN_DOUBT` after `writeTimeoutMs`.
+
+**Test.** `resolver.test.js`.

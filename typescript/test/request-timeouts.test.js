@@ -1,0 +1,75 @@
+// A mock of `fetch` and fake timers stand in for a slow link and for an expired token.
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { EpochStreamClient } from "../src/index.js";
+import { NodePool } from "../src/node-pool.js";
+
+const urls = "http://127.0.0.1:1";
+
+beforeEach(() => vi.useFakeTimers());
+afterEach(() => {
+  vi.useRealTimers();
+  vi.restoreAllMocks();
+});
+
+function mockFetch(respond) {
+  return vi.spyOn(globalThis, "fetch").mockImplementation((_, request) => respond(request));
+}
+
+function waitUnlessAborted(delayMs, signal) {
+  return new Promise((resolve, reject) => {
+    setTimeout(resolve, delayMs);
+    signal.addEventListener("abort", () => reject(signal.reason));
+  });
+}
+
+async function settleInVirtualTime(promise) {
+  const result = promise.catch((error) => error);
+  await vi.advanceTimersByTimeAsync(120_000);
+  return result;
+}
+
+/** Returns a page whose body has one character per `intervalMs`. */
+function createSlowPage(text, intervalMs, signal) {
+  const bytes = [...new TextEncoder().encode(text)];
+  const body = new ReadableStream({
+    async pull(controller) {
+      await waitUnlessAborted(intervalMs, signal);
+      return bytes.length > 0 ? controller.enqueue(Uint8Array.of(bytes.shift())) : controller.close();
+    },
+  });
+  return new Response(body, { headers: { "Content-Type": "application/json" } });
+}
+
+test("an upload of 3 MB may take 20 s", async () => {
+  mockFetch(({ signal }) => waitUnlessAborted(20_000, signal).then(() => Response.json("stored")));
+  const reply = new NodePool({ urls }).postJson("/v1/attempts/append", "x".repeat(3_000_000));
+  expect(await settleInVirtualTime(reply)).toBe("stored");
+});
+
+test("a page that keeps arriving has no time limit, and a stalled one is resent", async () => {
+  const record = "答".repeat(10);
+  const intervalsMs = [60_000, 1_000];
+  const fetch = mockFetch(async ({ signal }) =>
+    createSlowPage(`["${record}"]`, intervalsMs.shift() ?? 1_000, signal),
+  );
+  const page = await settleInVirtualTime(new EpochStreamClient({ urls }).readRecords("slow"));
+  expect(page).toMatchObject({ records: [record] });
+  expect(fetch).toHaveBeenCalledTimes(2);
+});
+
+test("a 401 for a token that another request has cached calls the token function again", async () => {
+  const tokens = ["first", "second", "third"];
+  let validToken = "second";
+  mockFetch(async ({ headers }) =>
+    headers.get("Authorization") === `Bearer ${validToken}`
+      ? Response.json("ok")
+      : new Response("", { status: 401 }),
+  );
+  const pool = new NodePool({ urls, token: () => tokens.shift() });
+  const pausedReply = pool.getJson("/paused");
+  await vi.advanceTimersByTimeAsync(0);
+  // The first request is in its backoff while the second token is fetched, used and expires.
+  expect(await pool.getJson("/other")).toBe("ok");
+  validToken = "third";
+  expect(await settleInVirtualTime(pausedReply)).toBe("ok");
+});
