@@ -65,7 +65,7 @@ test("a new project installs a git URL beside ai, and its chat keeps no withdraw
 
   await cp(join(import.meta.dirname, "support/installed-chat.js"), join(cwd, "main.js"));
   const { stdout } = await runProgram(process.execPath, ["main.js", nodeUrl], { cwd });
-  expect(stdout).toBe("overloaded\nattempt 2\n");
+  expect(stdout).toBe("overloaded\nattempt 2\nready output-error\n");
 
   const readManifest = async (directory) => JSON.parse(await readFile(join(directory, "package.json")));
   const { version, dependencies, peerDependencies, peerDependenciesMeta } = await readManifest(

@@ -33,11 +33,12 @@ export async function writeAnswer<Message extends UIMessage = UIMessage>(
     })
     .getReader();
   const closingChunks = createApprovalClosingChunks(options.originalMessages?.at(-1));
+  const callIdsByApproval = new Map<string, string>();
   let isStopped = false;
   try {
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
       const chunk = result.value;
-      trackOpenParts(chunk, closingChunks);
+      trackOpenParts(chunk, closingChunks, callIdsByApproval);
       isStopped ||= chunk.type === "abort";
       for (const record of chunk.type === "abort" ? [...closingChunks.values(), chunk] : [chunk]) {
         await write(record);
@@ -73,20 +74,27 @@ function createApprovalClosingChunks(message: UIMessage | undefined): Map<string
   const closingChunks = new Map<string, UIMessageChunk>();
   for (const part of message?.parts ?? []) {
     if ("toolCallId" in part && part.state === "approval-responded") {
-      const { toolCallId } = part;
       closingChunks.set(
-        `tool/${toolCallId}`,
-        part.approval.approved
-          ? { type: "tool-output-error", toolCallId, errorText: STOPPED_TOOL_TEXT }
-          : { type: "tool-output-denied", toolCallId },
+        `tool/${part.toolCallId}`,
+        createStoppedResult(part.toolCallId, part.approval.approved),
       );
     }
   }
   return closingChunks;
 }
 
+function createStoppedResult(toolCallId: string, isApproved = true): UIMessageChunk {
+  return isApproved
+    ? { type: "tool-output-error", toolCallId, errorText: STOPPED_TOOL_TEXT }
+    : { type: "tool-output-denied", toolCallId };
+}
+
 /** Keeps in `closingChunks` the chunk that would end each unfinished part. */
-function trackOpenParts(chunk: UIMessageChunk, closingChunks: Map<string, UIMessageChunk>): void {
+function trackOpenParts(
+  chunk: UIMessageChunk,
+  closingChunks: Map<string, UIMessageChunk>,
+  callIdsByApproval: Map<string, string>,
+): void {
   switch (chunk.type) {
     case "text-start":
     case "reasoning-start": {
@@ -100,7 +108,6 @@ function trackOpenParts(chunk: UIMessageChunk, closingChunks: Map<string, UIMess
       break;
     // Providers refuse a conversation in which a tool call has no result.
     case "tool-input-start":
-    case "tool-input-available":
       closingChunks.set(`tool/${chunk.toolCallId}`, {
         input: {},
         ...chunk,
@@ -110,6 +117,22 @@ function trackOpenParts(chunk: UIMessageChunk, closingChunks: Map<string, UIMess
       break;
     case "tool-input-delta":
       break;
+    // Unlike `tool-input-error`, a result also finds a call of an earlier step.
+    case "tool-input-available":
+      closingChunks.set(`tool/${chunk.toolCallId}`, createStoppedResult(chunk.toolCallId));
+      break;
+    // The call waits for the user, unless the application's policy responds.
+    case "tool-approval-request":
+      callIdsByApproval.set(chunk.approvalId, chunk.toolCallId);
+      closingChunks.delete(`tool/${chunk.toolCallId}`);
+      break;
+    case "tool-approval-response": {
+      const toolCallId = callIdsByApproval.get(chunk.approvalId);
+      if (toolCallId !== undefined) {
+        closingChunks.set(`tool/${toolCallId}`, createStoppedResult(toolCallId, chunk.approved));
+      }
+      break;
+    }
     default:
       if ("toolCallId" in chunk && !("preliminary" in chunk && chunk.preliminary)) {
         closingChunks.delete(`tool/${chunk.toolCallId}`);

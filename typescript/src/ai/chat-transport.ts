@@ -137,7 +137,8 @@ export class EpochStreamChatTransport<
     signal: AbortSignal,
   ): AsyncGenerator<Chunk, void> {
     const { client, idleTimeoutMs, onRetry } = this.#options;
-    const view = await (await import("./sdk-support.js")).selectView(this.#options.view);
+    const { interruptAnswer, selectView } = await import("./sdk-support.js");
+    const view = await selectView(this.#options.view);
     const initialChunks = continuedMessage ? convertMessage(continuedMessage) : [];
     const sequencer = new ChunkSequencer(initialChunks);
     yield { type: "start", messageId: continuedMessage?.id ?? messageId ?? stream };
@@ -164,6 +165,8 @@ export class EpochStreamChatTransport<
             type: "error",
             errorText: `the answer in ${stream} is incomplete: the stream's end reason is ${event.reason}`,
           };
+        } else if (event.type === "end" && sequencer.isStoppedAfterCalls) {
+          yield await interruptAnswer();
         }
       }
     } catch (error) {

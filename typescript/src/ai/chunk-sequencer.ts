@@ -21,6 +21,10 @@ export class ChunkSequencer {
     initialChunks.forEach((chunk) => this.#message.addChunk(chunk));
   }
 
+  get isStoppedAfterCalls(): boolean {
+    return this.#message.isStoppedAfterCalls;
+  }
+
   *convertEvent(event: StreamEvent<Chunk>): Generator<Chunk> {
     const committedCount = this.#state.committed.length;
     this.#state.applyEvent(event);

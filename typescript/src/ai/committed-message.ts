@@ -20,6 +20,16 @@ export class CommittedMessage {
   readonly #undoChunks = new Map<string, Chunk[] | null>();
   readonly #callIdsByApproval = new Map<string, string>();
   #hasOpenPartInEarlierStep = false;
+  /** Whether a `finish` chunk follows the last tool chunk. */
+  #isFinished = false;
+
+  /**
+   * Whether an answer that ends here was stopped after a step whose calls all have results or approvals.
+   * The SDK's predicates for `sendAutomaticallyWhen` would continue it.
+   */
+  get isStoppedAfterCalls(): boolean {
+    return !this.#isFinished && this.#unansweredCalls.size === 0 && this.#stepChunks.some(isToolChunk);
+  }
 
   /** Whether `getStepChunks` restores the message after a `reset-step` in its last step. */
   get canRebuildStep(): boolean {
@@ -43,6 +53,7 @@ export class CommittedMessage {
   }
 
   addChunk(chunk: Chunk): void {
+    this.#isFinished = chunk.type === "finish" || (this.#isFinished && !isToolChunk(chunk));
     if (chunk.type === "reset-step") {
       this.#openParts.clear();
     }
@@ -84,6 +95,10 @@ export class CommittedMessage {
       setMembership(this.#unansweredCalls, partKey, /(input-available|approval-request)$/.test(chunk.type));
     }
   }
+}
+
+function isToolChunk(chunk: Chunk): boolean {
+  return chunk.type.startsWith("tool-");
 }
 
 function setMembership(set: Set<string>, key: string, isMember: boolean): void {

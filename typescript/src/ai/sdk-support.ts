@@ -20,6 +20,15 @@ export async function selectView(requestedView: ReadOptions["view"]): Promise<Re
   return canUndo ? "provisional" : "committed";
 }
 
+/** Returns the last chunk of an answer that the SDK must not continue by itself. */
+export async function interruptAnswer(): Promise<UIMessageChunk> {
+  if (await supportsResetStep()) {
+    return { type: "finish", finishReason: "interrupted" };
+  }
+  // Version 6 ignores that finish reason. It takes this error for its own `stop()`.
+  throw Object.assign(new Error("the answer was stopped"), { name: "AbortError" });
+}
+
 async function supportsResetStep(): Promise<boolean> {
   const stream = new ReadableStream<UIMessageChunk>({
     start(controller) {

@@ -1,6 +1,12 @@
 // Runs in a new project, with the version of `ai` that npm has selected for this Node.js.
 import { setTimeout } from "node:timers/promises";
-import { readUIMessageStream, simulateReadableStream, streamText } from "ai";
+import {
+  AbstractChat,
+  lastAssistantMessageIsCompleteWithToolCalls,
+  readUIMessageStream,
+  simulateReadableStream,
+  streamText,
+} from "ai";
 import { MockLanguageModelV3 } from "ai/test";
 import { EpochStreamClient } from "epochstream";
 import { EpochStreamChatTransport, writeAnswer } from "epochstream/ai";
@@ -43,3 +49,31 @@ await runAttempt(2, {
   usage: { inputTokens: {}, outputTokens: {} },
 });
 await printed;
+
+// The page must not continue an answer that was stopped during a tool call.
+const stoppedWriter = await client.openAttempt({
+  stream: "installed/stopped",
+  epoch: [0, 1, 1],
+  startedAtMs: Date.now(),
+});
+await stoppedWriter.append({ type: "tool-input-available", toolCallId: "call", toolName: "pay", input: {} });
+await stoppedWriter.append({ type: "tool-output-error", toolCallId: "call", errorText: "stopped" });
+await stoppedWriter.append({ type: "abort" });
+await stoppedWriter.prepare({ close: true });
+await stoppedWriter.commit();
+const answers = [{ stream: "installed/stopped" }];
+const state = {
+  status: "ready",
+  messages: [],
+  pushMessage: (message) => state.messages.push(message),
+  replaceMessage: (index, message) => (state.messages[index] = message),
+  snapshot: (value) => structuredClone(value),
+};
+const chat = new AbstractChat({
+  state,
+  // A second request gets no answer, which sets the status to "error".
+  transport: new EpochStreamChatTransport({ client, startAnswer: () => answers.shift() }),
+  sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls,
+});
+await chat.sendMessage({ text: "?" });
+console.log(chat.status, chat.lastMessage.parts[0].state);
