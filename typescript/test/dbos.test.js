@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { promisify } from "node:util";
 import { DBOSClient } from "@dbos-inc/dbos-sdk";
 import { afterAll, inject, test } from "vitest";
-import { DbosOutcomeSource } from "../examples/dbos/adapter.js";
+import { createWorkflowStream, DbosOutcomeSource } from "../examples/dbos/adapter.js";
 import { EpochStreamClient } from "../src/index.js";
 import { startPostgres } from "./support/postgres.js";
 import { requireProgram } from "./support/programs.js";
@@ -37,7 +37,7 @@ async function createFixture(context, scenario) {
     stream,
     systemDatabaseUrl,
     reader: followStream(context, client, stream),
-    startWorker: (label, fault) =>
+    startWorker: (label, fault, maxRecoveryAttempts) =>
       startWorkerProcess(context, "dbos-worker.js", {
         systemDatabaseUrl,
         urls,
@@ -45,10 +45,11 @@ async function createFixture(context, scenario) {
         scenario,
         label,
         fault,
+        maxRecoveryAttempts,
       }),
-    startResolver() {
+    startResolver(extraOptions) {
       const options = { prefix: stream, idleThresholdMs: 0, pollIntervalMs: 100, signal: controller.signal };
-      resolver = client.runResolver(new DbosOutcomeSource(dbos), options);
+      resolver = client.runResolver(new DbosOutcomeSource(dbos), { ...options, ...extraOptions });
     },
   };
 }
@@ -130,4 +131,36 @@ test.concurrent("the example agent withdraws its first answer", async (context) 
   const program = join(import.meta.dirname, "../examples/dbos/agent.js");
   const { stdout } = await promisify(execFile)(process.execPath, [program, systemDatabaseUrl, urls[0]]);
   context.expect(stdout).toMatch(/^The.* \[withdraw]\nThe capital is Canberra\..* \[end]\n$/s);
+});
+
+test.concurrent("a workflow that fails before its first step gets an end marker", async (context) => {
+  const { reader, startWorker, startResolver } = await createFixture(context, "earlyFailure");
+  await startWorker().waitForMessage("returned");
+  startResolver({ sweepIdleThresholdMs: 100 });
+  await reader.expectTranscript("end:failed");
+});
+
+test.concurrent("a workflow that is canceled in its queue gets an end marker", async (context) => {
+  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "serial");
+  // A worker creates DBOS's tables.
+  await startWorker("step").waitForMessage("returned");
+  await reader.expectTranscript("step 1", "step 2", "end:completed");
+  const workflowID = `${stream}/enqueued`;
+  await dbos.enqueue({ workflowID, workflowName: "absent", queueName: "absent" });
+  await createWorkflowStream(client, dbos, workflowID, workflowID);
+  await dbos.cancelWorkflow(workflowID);
+  startResolver({ sweepIdleThresholdMs: 100 });
+  await followStream(context, client, workflowID).expectTranscript("end:canceled");
+});
+
+test.concurrent("a workflow that exceeds maxRecoveryAttempts gets an end marker", async (context) => {
+  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "serial");
+  const isDeadLetter = async () =>
+    (await dbos.getWorkflow(stream)).status === "MAX_RECOVERY_ATTEMPTS_EXCEEDED";
+  await startWorker("killed", "kill before checkpoint", 1).exited;
+  await startWorker("killed", "kill before checkpoint", 1).exited;
+  startWorker("killed", "kill before checkpoint", 1);
+  await context.expect.poll(isDeadLetter).toBe(true);
+  startResolver();
+  await reader.expectTranscript("end:failed");
 });

@@ -2,11 +2,18 @@
 /** @import { DBOSClient, StepConfig } from "@dbos-inc/dbos-sdk" */
 /** @import { EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
 import { DBOS } from "@dbos-inc/dbos-sdk";
+import { EpochStreamError } from "epochstream";
 
 /** The attempt numbers that one execution of a workflow has for each step. */
 const MAX_STEP_ATTEMPTS = 1000;
 /** @type {Record<string, string | undefined>} */
-const END_REASONS = { SUCCESS: "completed", ERROR: "failed", CANCELLED: "canceled" };
+const END_REASONS = {
+  SUCCESS: "completed",
+  ERROR: "failed",
+  CANCELLED: "canceled",
+  MAX_RECOVERY_ATTEMPTS_EXCEEDED: "failed",
+};
+const CONCURRENT_OPEN_CODES = ["FENCED", "STREAM_CLOSED", "WRITER_CONFLICT"];
 
 /** Decides attempts from the checkpoints in DBOS's system database. */
 export class DbosOutcomeSource {
@@ -62,6 +69,39 @@ export class DbosOutcomeSource {
 }
 
 /**
+ * Creates the stream of a started or enqueued workflow, so that the resolver ends it even if no step writes.
+ *
+ * @param {EpochStreamClient} client
+ * @param {DBOSClient} dbos
+ * @param {string} stream
+ * @param {string} workflowId
+ */
+export async function createWorkflowStream(client, dbos, stream, workflowId) {
+  const workflow = await dbos.getWorkflow(workflowId);
+  if (workflow === undefined) {
+    throw new Error(`DBOS has no workflow with workflowId ${workflowId}`);
+  }
+  if ((await client.admin.describeStream(stream))?.reference) {
+    return;
+  }
+  try {
+    // Task 0 precedes every step. Only its reference remains.
+    const writer = await client.openAttempt({
+      stream,
+      epoch: [0, 0, 0],
+      startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
+      reference: `dbos1/0/${workflowId}`,
+    });
+    await writer.abort();
+  } catch (error) {
+    // The workflow or another caller has opened an attempt meanwhile.
+    if (!(error instanceof EpochStreamError && CONCURRENT_OPEN_CODES.includes(error.code))) {
+      throw error;
+    }
+  }
+}
+
+/**
  * Binds a stream to one execution of the calling workflow. Call it once, at the workflow's start.
  *
  * @param {EpochStreamClient} client
@@ -73,6 +113,10 @@ export async function openWorkflowStream(client, dbos, stream) {
   if (workflow === undefined) {
     throw new Error("openWorkflowStream must be called in a DBOS workflow");
   }
+  // An error here would fail the workflow without a retry. The first step also creates the stream.
+  await createWorkflowStream(client, dbos, stream, workflow.workflowID).catch((error) =>
+    DBOS.logger.warn(`Stream ${stream} was not created before the first step: ${error}`),
+  );
   const source = new DbosOutcomeSource(dbos);
   // currentAttempt restarts at each recovery, and recoveryAttempts restarts at resumeWorkflow, which
   // dequeues the workflow again. Both are read only once, so a zombie keeps its own number.

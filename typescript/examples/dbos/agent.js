@@ -24,13 +24,11 @@ async function callModel(write) {
   }
 }
 
-const answerQuestion = DBOS.registerWorkflow(
-  /** @param {string} stream */
-  async function answerQuestion(stream) {
-    const output = await openWorkflowStream(client, dbos, stream);
-    await output.runStep(callModel, { name: "callModel", retriesAllowed: true, close: true });
-  },
-);
+const answerQuestion = DBOS.registerWorkflow(async function answerQuestion() {
+  // A fork has the same arguments but another id, and needs its own stream.
+  const output = await openWorkflowStream(client, dbos, `dbos/${DBOS.workflowID}`);
+  await output.runStep(callModel, { name: "callModel", retriesAllowed: true, close: true });
+});
 
 DBOS.setConfig({ name: "epochstream-agent", systemDatabaseUrl, logLevel: "error" });
 await DBOS.launch();
@@ -40,8 +38,8 @@ const resolver = client.runResolver(new DbosOutcomeSource(dbos), {
   signal: shutdown.signal,
 });
 
-const stream = `dbos/${crypto.randomUUID()}`;
-const workflow = await DBOS.startWorkflow(answerQuestion)(stream);
+const workflow = await DBOS.startWorkflow(answerQuestion)();
+const stream = `dbos/${workflow.workflowID}`;
 for await (const event of client.readEvents(stream, { view: "provisional" })) {
   process.stdout.write("records" in event ? event.records.join("") : ` [${event.type}]\n`);
 }

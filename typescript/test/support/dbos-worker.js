@@ -4,7 +4,9 @@ import { DBOS, DBOSClient } from "@dbos-inc/dbos-sdk";
 import { EpochStreamClient } from "epochstream";
 import { openWorkflowStream } from "../../examples/dbos/adapter.js";
 
-const { systemDatabaseUrl, urls, stream, scenario, label, fault } = JSON.parse(process.argv[2]);
+const { systemDatabaseUrl, urls, stream, scenario, label, fault, maxRecoveryAttempts } = JSON.parse(
+  process.argv[2],
+);
 const client = new EpochStreamClient({ urls });
 const dbos = await DBOSClient.create({ systemDatabaseUrl });
 const RETRIES = { retriesAllowed: true, intervalSeconds: 0.01 };
@@ -34,6 +36,9 @@ const scenarios = {
   async serial(output) {
     await output.runStep((write) => write(`${label} 1`), { name: "first" });
     await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+  },
+  async earlyFailure() {
+    throw new Error("injected failure");
   },
   async silentRetry(output) {
     const failOnce = async (write) => {
@@ -68,13 +73,16 @@ const scenarios = {
   },
 };
 
-const runScenario = DBOS.registerWorkflow(async function runScenario() {
-  try {
-    await scenarios[scenario](await openWorkflowStream(client, dbos, stream));
-  } finally {
-    process.send("returned");
-  }
-});
+const runScenario = DBOS.registerWorkflow(
+  async function runScenario() {
+    try {
+      await scenarios[scenario](await openWorkflowStream(client, dbos, stream));
+    } finally {
+      process.send("returned");
+    }
+  },
+  { maxRecoveryAttempts },
+);
 DBOS.setConfig({ name: "test", systemDatabaseUrl, logLevel: "error" });
 await DBOS.launch();
 await DBOS.startWorkflow(runScenario, { workflowID: stream })();
