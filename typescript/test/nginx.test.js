@@ -110,3 +110,31 @@ test("the command works through the shipped configuration, and its tail outlasts
   await runCommand(["stream", "delete", stream]);
   expect(await client.admin.describeStream(stream)).toBeUndefined();
 });
+
+test("the shipped configuration lets a wait outlast its default read timeout", async (context) => {
+  const shortenDefaultTimeout = (text) => {
+    expect(text).toContain("proxy_read_timeout 60s;");
+    return text.replace("proxy_read_timeout 60s;", "proxy_read_timeout 1s;");
+  };
+  const proxyUrl = await startShippedNginx(context, inject("nodeUrls"), shortenDefaultTimeout);
+  const stream = "nginx/long-poll";
+  await commitRecords(client, stream, [0, 1, 1], ["record"]);
+  const pollStream = async (parameter) =>
+    (await fetch(`${proxyUrl}/v1/stream/${stream}?offset=now&live=long-poll&${parameter}=2500`)).status;
+  const tail = await fetch(`${proxyUrl}/v1/events?stream=${stream}&keepAliveMs=120000`);
+  expect(await Promise.all(["timeoutMs", "timeoutMs", "%74imeoutMs"].map(pollStream))).toEqual([
+    204, 204, 204,
+  ]);
+  await commitRecords(client, stream, [0, 2, 1], [], { close: true });
+  expect(await tail.text()).toContain("event: end");
+});
+
+test("the shipped configuration passes a tail of 100 streams with long names", async (context) => {
+  const proxyUrl = await startShippedNginx(context, inject("nodeUrls"));
+  const query = new URLSearchParams(
+    Array.from({ length: 100 }, (_, index) => ["stream", `nginx/${index}/${"答".repeat(330)}`]),
+  );
+  const response = await fetch(`${proxyUrl}/v1/events?${query}`, { headers: { Cookie: "x".repeat(12_000) } });
+  await response.body.cancel();
+  expect(response.status).toBe(200);
+});

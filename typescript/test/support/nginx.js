@@ -7,8 +7,10 @@ import { requireProgram } from "./programs.js";
 import { findFreePort } from "./proxy.js";
 
 /** Starts nginx with packaging/nginx.conf in front of three nodes, and returns its URL. */
-export async function startShippedNginx(context, nodeUrls) {
-  const configuration = await readFile(join(import.meta.dirname, "../../../packaging/nginx.conf"), "utf8");
+export async function startShippedNginx(context, nodeUrls, editConfiguration = (text) => text) {
+  const configuration = editConfiguration(
+    await readFile(join(import.meta.dirname, "../../../packaging/nginx.conf"), "utf8"),
+  );
   return startNginx(context, (address) => {
     const addresses = [...nodeUrls.map((url) => new URL(url).host), address];
     return configuration.replaceAll(/127\.0\.0\.1:\d+/g, () => addresses.shift());
