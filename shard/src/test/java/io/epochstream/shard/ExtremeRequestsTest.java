@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.core.RequestValidator;
@@ -122,7 +123,9 @@ class ExtremeRequestsTest {
     ScanCursor cursor =
         new ScanCursor(drawRareFlag() ? StreamHash.hashName(stream) : pickLong(0), pickString(""));
     RecordBatch records =
-        drawRareFlag() ? RecordBatch.EMPTY : RecordBatch.ofStrings(pickString("1"));
+        drawRareFlag()
+            ? RecordBatch.EMPTY
+            : RecordBatch.of(List.of(pickString("1").getBytes(UTF_8)));
     long position = pickLong(shard.random.nextInt(2));
     return switch (shard.random.nextInt(REQUEST_TYPE_COUNT)) {
       case 0 ->
