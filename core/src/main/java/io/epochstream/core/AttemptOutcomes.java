@@ -47,8 +47,7 @@ final class AttemptOutcomes {
     long offset = transitions.commitAttempt(stream, producer, attempt);
     transitions.recordWrite(stream, producer);
     if (attempt.closesStream && !stream.isClosed()) {
-      lifecycle.closeStream(
-          stream, StreamStateMachine.REASON_COMPLETED, producer.listOutcomes(), null);
+      lifecycle.closeStream(stream, StreamStateMachine.REASON_COMPLETED, null);
     } else {
       lifecycle.endIfDecided(stream);
     }

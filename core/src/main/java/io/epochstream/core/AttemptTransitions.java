@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import com.google.common.collect.ImmutableList;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import java.util.function.Predicate;
 
@@ -105,9 +107,16 @@ final class AttemptTransitions {
       header.attemptDeadlineMs = StreamState.NO_DEADLINE;
     }
     AttemptDecision outcome = AttemptDecision.of(attempt, offset);
-    producer.outcomeHistory = OutcomeHistory.addOutcome(producer.outcomeHistory, outcome);
-    if (stream.isClosed()) {
-      header.finalOutcomes = outcome.appendTo(header.finalOutcomes);
+    if (stream.isClosed() || !producer.isOwner() || !header.finalOutcomes.isEmpty()) {
+      header.finalOutcomes = outcome.appendTo(listRecentOutcomes(stream));
     }
+    producer.outcomeHistory = OutcomeHistory.addOutcome(producer.outcomeHistory, outcome);
+  }
+
+  /** Returns the last outcomes of all producers, oldest first. */
+  static ImmutableList<AttemptDecision> listRecentOutcomes(StreamState stream) {
+    return stream.header.finalOutcomes.isEmpty()
+        ? stream.producers.get(AttemptId.DEFAULT_PRODUCER).listOutcomes()
+        : stream.header.finalOutcomes;
   }
 }

@@ -1,9 +1,7 @@
 package io.epochstream.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
@@ -47,7 +45,7 @@ final class PlainWrites {
     lifecycle.createStream(stream, WriteMode.PLAIN, command.contentType(), command.expiry());
     commitRecords(stream, command.records());
     if (command.close()) {
-      lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, ImmutableList.of(), null);
+      lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, null);
     }
     return buildReply(stream, /* duplicate= */ false, null);
   }
@@ -178,10 +176,7 @@ final class PlainWrites {
       transitions.recordWrite(stream, producer);
     }
     if (command.close()) {
-      ProducerState producer =
-          stream.producers.get(requireNonNull(StreamState.findProducerName(command)));
-      lifecycle.closeStream(
-          stream, StreamStateMachine.REASON_CLOSED, producer.listOutcomes(), position);
+      lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, position);
     }
   }
 

@@ -23,8 +23,11 @@ public final class RowCodec {
   /** The first version that distinguishes shard time from the wall clock. */
   static final int WALL_CLOCK_VERSION = 4;
 
+  /** The first version in which an open stream's row has the outcomes of all its producers. */
+  static final int OPEN_STREAM_OUTCOMES_VERSION = 6;
+
   private static final int OLDEST_ROW_VERSION = 3;
-  private static final int ROW_VERSION = 5;
+  private static final int ROW_VERSION = 6;
   private static final int LOWEST_OFFSET_VERSION = 5;
   private static final int OLDEST_SETTINGS_VERSION = 3;
   private static final int SETTINGS_VERSION = 4;

@@ -57,7 +57,10 @@ final class StreamHeader {
   long retentionDeadlineMs = StreamState.NO_DEADLINE;
   @Nullable Closure closure;
 
-  /** The last outcomes of a closed stream, which outlive the producer rows. */
+  /**
+   * The last outcomes of all producers, which outlive the producer rows. Empty while the stream is
+   * open and only its owner has outcomes, because they then equal the owner's history.
+   */
   ImmutableList<AttemptDecision> finalOutcomes = ImmutableList.of();
 
   StreamHeader(long incarnation, StartThreshold startThreshold) {

@@ -125,20 +125,15 @@ final class StreamLifecycle {
       transitions.recordWrite(stream);
       String reason =
           command.reason().isEmpty() ? StreamStateMachine.REASON_CLOSED : command.reason();
-      closeStream(
-          stream, reason, stream.producers.get(AttemptId.DEFAULT_PRODUCER).listOutcomes(), null);
+      closeStream(stream, reason, null);
     }
     return new Response.Described(stream.getInfo(shard.getTimeMs()));
   }
 
-  /**
-   * Closes an open stream, which keeps {@code recentOutcomes} after its producer rows are dropped.
-   */
-  void closeStream(
-      StreamState stream,
-      String reason,
-      ImmutableList<AttemptDecision> recentOutcomes,
-      @Nullable PlainProducer plainProducer) {
+  /** Closes an open stream, which keeps its recent outcomes after its producer rows are dropped. */
+  void closeStream(StreamState stream, String reason, @Nullable PlainProducer plainProducer) {
+    // The close's own withdrawals must not displace the commits that clients may still repeat.
+    ImmutableList<AttemptDecision> recentOutcomes = AttemptTransitions.listRecentOutcomes(stream);
     transitions.withdrawAttempts(stream, attempt -> !attempt.isPrepared());
     stream.header.closure = new StreamHeader.Closure(reason, shard.getTimeMs(), plainProducer);
     stream.header.finalOutcomes = recentOutcomes;
@@ -243,7 +238,7 @@ final class StreamLifecycle {
       } else if (stream.hasEnded()) {
         deleteStream(stream);
       } else if (stream.getExpiryDeadlineMs() <= nowMs) {
-        closeStream(stream, StreamStateMachine.REASON_EXPIRED, ImmutableList.of(), null);
+        closeStream(stream, StreamStateMachine.REASON_EXPIRED, null);
       } else {
         withdrawTimedOutAttempts(stream, nowMs);
       }

@@ -56,8 +56,8 @@ final class StreamRowFormat {
     output.writeBoolean(header.closure != null);
     if (header.closure != null) {
       writeClosure(output, header.closure);
-      writeFinalOutcomes(output, header.finalOutcomes);
     }
+    writeFinalOutcomes(output, header.finalOutcomes);
     writeVarLong(output, stream.getProducerRowCount());
     writeVarLong(output, stream.getActiveProducerCount());
     ProducerState owner = stream.producers.findOwner();
@@ -99,6 +99,8 @@ final class StreamRowFormat {
     header.attemptDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
     if (readBoolean(input)) {
       header.closure = readClosure(input);
+    }
+    if (header.closure != null || version >= RowCodec.OPEN_STREAM_OUTCOMES_VERSION) {
       header.finalOutcomes = readFinalOutcomes(input);
     }
     stream.producers.reset(

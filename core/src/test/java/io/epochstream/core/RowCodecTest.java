@@ -72,8 +72,8 @@ class RowCodecTest {
       }
     }
     byte[] newerRow = row.clone();
-    newerRow[0] = 6;
+    newerRow[0] = 7;
     assertThatThrownBy(() -> decoder.accept(newerRow))
-        .hasMessageEndingWith("format version is 6, expected 3 to 5");
+        .hasMessageEndingWith("format version is 7, expected 3 to 6");
   }
 }
