@@ -52,7 +52,8 @@ public sealed interface Response {
 
   /**
    * A refusal. Nothing was stored, except that the effect is unknown after {@link
-   * ErrorCode#UNAVAILABLE}.
+   * ErrorCode#UNAVAILABLE}. An earlier copy of a refused open, append or prepare may have been
+   * accepted, but the refusal fails its attempt, whose records never commit.
    *
    * @param prepared the attempts that cause {@link ErrorCode#IN_DOUBT}
    * @param stream the stream's metadata, with {@code STREAM_CLOSED}, {@code OFFSET_TRIMMED} and

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -39,6 +40,9 @@ final class PendingRequest {
 
   /** Whether the request is among the {@link HeldAppends} of its connection, and has no id yet. */
   boolean held;
+
+  /** Whether the request has ever left its pipeline for a connection. */
+  boolean dispatched;
 
   // The resend state, which RequestPipeline and ResponseHandler maintain.
   long deadlineNanos;
@@ -111,6 +115,13 @@ final class PendingRequest {
     startNanos = nowNanos;
   }
 
+  /** A request that waits in a queue is not late while the queue advances. */
+  void deferTimeouts(long queueProgressNanos) {
+    if (!dispatched && queueProgressNanos - startNanos > 0) {
+      restartTimeouts(queueProgressNanos);
+    }
+  }
+
   Request buildRequest() {
     if (mergedBatches != null) {
       Command.Append first = (Command.Append) request;
@@ -137,8 +148,22 @@ final class PendingRequest {
         && command.attempt().equals(open.attempt());
   }
 
+  /** Returns whether the command only asks for the stream's incarnation, and so has no effect. */
+  private boolean isLookup() {
+    return request instanceof IncarnationCommand command
+        && command.incarnation() == IncarnationCommand.UNKNOWN;
+  }
+
+  /** Records that a transmission has no definite answer. */
+  void markUnanswered() {
+    maybeApplied |= !isLookup();
+  }
+
   /** Returns whether a second application has no further effect. */
   boolean isIdempotent() {
+    if (isLookup()) {
+      return true;
+    }
     if (request instanceof Command.PlainAppend append) {
       return append.producer() != null;
     }
@@ -147,30 +172,59 @@ final class PendingRequest {
   }
 
   /**
-   * Returns whether this request may be sent while {@code previous} is unanswered. It would
-   * otherwise overtake a command that is resent with another incarnation.
+   * Returns whether this request may be sent while {@code previous} is unanswered. A leader may
+   * refuse {@code previous} temporarily and accept this one, so their order needs an epoch or a
+   * sequence that the leader checks.
+   *
+   * @param independentCallers whether plain appends have no order, because each has its own caller
    */
-  boolean mayFollow(PendingRequest previous) {
-    return !previous.bound
-        || (previous.request instanceof Command.PlainAppend first
-            && request instanceof Command.PlainAppend second
-            && first.incarnation() == second.incarnation());
+  boolean mayFollow(PendingRequest previous, boolean independentCallers) {
+    if (previous.request instanceof Command.PlainAppend first
+        && request instanceof Command.PlainAppend second) {
+      return first.incarnation() == second.incarnation()
+          && (independentCallers || areConsecutive(first.producer(), second.producer()));
+    }
+    return previous.request instanceof Command.AttemptCommand
+        && request instanceof Command.AttemptCommand;
+  }
+
+  private static boolean areConsecutive(
+      @Nullable PlainProducer first, @Nullable PlainProducer second) {
+    return first != null
+        && new PlainProducer(first.id(), first.epoch(), first.sequence() + 1).equals(second);
   }
 
   /** Changes the incarnation, unless the command may have taken effect in the previous one. */
   boolean tryRebind(long incarnation) {
-    IncarnationCommand command = (IncarnationCommand) request;
-    if (maybeApplied && command.incarnation() != IncarnationCommand.UNKNOWN) {
+    if (maybeApplied) {
       return false;
     }
-    maybeApplied = false;
-    request = command.withIncarnation(incarnation);
+    request = ((IncarnationCommand) request).withIncarnation(incarnation);
     return true;
   }
 
-  /** Returns whether a delayed copy can succeed after {@code refusal}, once the tail has grown. */
-  boolean maySucceedAfter(Response.Refused refusal) {
-    return request instanceof Command.Trim && refusal.code() == ErrorCode.INVALID_REQUEST;
+  /**
+   * Returns whether another copy of the request may have had a lasting effect, or may yet have one,
+   * although the leader refused this copy with {@code code}.
+   */
+  boolean mayTakeEffectDespite(ErrorCode code) {
+    if (request instanceof Command.Commit || request instanceof Command.Abort) {
+      // The other codes report the attempt's state, which includes the effects of all copies.
+      return switch (code) {
+        case STREAM_NOT_FOUND, NOT_OPEN, FORBIDDEN, UNAUTHENTICATED -> true;
+        default -> false;
+      };
+    }
+    // A refused open, append or prepare fails its attempt, whose records therefore never commit.
+    return request instanceof IncarnationCommand;
+  }
+
+  /** Returns whether {@code response} reports an existing stream that a lost copy may have made. */
+  boolean isAmbiguousCreate(Response response) {
+    return maybeApplied
+        && request instanceof Command.Create
+        && response instanceof Response.Written written
+        && written.duplicate();
   }
 
   /** Only {@code UNAVAILABLE} admits that an earlier transmission may have taken effect. */

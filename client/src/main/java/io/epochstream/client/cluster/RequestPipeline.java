@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If a request must be resent, the pipeline stops sending, collects the outstanding responses,
  * and resends in order everything that did not succeed. That is safe because a refused request
- * stores nothing.
+ * stores nothing, and a command that could {@linkplain PendingRequest#mayFollow overtake} it has
+ * not been sent.
  *
  * <p>Attempt commands go through the {@link RelaySelector relay} if that saves a connection. Any
  * other command, and any failure, moves the pipeline to the leader, where the unanswered requests
@@ -43,6 +44,12 @@ final class RequestPipeline {
 
   private boolean resendNeeded;
 
+  /** Whether {@link #resendNeeded} is set for a request that must not overtake its predecessor. */
+  private boolean hasWaitingRequest;
+
+  /** When the pipeline started, or last finished a request that others were waiting for. */
+  private long progressNanos;
+
   RequestPipeline(RequestTracker tracker, Object key, long hash) {
     this.tracker = tracker;
     this.key = key;
@@ -56,6 +63,10 @@ final class RequestPipeline {
 
   long getStartNanos() {
     return startNanos;
+  }
+
+  long getProgressNanos() {
+    return progressNanos;
   }
 
   boolean isRelayed() {
@@ -98,6 +109,7 @@ final class RequestPipeline {
     }
     if (last == null) {
       startNanos = pending.startNanos;
+      progressNanos = startNanos;
       chooseTarget(request);
     }
     requests.addRequest(pending);
@@ -119,10 +131,12 @@ final class RequestPipeline {
       updateRoute();
     } else if (relayed && !mayRelay(request)) {
       leaveRelay();
-    } else if (previous != null && !pending.mayFollow(previous)) {
+    } else if (previous != null && !pending.mayFollow(previous, tracker.ownedByNode)) {
       resendNeeded = true;
+      hasWaitingRequest = true;
     } else if (target != null && !resendNeeded) {
       attachedCount++;
+      pending.dispatched = true;
       if (request instanceof Command.Append) {
         target.addAppend(pending);
       } else {
@@ -157,11 +171,22 @@ final class RequestPipeline {
 
   void onResponse(PendingRequest request, Response response) {
     tracker.responses.handleResponse(request, response, detachRequest(request));
-    removeFinishedRequests();
+    // A node answers within its fixed timeout, because its own client has one too.
+    if (removeFinishedRequests()
+        && hasWaitingRequest
+        && !tracker.ownedByNode
+        && !isRetryableFailure(request)) {
+      progressNanos = tracker.loop.nanoTime();
+    }
     if (resendNeeded) {
       updateRoute();
     }
     tracker.runCallbacks();
+  }
+
+  private static boolean isRetryableFailure(PendingRequest request) {
+    return request.finalResponse instanceof Response.Refused refusal
+        && refusal.code().isRetryable();
   }
 
   void onRequestSucceeded(PendingRequest request) {
@@ -192,7 +217,8 @@ final class RequestPipeline {
   /** Requires a resend of {@code request}, and delays it unless a resend is already pending. */
   void requireResendAfterBackoff(PendingRequest request) {
     if (!resendNeeded
-        || ((resendScheduler.isPaced() || request.bound) && !resendScheduler.isBackingOff())) {
+        || ((resendScheduler.isPaced() || request.bound || hasWaitingRequest)
+            && !resendScheduler.isBackingOff())) {
       resendNeeded = true;
       resendScheduler.startBackoff();
     }
@@ -235,14 +261,21 @@ final class RequestPipeline {
   /** Sends the unfinished requests in order, up to the first that must wait for a response. */
   private void resendRequests(NodeConnection leader) {
     resendNeeded = false;
+    hasWaitingRequest = false;
     PendingRequest previous = null;
     for (PendingRequest request : requests) {
       request.heldRefusal = null;
       if (request.finalResponse == null) {
-        resendNeeded |= previous != null && !request.mayFollow(previous);
+        hasWaitingRequest |= previous != null && !request.mayFollow(previous, tracker.ownedByNode);
+        resendNeeded |= hasWaitingRequest;
         if (!resendNeeded) {
           attachedCount++;
+          request.deferTimeouts(progressNanos);
+          request.dispatched = true;
           leader.enqueueRequest(request, /* mayLinger= */ false);
+        } else if (!request.dispatched) {
+          // No later request has been dispatched either, so none holds a refusal.
+          return;
         }
         previous = request;
       }
@@ -255,8 +288,7 @@ final class RequestPipeline {
       return;
     }
     if (!request.sent || request.isIdempotent()) {
-      request.maybeApplied |= request.sent;
-      detachRequest(request);
+      discardTransmission(request);
     } else {
       long nowNanos = tracker.loop.nanoTime();
       long timeoutNanos = request.connection.isReady() ? DEPOSED_LEADER_TIMEOUT_NANOS : 0;
@@ -292,11 +324,17 @@ final class RequestPipeline {
 
   void failRequest(PendingRequest request, Response.Refused refusal) {
     if (request.connection != null) {
-      request.maybeApplied |= request.sent;
-      detachRequest(request);
+      discardTransmission(request);
     }
     requests.recordFailure(refusal);
     tracker.completeRequest(request, request.qualifyFailure(refusal));
+  }
+
+  private void discardTransmission(PendingRequest request) {
+    if (request.sent) {
+      request.markUnanswered();
+    }
+    detachRequest(request);
   }
 
   private NodeConnection detachRequest(PendingRequest request) {
@@ -306,14 +344,19 @@ final class RequestPipeline {
     return connection;
   }
 
-  /** Removes the finished requests, and removes this pipeline from the tracker if none is left. */
-  void removeFinishedRequests() {
-    if (requests.removeFinishedRequests(tracker)) {
+  /**
+   * Removes the finished requests, and removes this pipeline from the tracker if none is left.
+   * Returns whether it removed any request.
+   */
+  boolean removeFinishedRequests() {
+    boolean hasRemoved = requests.removeFinishedRequests(tracker);
+    if (hasRemoved) {
       resendScheduler.stopPacing();
     }
     if (requests.isEmpty()) {
       resendScheduler.cancelBackoff();
       tracker.removePipeline(key);
     }
+    return hasRemoved;
   }
 }

@@ -90,8 +90,11 @@ final class RequestQueue implements Iterable<PendingRequest> {
   }
 
   private Response.Refused chooseRefusal(PendingRequest request, Response.Refused ownRefusal) {
-    return successorCount > 0 && indicatesMissingPredecessor(ownRefusal.code())
-        ? request.qualifyFailure(requireNonNull(predecessorFailure))
+    if (successorCount > 0 && indicatesMissingPredecessor(ownRefusal.code())) {
+      return request.qualifyFailure(requireNonNull(predecessorFailure));
+    }
+    return request.mayTakeEffectDespite(ownRefusal.code())
+        ? request.qualifyFailure(ownRefusal)
         : ownRefusal;
   }
 

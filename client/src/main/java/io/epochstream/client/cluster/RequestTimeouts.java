@@ -106,6 +106,7 @@ final class RequestTimeouts {
       pipeline.leaveRelay();
     }
     for (PendingRequest request : requests) {
+      request.deferTimeouts(pipeline.getProgressNanos());
       if (request.finalResponse == null && nowNanos - request.deadlineNanos >= 0) {
         failUnanswered(request);
       }

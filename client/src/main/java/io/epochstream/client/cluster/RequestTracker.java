@@ -24,12 +24,16 @@ final class RequestTracker implements RequestQueue.Listener {
   final EventLoop loop;
   final Topology topology;
   final ChannelOptions options;
+
+  /** See {@link RoutingChannel#createForNode}. */
+  final boolean ownedByNode;
+
   final RelaySelector relays;
   final IncarnationBinder binder = new IncarnationBinder();
   final ResponseHandler responses = new ResponseHandler(this);
   final RequestTimeouts timeouts;
 
-  /** The non-empty pipelines, by stream name for commands and by a unique key for queries. */
+  /** The non-empty pipelines, by stream name for ordered commands and otherwise by a unique key. */
   private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();
 
   /** Callbacks may send again, so they run only once the pipelines are consistent. */
@@ -37,10 +41,11 @@ final class RequestTracker implements RequestQueue.Listener {
 
   private long pendingBytes;
 
-  RequestTracker(EventLoop loop, Topology topology, ChannelOptions options) {
+  RequestTracker(EventLoop loop, Topology topology, ChannelOptions options, boolean ownedByNode) {
     this.loop = loop;
     this.topology = topology;
     this.options = options;
+    this.ownedByNode = ownedByNode;
     this.relays = new RelaySelector(loop);
     this.timeouts = new RequestTimeouts(loop, topology, relays);
   }
@@ -55,7 +60,11 @@ final class RequestTracker implements RequestQueue.Listener {
       loop.execute(() -> callback.accept(refusal));
       return;
     }
-    Object key = request instanceof Command command ? command.stream() : new Object();
+    // A renewal has no order with other commands, and a read may be waiting for it.
+    Object key =
+        request instanceof Command command && !(command instanceof Command.RenewTtl)
+            ? command.stream()
+            : new Object();
     RequestPipeline pipeline = pipelines.get(key);
     if (pipeline == null) {
       pipeline = new RequestPipeline(this, key, request.getRoutingHash());

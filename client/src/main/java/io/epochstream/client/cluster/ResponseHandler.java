@@ -9,6 +9,11 @@ import io.epochstream.protocol.Response;
  * instance serves all pipelines of a channel.
  */
 final class ResponseHandler {
+  private static final Response.Refused AMBIGUOUS_CREATE =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE,
+          "the stream exists, but it is unknown whether an unanswered copy of this request created it");
+
   private final RequestTracker tracker;
 
   ResponseHandler(RequestTracker tracker) {
@@ -32,6 +37,8 @@ final class ResponseHandler {
       rebindRequest(request, requiredIncarnation);
     } else if (response instanceof Response.Refused refusal) {
       onRefusal(request, refusal);
+    } else if (request.isAmbiguousCreate(response)) {
+      pipeline.failRequest(request, AMBIGUOUS_CREATE);
     } else {
       onSuccess(request, response, source);
     }
@@ -51,7 +58,9 @@ final class ResponseHandler {
     if (!(response instanceof Response.Refused refusal) || refusal.code().isRetryable()) {
       tracker.relays.onRelayFailed();
     }
-    request.maybeApplied = true;
+    if (response instanceof Response.Refused refusal && refusal.code() == ErrorCode.UNAVAILABLE) {
+      request.markUnanswered();
+    }
     request.pipeline.leaveRelay();
   }
 
@@ -81,13 +90,14 @@ final class ResponseHandler {
     } else if (refusal.code().isRetryable()) {
       request.pipeline.failRequest(request, refusal);
     } else {
-      request.heldRefusal =
-          request.maySucceedAfter(refusal) ? request.qualifyFailure(refusal) : refusal;
+      request.heldRefusal = refusal;
     }
   }
 
   private void retryRequest(PendingRequest request, boolean maybeApplied) {
-    request.maybeApplied |= maybeApplied;
+    if (maybeApplied) {
+      request.markUnanswered();
+    }
     if (maybeApplied && !request.isIdempotent()) {
       tracker.timeouts.failUnanswered(request);
     } else {

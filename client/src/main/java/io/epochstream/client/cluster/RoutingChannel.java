@@ -48,11 +48,30 @@ public final class RoutingChannel implements ClusterChannel {
   /** May be called on any thread. Nothing connects before the first request or subscription. */
   public RoutingChannel(
       EventLoop loop, Network network, List<HostAndPort> seeds, ChannelOptions options) {
+    this(loop, network, seeds, options, /* ownedByNode= */ false);
+  }
+
+  /**
+   * Creates the channel through which the node at {@code ownAddress} forwards its clients'
+   * requests. Those clients order their own commands, so plain appends do not wait for each other.
+   */
+  @InternalApi
+  public static RoutingChannel createForNode(
+      EventLoop loop, Network network, HostAndPort ownAddress, ChannelOptions options) {
+    return new RoutingChannel(loop, network, List.of(ownAddress), options, /* ownedByNode= */ true);
+  }
+
+  private RoutingChannel(
+      EventLoop loop,
+      Network network,
+      List<HostAndPort> seeds,
+      ChannelOptions options,
+      boolean ownedByNode) {
     checkArgument(!seeds.isEmpty(), "seeds must contain at least one address");
     this.loop = loop;
     this.topology =
         new Topology(loop, network, List.copyOf(seeds), options, new TopologyListener());
-    this.requests = new RequestTracker(loop, topology, options);
+    this.requests = new RequestTracker(loop, topology, options, ownedByNode);
     this.subscriptions = new SubscriptionTracker(loop, topology, options);
   }
 

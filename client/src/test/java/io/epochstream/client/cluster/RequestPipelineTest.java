@@ -16,6 +16,7 @@ import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestPipelineTest {
@@ -102,7 +103,9 @@ class RequestPipelineTest {
   void leavesRelayForCommandThatCannotBeRelayed() {
     sendOpenThroughRelay();
     shard.sendRequests(PLAIN_APPEND);
-    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN, PLAIN_APPEND);
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
+    shard.getLeader().sendResponses(new Response.Opened(List.of()));
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(PLAIN_APPEND);
     assertThat(shard.getLeader().relayedRequestCount).isZero();
   }
 

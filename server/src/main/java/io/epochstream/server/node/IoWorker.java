@@ -20,7 +20,6 @@ import io.epochstream.runtime.netty.UnavailableResponder;
 import io.epochstream.server.security.AcceptedClaims;
 import io.epochstream.server.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpMethod;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +63,7 @@ final class IoWorker implements AutoCloseable {
     HostAndPort ownAddress = options.getAdvertisedAddress();
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);
-    channel = new RoutingChannel(loop, network, List.of(ownAddress), HttpGateway.CHANNEL_OPTIONS);
+    channel = RoutingChannel.createForNode(loop, network, ownAddress, HttpGateway.CHANNEL_OPTIONS);
     gateway =
         new HttpGateway(
             loop,

@@ -255,8 +255,8 @@ final class SimulatedNode {
           Network ioNetwork = cluster.network.createEndpoint(process, ioLoop);
           sessions.enableRelay(ioNetwork, info.address());
           var leaderChannel =
-              new RoutingChannel(
-                  ioLoop, ioNetwork, List.of(info.address()), HttpGateway.CHANNEL_OPTIONS);
+              RoutingChannel.createForNode(
+                  ioLoop, ioNetwork, info.address(), HttpGateway.CHANNEL_OPTIONS);
           gateway =
               new GatewayChannel.Gateway(
                   process, ioLoop, sessions.createTailChannel(leaderChannel));

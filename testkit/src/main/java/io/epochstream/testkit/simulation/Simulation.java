@@ -106,6 +106,8 @@ public final class Simulation {
     SimulatedClient reader = cluster.addClient("reader");
     AgentScenario scenario = startAgents(cluster, workers, seed);
     PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader, cluster.nodes);
+    PipelinedAppendWorkload pipelinedAppends =
+        seed % 4 == 1 ? new PipelinedAppendWorkload(cluster, writer) : null;
     ExpiryWorkload expiry = new ExpiryWorkload(cluster);
     FaultScheduler injector = new FaultScheduler(cluster, expiry);
     injector.scheduleFaults();
@@ -119,6 +121,9 @@ public final class Simulation {
 
     plainStreams.requestStop();
     expiry.requestStop();
+    if (pipelinedAppends != null) {
+      pipelinedAppends.requestStop();
+    }
     ScenarioResult result =
         cluster.awaitResult(
             "the workflows",
@@ -126,6 +131,9 @@ public final class Simulation {
             callback -> scenario.stop(DRAIN_TIMEOUT.toNanos(), callback));
     checkState(result.isPassed(), "the workflows did not finish:\n%s", result);
     cluster.awaitCondition("the plain stream's writer", plainStreams::isStopped);
+    if (pipelinedAppends != null) {
+      cluster.awaitCondition("the writer of pipelined appends", pipelinedAppends::isStopped);
+    }
     cluster.awaitCondition("the last check of the expiring streams", expiry::isStopped);
     for (EngineCounter counter :
         List.of(

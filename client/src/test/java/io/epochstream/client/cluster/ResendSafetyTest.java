@@ -1,0 +1,179 @@
+package io.epochstream.client.cluster;
+
+import static io.epochstream.client.cluster.TestMessages.APPEND;
+import static io.epochstream.client.cluster.TestMessages.COMMIT;
+import static io.epochstream.client.cluster.TestMessages.STREAM;
+import static io.epochstream.client.cluster.TestMessages.createRefusal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Command.IncarnationCommand;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A resend must neither change the order of commands, nor hide an earlier copy's effect. */
+class ResendSafetyTest {
+  private static final long INCARNATION = 7;
+  private static final StreamInfo INFO =
+      new StreamInfo(STREAM, INCARNATION, "text/plain", 0, 0, false, null, Expiry.NEVER, "", 0, 0);
+  private static final Response WRITTEN = new Response.Written(INFO, false, null);
+  private static final Response DUPLICATE = new Response.Written(INFO, true, null);
+  private static final Command CLOSE = new Command.Close(STREAM, INCARNATION, "");
+  private static final Command DELETE = new Command.Delete(STREAM, INCARNATION);
+  private static final Command TRIM = new Command.Trim(STREAM, INCARNATION, 1);
+  private static final IncarnationCommand CREATE =
+      new Command.Create(
+          STREAM, INCARNATION, "text/plain", Expiry.NEVER, RecordBatch.ofStrings("a"), false);
+
+  private final ScriptedShard shard =
+      new ScriptedShard(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(1)));
+
+  private static IncarnationCommand createAppend(String record, @Nullable PlainProducer producer) {
+    return new Command.PlainAppend(
+        STREAM, INCARNATION, "text/plain", RecordBatch.ofStrings(record), false, null, producer);
+  }
+
+  private static IncarnationCommand createAppend(String producer, long epoch, long sequence) {
+    return createAppend("a", new PlainProducer(producer, epoch, sequence));
+  }
+
+  static Stream<Arguments> listPairsThatLeaderDoesNotOrder() {
+    return Stream.of(
+        arguments(createAppend("a", null), createAppend("b", null)),
+        arguments(createAppend("p", 0, 0), createAppend("b", null)),
+        arguments(createAppend("p", 0, 0), createAppend("q", 0, 1)),
+        arguments(createAppend("p", 0, 0), createAppend("p", 1, 0)),
+        arguments(createAppend("p", 0, 0), CLOSE),
+        arguments(CREATE, createAppend("a", null)),
+        arguments(APPEND, CLOSE),
+        arguments(COMMIT, DELETE),
+        arguments(COMMIT, TRIM),
+        arguments(DELETE, COMMIT));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listPairsThatLeaderDoesNotOrder")
+  void commandWaitsUntilItsPredecessorHasSucceeded(Command first, Command second) {
+    shard.sendRequests(first, second);
+    ScriptedNode leader = shard.getLeader();
+    assertThat(leader.getUnansweredRequests()).containsExactly(first);
+
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+    assertThat(leader.getUnansweredRequests()).isEmpty();
+    shard.awaitBackoff();
+    assertThat(leader.getUnansweredRequests()).containsExactly(first);
+
+    leader.sendResponses(WRITTEN);
+    assertThat(leader.getUnansweredRequests()).containsExactly(second);
+  }
+
+  @Test
+  void consecutiveAppendsOfOneProducerArePipelined() {
+    shard.sendRequests(createAppend("p", 3, 0), createAppend("p", 3, 1), createAppend("p", 3, 2));
+    assertThat(shard.getLeader().getUnansweredRequests()).hasSize(3);
+  }
+
+  @Test
+  void ttlRenewalDoesNotWaitForAppends() {
+    Command renewal = new Command.RenewTtl(STREAM);
+    shard.sendRequests(createAppend("a", null), createAppend("b", null), renewal);
+    assertThat(shard.getLeader().getUnansweredRequests())
+        .containsExactly(createAppend("a", null), renewal);
+  }
+
+  @Test
+  void waitingCommandsDoNotTimeOutWhileTheirPredecessorsSucceed() {
+    for (int index = 0; index < 5; index++) {
+      shard.sendRequests(createAppend("record" + index, null));
+    }
+    for (int index = 0; index < 5; index++) {
+      shard.runMillis(600);
+      shard.getLeader().sendResponses(WRITTEN);
+    }
+    assertThat(shard.results).hasSize(5).containsOnly(WRITTEN);
+  }
+
+  @Test
+  void waitingCommandsTimeOutWithTheirPredecessor() {
+    shard.sendRequests(createAppend("a", null), createAppend("b", null), createAppend("c", null));
+    shard.runMillis(1000);
+    assertThat(shard.results).hasSize(3).allMatch(Response.Refused.class::isInstance);
+  }
+
+  static Stream<Arguments> listRefusalsThatMayFollowAnEffect() {
+    return Stream.of(
+        arguments(createAppend("p", 0, 0), ErrorCode.STREAM_CLOSED),
+        arguments(createAppend("p", 0, 0), ErrorCode.FENCED),
+        arguments(createAppend("p", 0, 0), ErrorCode.STREAM_REPLACED),
+        arguments(createAppend("p", 0, 0), ErrorCode.STREAM_NOT_FOUND),
+        arguments(createAppend("p", 0, 1), ErrorCode.SEQUENCE_GAP),
+        arguments(CREATE, ErrorCode.STREAM_CONFLICT),
+        arguments(CLOSE, ErrorCode.STREAM_NOT_FOUND),
+        arguments(TRIM, ErrorCode.STREAM_REPLACED),
+        arguments(DELETE, ErrorCode.STREAM_NOT_FOUND),
+        arguments(COMMIT, ErrorCode.STREAM_NOT_FOUND),
+        arguments(COMMIT, ErrorCode.NOT_OPEN),
+        arguments(COMMIT, ErrorCode.FORBIDDEN));
+  }
+
+  @ParameterizedTest(name = "{index}: {1}")
+  @MethodSource("listRefusalsThatMayFollowAnEffect")
+  void refusalIsDefiniteOnlyWithoutAnUnansweredCopy(Command command, ErrorCode code) {
+    shard.sendRequests(command);
+    shard.getLeader().sendResponses(createRefusal(code));
+    shard.sendRequests(command);
+    shard.electLeader(2);
+    shard.getLeader().sendResponses(createRefusal(code));
+    assertThat(shard.results)
+        .map(TestMessages::getErrorCode)
+        .containsExactly(code, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void refusalThatDescribesTheAttemptStaysDefinite() {
+    shard.sendRequests(APPEND, COMMIT);
+    shard.electLeader(2);
+    shard
+        .getLeader()
+        .sendResponses(createRefusal(ErrorCode.FENCED), createRefusal(ErrorCode.OUTCOME_CONFLICT));
+    assertThat(shard.results)
+        .map(TestMessages::getErrorCode)
+        .containsExactly(ErrorCode.FENCED, ErrorCode.OUTCOME_CONFLICT);
+  }
+
+  @Test
+  void resentCreateDoesNotReportThatStreamExisted() {
+    shard.sendRequests(CREATE);
+    shard.electLeader(2);
+    shard.getLeader().sendResponses(DUPLICATE);
+    assertThat(shard.results)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Response.Refused.class,
+            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  @Test
+  void unansweredIncarnationLookupIsResentAndHasNoEffect() {
+    IncarnationCommand delete = new Command.Delete(STREAM, IncarnationCommand.ANY);
+    shard.sendRequests(delete);
+    shard.electLeader(2);
+    assertThat(shard.getLeader().getUnansweredRequests())
+        .containsExactly(delete.withIncarnation(IncarnationCommand.UNKNOWN));
+
+    shard.getLeader().sendResponses(createRefusal(ErrorCode.STREAM_NOT_FOUND));
+    assertThat(shard.results).containsExactly(createRefusal(ErrorCode.STREAM_NOT_FOUND));
+  }
+}
