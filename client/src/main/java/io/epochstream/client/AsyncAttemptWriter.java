@@ -10,6 +10,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,9 @@ public final class AsyncAttemptWriter {
   private static final long MIN_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_SETTLE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Lets the last query before {@link #SETTLE_TIMEOUT_NANOS} finish. */
+  private static final long MIN_QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * This many listings cover a stream's default limits. The bound applies if other attempts keep
@@ -305,10 +309,17 @@ public final class AsyncAttemptWriter {
       failAttempt(refusal);
       return;
     }
+    long remainingNanos = pending.startNanos() + SETTLE_TIMEOUT_NANOS - client.getLoop().nanoTime();
+    Cancellable timeout =
+        client
+            .getLoop()
+            .schedule(
+                Math.max(remainingNanos, MIN_QUERY_TIMEOUT_NANOS), () -> failAttempt(refusal));
     settleAttempts(
         refusal.prepared(),
         pending.startNanos(),
         allDecided -> {
+          timeout.cancel();
           if (allDecided && ++inDoubtRetryCount <= IMMEDIATE_IN_DOUBT_RETRIES) {
             sendPrepareIfReady();
           } else {

@@ -44,7 +44,8 @@ public final class AsyncClient implements AutoCloseable {
   /**
    * Creates a client that owns {@code channel}.
    *
-   * @param outcomeExecutor runs the calls to {@code outcomeSource}
+   * @param outcomeExecutor runs the calls to {@code outcomeSource}. A writer stops waiting for a
+   *     call after 30 s, but only the executor can free the call's thread
    * @param maxBufferBytes the bound on unacknowledged records, over all attempts
    */
   public AsyncClient(
@@ -53,11 +54,22 @@ public final class AsyncClient implements AutoCloseable {
       OutcomeSource outcomeSource,
       Executor outcomeExecutor,
       long maxBufferBytes) {
+    this(loop, channel, outcomeSource, outcomeExecutor, SourceCallLimiter.NONE, maxBufferBytes);
+  }
+
+  AsyncClient(
+      EventLoop loop,
+      ClusterChannel channel,
+      OutcomeSource outcomeSource,
+      Executor outcomeExecutor,
+      SourceCallLimiter limiter,
+      long maxBufferBytes) {
     this.loop = loop;
     this.channel = channel;
     this.tailHub = new TailHub(loop, channel);
     this.admin = new StreamAdmin(loop, channel);
-    this.outcomeDelivery = new OutcomeDelivery(loop, admin, outcomeSource, outcomeExecutor);
+    this.outcomeDelivery =
+        new OutcomeDelivery(loop, admin, outcomeSource, outcomeExecutor, limiter);
     this.budget = new BufferBudget(maxBufferBytes);
   }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,9 @@ public final class AttemptWriter {
   private final ArrayDeque<AckWaiter> ackWaiters = new ArrayDeque<>(1);
   private @Nullable AsyncAttemptWriter delegate;
   private long acknowledgedSequence;
+
+  /** Whether {@link #abort} has discarded records that were never sent. */
+  private boolean hasDiscardedRecords;
 
   // Guarded by lock.
   private final Object lock = new Object();
@@ -103,6 +108,10 @@ public final class AttemptWriter {
     thread.awaitResult(opened);
     thread.runOperation(
         () -> {
+          if (hasDiscardedRecords) {
+            throw EpochStreamException.fromRefusal(
+                new Response.Refused(ErrorCode.FENCED, id + " was aborted by its writer"));
+          }
           CompletableFuture<Void> result = new CompletableFuture<>();
           getDelegate().flush();
           ackWaiters.add(new AckWaiter(getDelegate().getRecordCount(), result));
@@ -148,6 +157,7 @@ public final class AttemptWriter {
         () -> {
           synchronized (lock) {
             sealed = true;
+            hasDiscardedRecords |= !queuedBatches.isEmpty();
             clearQueue();
           }
           return getDelegate().abort();
@@ -169,10 +179,28 @@ public final class AttemptWriter {
 
   private void drainQueue() {
     synchronized (lock) {
-      if (!queuedBatches.isEmpty() && getDelegate().tryAppend(RecordBatch.concat(queuedBatches))) {
-        clearQueue();
+      while (!queuedBatches.isEmpty()) {
+        List<RecordBatch> merged = queuedBatches.subList(0, countMergeableBatches());
+        if (!getDelegate().tryAppend(RecordBatch.concat(merged))) {
+          return;
+        }
+        merged.clear();
+      }
+      clearQueue();
+    }
+  }
+
+  /** A batch that would take the merged size past a node's request limit is sent alone. */
+  private int countMergeableBatches() {
+    long sizeBytes = queuedBatches.get(0).getSizeBytes();
+    int batchCount = 1;
+    for (; batchCount < queuedBatches.size(); batchCount++) {
+      sizeBytes += queuedBatches.get(batchCount).getSizeBytes();
+      if (sizeBytes > WireProtocol.MAX_MERGED_BYTES) {
+        break;
       }
     }
+    return batchCount;
   }
 
   private void clearQueue() {

@@ -51,6 +51,8 @@ public final class EpochStreamClient implements AutoCloseable {
   private final SecureRandom random = new SecureRandom();
   private final ClientThread thread = new ClientThread();
   private final ThreadPoolExecutor outcomeExecutor;
+  private final SourceCallLimiter limiter =
+      SourceCallLimiter.createWithTimeout(SourceCallLimiter.CALL_TIMEOUT);
   private final AsyncClient delegate;
   private final StreamAdmin admin;
 
@@ -73,7 +75,7 @@ public final class EpochStreamClient implements AutoCloseable {
         new RoutingChannel(loop, new NettyNetwork(loop, security), builder.seeds, builder.options);
     delegate =
         new AsyncClient(
-            loop, channel, builder.outcomeSource, outcomeExecutor, builder.maxBufferBytes);
+            loop, channel, builder.outcomeSource, outcomeExecutor, limiter, builder.maxBufferBytes);
     admin = new StreamAdmin(thread, channel);
   }
 
@@ -154,6 +156,7 @@ public final class EpochStreamClient implements AutoCloseable {
   public void close() {
     thread.close(delegate::close);
     outcomeExecutor.shutdownNow();
+    limiter.close();
   }
 
   /** Collects the settings of a client. Only {@link #url} is required. */

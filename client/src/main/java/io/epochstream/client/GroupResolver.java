@@ -57,9 +57,10 @@ final class GroupResolver {
     }
     checkPermission();
     var unused =
-        CompletableFuture.supplyAsync(
-                source::getGroup, client.getOutcomeDelivery().getSourceExecutor())
-            .thenComposeAsync(group -> acquireLease(getNamePrefix(group)), loop)
+        client
+            .getOutcomeDelivery()
+            .querySource(source::getGroup)
+            .thenCompose(group -> acquireLease(getNamePrefix(group)))
             .exceptionallyAsync(this::retryJoin, loop);
   }
 

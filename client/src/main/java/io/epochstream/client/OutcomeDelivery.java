@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,9 +27,15 @@ final class OutcomeDelivery {
   private final StreamAdmin admin;
   private final OutcomeSource source;
   private final Executor sourceExecutor;
+  private final SourceCallLimiter limiter;
 
   OutcomeDelivery(
-      EventLoop loop, StreamAdmin admin, OutcomeSource source, Executor sourceExecutor) {
+      EventLoop loop,
+      StreamAdmin admin,
+      OutcomeSource source,
+      Executor sourceExecutor,
+      SourceCallLimiter limiter) {
+    this.limiter = limiter;
     this.loop = loop;
     this.admin = admin;
     this.source = source;
@@ -40,6 +48,10 @@ final class OutcomeDelivery {
 
   Executor getSourceExecutor() {
     return sourceExecutor;
+  }
+
+  SourceCallLimiter getLimiter() {
+    return limiter;
   }
 
   static boolean isRetryableRefusal(Throwable error) {
@@ -59,17 +71,21 @@ final class OutcomeDelivery {
    * answer. The future fails if the engine or the cluster could not be reached.
    */
   CompletableFuture<Outcome> settleAttempt(AttemptInfo attempt) {
-    return querySource(() -> source.getOutcome(attempt))
-        .thenCompose(
-            outcome ->
-                sendOutcome(attempt.id(), outcome)
-                    .handle(
-                        (result, error) -> {
-                          if (error != null) {
-                            checkDeliveryFailure(attempt.id(), outcome, unwrapFailure(error));
-                          }
-                          return outcome;
-                        }));
+    return deliverOutcome(attempt, querySource(() -> source.getOutcome(attempt)));
+  }
+
+  private CompletableFuture<Outcome> deliverOutcome(
+      AttemptInfo attempt, CompletableFuture<Outcome> answer) {
+    return answer.thenCompose(
+        outcome ->
+            sendOutcome(attempt.id(), outcome)
+                .handle(
+                    (result, error) -> {
+                      if (error != null) {
+                        checkDeliveryFailure(attempt.id(), outcome, unwrapFailure(error));
+                      }
+                      return outcome;
+                    }));
   }
 
   /**
@@ -81,9 +97,21 @@ final class OutcomeDelivery {
       result =
           result.thenCompose(
               allDecided ->
-                  settleAttempt(attempt).thenApply(outcome -> allDecided && isDecided(outcome)));
+                  deliverOutcome(attempt, queryOutcomeWithTimeout(attempt))
+                      .thenApply(outcome -> allDecided && isDecided(outcome)));
     }
     return result;
+  }
+
+  /** A writer's timeout includes the wait for a thread, and holds with any executor. */
+  private CompletableFuture<Outcome> queryOutcomeWithTimeout(AttemptInfo attempt) {
+    CompletableFuture<Outcome> call = startCall(() -> source.getOutcome(attempt));
+    Duration timeout = SourceCallLimiter.CALL_TIMEOUT;
+    Cancellable timer =
+        loop.schedule(
+            timeout.toNanos(),
+            () -> call.completeExceptionally(SourceCallLimiter.createTimeoutFailure(timeout)));
+    return call.whenCompleteAsync((answer, error) -> timer.cancel(), loop);
   }
 
   static boolean isDecided(Outcome outcome) {
@@ -132,8 +160,14 @@ final class OutcomeDelivery {
 
   /** Runs {@code query} on the source's executor, and returns to the loop even if it fails. */
   <T> CompletableFuture<T> querySource(Supplier<T> query) {
+    return startCall(query).whenCompleteAsync((answer, error) -> {}, loop);
+  }
+
+  /** The executor skips {@code query} if the returned future has already been completed. */
+  private <T> CompletableFuture<T> startCall(Supplier<T> query) {
     return CompletableFuture.completedFuture(query)
-        .thenApplyAsync(call -> requireNonNull(call.get(), "OutcomeSource result"), sourceExecutor)
-        .whenCompleteAsync((answer, error) -> {}, loop);
+        .thenApplyAsync(
+            call -> requireNonNull(limiter.callSource(call), "OutcomeSource result"),
+            sourceExecutor);
   }
 }

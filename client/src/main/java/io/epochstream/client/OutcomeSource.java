@@ -6,8 +6,9 @@ import java.util.Optional;
 /**
  * Reports a workflow engine's decisions. An engine adapter implements it.
  *
- * <p>{@link EpochStreamClient} calls it concurrently on a thread pool, where it may block. An
- * exception decides nothing, and the call is repeated later.
+ * <p>{@link EpochStreamClient} calls it concurrently on a thread pool, where it may block. A call
+ * that takes 30 s is interrupted, and counts as an exception. An exception decides nothing, and the
+ * call is repeated later.
  */
 @FunctionalInterface
 public interface OutcomeSource {

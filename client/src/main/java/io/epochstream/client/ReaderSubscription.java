@@ -3,12 +3,15 @@ package io.epochstream.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.EventLoop;
@@ -28,6 +31,8 @@ import org.slf4j.LoggerFactory;
 final class ReaderSubscription implements Flow.Subscription, TailListener {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderSubscription.class);
   private static final long RESUME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long START_TIMEOUT_NANOS =
+      ChannelOptions.DEFAULT.subscriptionTimeout().toNanos();
 
   private final EventLoop loop;
   private final TailHub hub;
@@ -41,6 +46,8 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   private @Nullable TailCursor cursor;
   private Response.@Nullable Refused failure;
+  private TailPosition startPosition = TailPosition.START;
+  private long startDeadlineNanos;
   private long demand;
   private boolean started;
   private boolean caughtUp;
@@ -60,6 +67,8 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   void start(TailPosition position, Flow.Subscriber<? super TailEvent> target) {
     subscriber = target;
+    startPosition = position;
+    startDeadlineNanos = loop.nanoTime() + START_TIMEOUT_NANOS;
     cursor = hub.openCursor(stream, view, position, this);
     signalSubscriber(() -> target.onSubscribe(this));
   }
@@ -102,6 +111,10 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   @Override
   public void onFailure(Response.Refused refusal) {
+    if (!started && mayRestart(refusal)) {
+      restartCursor(refusal);
+      return;
+    }
     // A reader that never started reports the failure, which may be a wrong address.
     if (!started || !refusal.code().isRetryable()) {
       failure = refusal;
@@ -116,6 +129,31 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
           if (subscriber != null) {
             cursor = hub.resumeCursor(stream, view, position, this);
             deliverEvents();
+          }
+        });
+  }
+
+  /** A cursor shares its subscription, and so the timeout, with the stream's earlier readers. */
+  private boolean mayRestart(Response.Refused refusal) {
+    return refusal.code() == ErrorCode.UNAVAILABLE
+        && !refusal.equals(RoutingChannel.CLOSED)
+        && startDeadlineNanos - loop.nanoTime() > RESUME_DELAY_NANOS;
+  }
+
+  private void restartCursor(Response.Refused refusal) {
+    loop.schedule(
+        RESUME_DELAY_NANOS,
+        () -> {
+          if (subscriber != null) {
+            cursor = hub.openCursor(stream, view, startPosition, this);
+            deliverEvents();
+          }
+        });
+    loop.schedule(
+        startDeadlineNanos - loop.nanoTime(),
+        () -> {
+          if (!started) {
+            failSubscription(EpochStreamException.fromRefusal(refusal));
           }
         });
   }

@@ -27,7 +27,9 @@ final class ScanRequests {
     this.clusterQueue = clusterQueue;
     this.engineQueue = engineQueue;
     admin = new StreamAdmin(clusterQueue, client.getChannel());
-    delivery = new OutcomeDelivery(loop, admin, engine, engineQueue);
+    delivery =
+        new OutcomeDelivery(
+            loop, admin, engine, engineQueue, client.getOutcomeDelivery().getLimiter());
   }
 
   <T> CompletableFuture<T> queryEngine(Supplier<T> query) {

@@ -84,7 +84,7 @@ public final class StreamAdmin {
             limit,
             page::complete,
             refusal -> page.completeExceptionally(EpochStreamException.fromRefusal(refusal)));
-    return CompletableFuture.runAsync(() -> read.start(start), loop).thenCompose(sent -> page);
+    return runOnLoop(() -> read.start(start)).thenCompose(sent -> page);
   }
 
   /** Returns one page of the streams whose names start with {@code prefix}. */
@@ -132,7 +132,7 @@ public final class StreamAdmin {
         converter.apply(response.thenApply(reply -> requireSuccess(reply, responseType)));
     BindingGuard guard = () -> result.isDone() ? ABANDONED : null;
     var unused =
-        CompletableFuture.runAsync(() -> channel.send(request, guard, response::complete), loop)
+        runOnLoop(() -> channel.send(request, guard, response::complete))
             .whenComplete(
                 (sent, error) -> {
                   if (error != null) {
@@ -140,6 +140,11 @@ public final class StreamAdmin {
                   }
                 });
     return result;
+  }
+
+  /** Unlike {@code runAsync}, reports a closed client's refusal of {@code task} in the future. */
+  private CompletableFuture<Void> runOnLoop(Runnable task) {
+    return CompletableFuture.completedFuture(task).thenAcceptAsync(Runnable::run, loop);
   }
 
   static <T extends Response> T requireSuccess(Response response, Class<T> responseType) {

@@ -1,5 +1,6 @@
 package io.epochstream.client.cluster;
 
+import static io.epochstream.protocol.wire.WireProtocol.MAX_MERGED_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.Command;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that awaits its final response, with any later appends that were merged into it. */
 final class PendingRequest {
-  /** Small enough that merging does not push valid appends past a server's request limit. */
-  private static final int MAX_MERGED_BYTES = 16 << 10;
-
   final RequestPipeline pipeline;
   long startNanos;
 

@@ -19,6 +19,9 @@ public final class WireProtocol {
   /** A client sends no further request while those unanswered have this total cost. */
   public static final int WINDOW_BYTES = 32 << 20;
 
+  /** The size up to which a client merges appends, and so the lowest request limit of a node. */
+  public static final int MAX_MERGED_BYTES = 16 << 10;
+
   /** The handle of a request that names no attempt. */
   public static final int NO_HANDLE = -1;
 

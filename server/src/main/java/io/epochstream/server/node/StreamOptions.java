@@ -6,6 +6,7 @@ import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.netty.FramedConnection;
 import picocli.CommandLine.Option;
 
@@ -75,7 +76,7 @@ final class StreamOptions {
   void checkValues() {
     checkAtLeast("--max-name-bytes", maxNameBytes, 1);
     checkAtLeast("--max-record-bytes", maxRecordBytes, 1);
-    checkAtLeast("--max-request-bytes", maxRequestBytes, 1);
+    checkAtLeast("--max-request-bytes", maxRequestBytes, WireProtocol.MAX_MERGED_BYTES);
     checkAtLeast("--max-staged-bytes", maxStagedBytes, 1);
     checkAtLeast("--max-concurrent-tasks", maxConcurrentTasks, 1);
     checkAtLeast("--max-prepared-attempts", maxPreparedAttempts, 1);

@@ -81,6 +81,7 @@ class ServerCommandTest {
     "--max-name-bytes, 0",
     "--max-record-bytes, 0",
     "--max-request-bytes, 0",
+    "--max-request-bytes, 16383",
     "--max-staged-bytes, 0",
     "--max-concurrent-tasks, 0",
     "--max-prepared-attempts, 0",

@@ -277,8 +277,8 @@ class EpochStreamClientTest {
     client.close();
     assertThatThrownBy(reader::next).isInstanceOf(UnavailableException.class);
     assertThatThrownBy(writer::prepare).isInstanceOf(UnavailableException.class);
-    assertThatThrownBy(() -> client.getAdmin().describeStream("absent").join())
-        .isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(client.getAdmin().describeStream("absent")::join)
+        .hasCauseInstanceOf(UnavailableException.class);
   }
 
   @Test

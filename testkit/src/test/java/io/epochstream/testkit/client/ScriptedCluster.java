@@ -44,6 +44,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,9 @@ final class ScriptedCluster {
   private final RoutingTable table;
   private long term;
   @Nullable Function<String, Permissions> authenticator;
+
+  /** Runs the {@link OutcomeSource} of later clients, instead of their loop. */
+  @Nullable Executor outcomeExecutor;
 
   ScriptedCluster(long seed) {
     scheduler = new Scheduler(seed);
@@ -144,7 +148,13 @@ final class ScriptedCluster {
             countingEndpoint,
             table.nodes().stream().map(NodeInfo::address).toList(),
             options);
-    AsyncClient client = new AsyncClient(loop, channel, source, loop, maxBufferBytes);
+    AsyncClient client =
+        new AsyncClient(
+            loop,
+            channel,
+            source,
+            outcomeExecutor == null ? loop : outcomeExecutor,
+            maxBufferBytes);
     channelsByClient.put(client, channel);
     return client;
   }

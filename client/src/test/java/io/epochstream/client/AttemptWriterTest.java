@@ -1,0 +1,110 @@
+package io.epochstream.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class AttemptWriterTest implements ClusterChannel {
+  private static final Command.Open OPEN =
+      new Command.Open(
+          new AttemptId("s", "workflow", new Epoch(1, 1, 1), "w"),
+          1,
+          List.of(),
+          0,
+          "text/plain",
+          "");
+
+  private final ClientThread thread = new ClientThread();
+  private final List<RecordBatch> sentBatches = new ArrayList<>();
+  private final List<Runnable> heldAcknowledgements = new ArrayList<>();
+  private boolean holdsAcknowledgements;
+
+  @AfterEach
+  void closeThread() {
+    thread.close(() -> {});
+  }
+
+  @Test
+  void onlySmallAppendsAreMerged() {
+    CompletableFuture<Void> loopReleased = new CompletableFuture<>();
+    thread.execute(loopReleased::join);
+    AttemptWriter writer = createWriter(1 << 20);
+    List<RecordBatch> batches = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      batches.add(RecordBatch.ofStrings(index + "a".repeat(1000)));
+    }
+    RecordBatch largeBatch = RecordBatch.ofStrings("b".repeat(100_000));
+    batches.add(largeBatch);
+    batches.forEach(writer::append);
+    loopReleased.complete(null);
+    writer.flush();
+
+    assertThat(sentBatches).hasSize(5).endsWith(largeBatch);
+    assertThat(sentBatches.subList(0, 4))
+        .allMatch(batch -> batch.getSizeBytes() <= WireProtocol.MAX_MERGED_BYTES);
+    assertThat(RecordBatch.concat(sentBatches)).isEqualTo(RecordBatch.concat(batches));
+  }
+
+  @Test
+  void flushFailsAfterAbortHasDiscardedRecords() {
+    holdsAcknowledgements = true;
+    AttemptWriter writer = createWriter(/* maxBufferBytes= */ 1);
+    writer.append("sent");
+    thread.runOperation(() -> CompletableFuture.completedFuture(true));
+    writer.append("queued");
+    writer.abort();
+    thread.execute(() -> heldAcknowledgements.forEach(Runnable::run));
+
+    assertThatThrownBy(writer::flush).isInstanceOf(FencedException.class);
+  }
+
+  private AttemptWriter createWriter(long maxBufferBytes) {
+    AsyncClient client =
+        new AsyncClient(thread.getLoop(), this, OutcomeSource.NONE, thread, maxBufferBytes);
+    return new AttemptWriter(thread, client, OPEN, /* singleProducer= */ true);
+  }
+
+  @Override
+  public void send(Request request, Consumer<Response> callback) {
+    if (request instanceof Command.Append append) {
+      sentBatches.add(append.records());
+      long nextSequence = append.sequence() + append.records().getRecordCount();
+      Runnable acknowledgement = () -> callback.accept(new Response.Appended(nextSequence));
+      if (holdsAcknowledgements) {
+        heldAcknowledgements.add(acknowledgement);
+      } else {
+        thread.execute(acknowledgement);
+      }
+    } else {
+      thread.execute(
+          () ->
+              callback.accept(
+                  request instanceof Command.Open
+                      ? new Response.Opened(List.of())
+                      : new Response.Done()));
+    }
+  }
+
+  @Override
+  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    throw new AssertionError("a writer subscribed to " + stream);
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,98 @@
+package io.epochstream.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.AttemptListener;
+import io.epochstream.client.AttemptSpec;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import org.junit.jupiter.api.Test;
+
+/** A writer and a reader fail at their own deadlines, whatever they wait for. */
+class ClientTimeoutTest extends ChannelFixture {
+  private static final List<AttemptInfo> PREDECESSORS =
+      List.of(new AttemptInfo(ATTEMPT, true, "run", 1, 1, 0));
+
+  @Test
+  void prepareFailsWhileQueryForListedPredecessorBlocks() {
+    cluster.script =
+        request -> request instanceof Command.Open ? new Response.Opened(PREDECESSORS) : null;
+    assertPrepareFailsAfter30Seconds("the OutcomeSource did not return within 30000 ms");
+  }
+
+  @Test
+  void prepareFailsWhileQueryForInDoubtTaskBlocks() {
+    cluster.script =
+        request ->
+            request instanceof Command.Prepare
+                ? new Response.Refused(ErrorCode.IN_DOUBT, "scripted", PREDECESSORS, null, null)
+                : null;
+    assertPrepareFailsAfter30Seconds("IN_DOUBT");
+  }
+
+  private void assertPrepareFailsAfter30Seconds(String expectedMessage) {
+    cluster.outcomeExecutor = blockedCall -> {};
+    CompletableFuture<Void> prepared =
+        cluster
+            .createClient(ChannelOptions.DEFAULT)
+            .openAttempt(
+                AttemptSpec.builder("s", new Epoch(1, 2, 1), 5).build(), new AttemptListener() {})
+            .prepare(false);
+    cluster.runForMillis(29_900);
+    assertThat(prepared).isNotDone();
+    cluster.runForMillis(200);
+    assertThat(prepared)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void readerDoesNotInheritTimeoutOfEarlierReader() {
+    cluster.nodes.forEach(node -> node.process.setPaused(true));
+    CompletableFuture<Void> earlier = startReader();
+    cluster.runForMillis(4500);
+    CompletableFuture<Void> later = startReader();
+    cluster.runForMillis(4900);
+    assertThat(earlier).isCompletedExceptionally();
+    assertThat(later).isNotDone();
+    cluster.runForMillis(200);
+    assertThat(later).isCompletedExceptionally();
+  }
+
+  private CompletableFuture<Void> startReader() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    client
+        .createPublisher("s", TailView.COMMITTED, TailPosition.START)
+        .subscribe(
+            new Flow.Subscriber<TailEvent>() {
+              @Override
+              public void onSubscribe(Flow.Subscription subscription) {}
+
+              @Override
+              public void onNext(TailEvent event) {}
+
+              @Override
+              public void onError(Throwable error) {
+                result.completeExceptionally(error);
+              }
+
+              @Override
+              public void onComplete() {
+                result.complete(null);
+              }
+            });
+    return result;
+  }
+}
