@@ -203,14 +203,16 @@ class ChannelFailoverTest extends ChannelFixture {
     openAttempt();
     cluster.script =
         request -> request instanceof Command.PlainAppend ? ScriptedCluster.NO_RESPONSE : null;
-    sendRequests(createPlainAppend());
+    // Without an incarnation, the first transmission is a lookup that cannot be applied.
+    Command append = ((Command.PlainAppend) createPlainAppend()).withIncarnation(7);
+    sendRequests(append);
     cluster.runForMillis(200);
     cluster.electLeader(1, 1, 2);
     cluster.runForMillis(1000);
     assertThat(getRefusalCodes()).containsExactly(ErrorCode.UNAVAILABLE);
 
     cluster.script = request -> new Response.NotLeader(true);
-    sendRequests(createPlainAppend());
+    sendRequests(append);
     cluster.runForMillis(1000);
     assertThat(getRefusalCodes()).containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
     assertThat(cluster.requests).hasSize(2);
