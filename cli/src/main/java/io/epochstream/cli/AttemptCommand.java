@@ -83,7 +83,12 @@ final class AttemptCommand {
   void abortAttempt(@Mixin ClientOptions options, @Mixin AttemptArguments arguments)
       throws IOException, InterruptedException {
     AttemptId attempt = arguments.toAttemptId();
-    new ClusterApi(options).postJson("/v1/attempts/abort", attempt);
+    ClusterApi api = new ClusterApi(options);
+    // The API also accepts an abort of an attempt that has not opened, and fences its epoch. This
+    // read past the last record is refused unless the attempt is undecided.
+    api.readAttemptRecords(
+        attempt.stream(), attempt.producer(), attempt.epoch(), Epoch.MAX_COMPONENT);
+    api.postJson("/v1/attempts/abort", attempt);
     options.printResult(Map.of("aborted", attempt), "aborted " + attempt.epoch());
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.ClusterStatus;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.server.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
@@ -93,6 +94,24 @@ final class ClusterApi {
 
   JsonNode describeStream(String name) throws IOException, InterruptedException {
     return sendRequest("GET", "/v1/streams/describe?stream=" + encodeText(name));
+  }
+
+  /** Returns the JSON text of a page of an undecided attempt's records. */
+  String readAttemptRecords(String stream, String producer, Epoch epoch, long sequence)
+      throws IOException, InterruptedException {
+    String path =
+        "/v1/attempts/records?stream=%s&producer=%s&epoch=%s,%s,%s&sequence=%s"
+            .formatted(
+                encodeText(stream),
+                encodeText(producer),
+                epoch.run(),
+                epoch.task(),
+                epoch.attempt(),
+                sequence);
+    try (InputStream body =
+        openResponse(path, HttpRequest.Builder::GET, /* isIdempotent= */ true)) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
   }
 
   /** Passes each item of the listing {@code /v1/<kind>?<query>} to {@code visitor}. */

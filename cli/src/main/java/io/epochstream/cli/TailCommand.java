@@ -11,9 +11,12 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,11 +55,17 @@ final class TailCommand implements Callable<Integer> {
   @Option(names = "--now", description = "Start at the tail, not at the first record.")
   boolean fromTail;
 
-  @Option(names = "--no-follow", description = "Stop at the current tail.")
+  @Option(
+      names = "--no-follow",
+      description =
+          "Stop at the current tail. With --provisional and an admin token, also print superseded prepared attempts.")
   boolean stopsAtTail;
 
   private @Nullable ContentKind contentKind;
   private String lastEventId = "";
+
+  /** With {@code --no-follow}: the producer and epoch of each attempt that was printed. */
+  private final Set<List<JsonNode>> printedAttempts = new HashSet<>();
 
   /** Resumes after every transient failure, once a node has accepted the request. */
   @Override
@@ -65,6 +74,9 @@ final class TailCommand implements Callable<Integer> {
     while (true) {
       try {
         printResponse(api);
+        if (provisional && stopsAtTail) {
+          printHiddenAttempts(api);
+        }
         return 0;
       } catch (IOException | ClusterApi.RefusedException e) {
         if (lastEventId.isEmpty()
@@ -97,7 +109,7 @@ final class TailCommand implements Callable<Integer> {
         }
         boolean isCaughtUp = event.type().equals("caught-up");
         if (!isCaughtUp && !event.data().isEmpty()) {
-          printEvent(api, event);
+          printEvent(api, event.type(), event.data(), OutputOptions.MAPPER.createObjectNode());
         }
         if (event.type().equals("end") || (isCaughtUp && stopsAtTail)) {
           return;
@@ -107,32 +119,80 @@ final class TailCommand implements Callable<Integer> {
     }
   }
 
-  private void printEvent(ClusterApi api, EventStreamReader.Event event)
+  /** Prints the prepared attempts that a retry or a successor hides. They may still commit. */
+  private void printHiddenAttempts(ClusterApi api) throws IOException, InterruptedException {
+    List<JsonNode> attempts = new ArrayList<>();
+    try {
+      api.forEachItem(
+          "attempts", "state=prepared&stream=" + ClusterApi.encodeText(stream), attempts::add);
+    } catch (ClusterApi.RefusedException e) {
+      // Only a token that can list the attempts sees more than the provisional view.
+      if (e.status != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+    }
+    for (JsonNode attempt : attempts) {
+      if (!printedAttempts.contains(getAttemptKey(attempt))) {
+        printPreparedAttempt(api, (ObjectNode) attempt);
+      }
+    }
+  }
+
+  private void printPreparedAttempt(ClusterApi api, ObjectNode attempt)
       throws IOException, InterruptedException {
-    ObjectNode fields = OutputOptions.MAPPER.createObjectNode();
+    String producer = attempt.path("producer").asText();
+    Epoch epoch = OutputOptions.MAPPER.treeToValue(attempt.path("epoch"), Epoch.class);
+    for (long sequence = 0; sequence < attempt.path("recordCount").asLong(); ) {
+      String page;
+      try {
+        page = api.readAttemptRecords(stream, producer, epoch, sequence);
+      } catch (ClusterApi.RefusedException e) {
+        if (e.status != HttpURLConnection.HTTP_CONFLICT) {
+          throw e;
+        }
+        // The attempt was decided after the listing.
+        return;
+      }
+      ObjectNode fields =
+          attempt.deepCopy().retain("stream", "producer", "epoch").put("sequence", sequence);
+      printEvent(api, "prepared", page, fields);
+      sequence = fields.path("nextSequence").asLong();
+    }
+  }
+
+  private static List<JsonNode> getAttemptKey(JsonNode attempt) {
+    return List.of(attempt.path("producer"), attempt.path("epoch"));
+  }
+
+  /** Adds the members of the JSON object {@code data} to {@code fields}, and prints them. */
+  private void printEvent(ClusterApi api, String type, String data, ObjectNode fields)
+      throws IOException, InterruptedException {
     List<String> records = List.of();
-    try (JsonParser parser = PARSER_FACTORY.createParser(event.data().toCharArray())) {
+    try (JsonParser parser = PARSER_FACTORY.createParser(data.toCharArray())) {
       parser.nextToken();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         parser.nextToken();
         if (name.equals("records")) {
-          records = parseRecords(parser, event.data(), getContentKind(api));
+          records = parseRecords(parser, data, getContentKind(api));
           fields.putArray(name);
         } else {
           fields.set(name, OutputOptions.MAPPER.readTree(parser));
         }
       }
     }
-    fields.put("event", event.type());
-    if (event.type().equals("records")) {
+    fields.put("event", type);
+    if (type.equals("records")) {
       printRecords(fields, "", records);
-    } else if (event.type().equals("provisional")) {
+    } else if (type.equals("provisional") || type.equals("prepared")) {
+      if (stopsAtTail) {
+        printedAttempts.add(getAttemptKey(fields));
+      }
       Epoch epoch = OutputOptions.MAPPER.treeToValue(fields.path("epoch"), Epoch.class);
       printRecords(
-          fields, "provisional " + fields.path("producer").asText() + " " + epoch + " ", records);
+          fields, type + " " + fields.path("producer").asText() + " " + epoch + " ", records);
     } else if (provisional || options.json) {
       options.printResult(
-          fields, event.type() + " " + fields.deepCopy().without(List.of("event", "stream")));
+          fields, type + " " + fields.deepCopy().without(List.of("event", "stream")));
     }
   }
 

@@ -2,6 +2,7 @@ package io.epochstream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
@@ -16,12 +17,14 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminCommandsTest {
   private static EmbeddedCluster cluster;
@@ -66,7 +69,7 @@ class AdminCommandsTest {
     assertThat(runCommand(0, "attempt commit chat/1 --epoch=0,1,1 --writer=" + writerId))
         .contains("2 records at offset 0");
     assertThat(runCommand(1, "attempt abort chat/1 --epoch=0,1,1 --writer=" + writerId))
-        .startsWith("error: OUTCOME_CONFLICT");
+        .startsWith("error: NOT_OPEN");
     for (String command : List.of("close chat/1", "trim chat/1 2", "delete chat/1")) {
       assertThat(runCommand(1, "stream " + command + " --incarnation=999"))
           .startsWith("error: STREAM_REPLACED");
@@ -79,6 +82,53 @@ class AdminCommandsTest {
     assertThat(runCommand(0, "stream list --prefix=chat/")).startsWith("chat/1 ");
     runCommand(0, "stream delete chat/1");
     assertThat(runCommand(1, "stream describe chat/1")).startsWith("error: STREAM_NOT_FOUND");
+  }
+
+  @Test
+  void tailPrintsAllPagesOfSupersededPreparedAttempt() {
+    List<String> records =
+        IntStream.range(0, 30).mapToObj(index -> '"' + (index + "x").repeat(40_000) + '"').toList();
+    String firstWriterId = prepareAttempt("superseded", 1, records);
+    String secondWriterId = prepareAttempt("superseded", 2, List.of("2"));
+
+    List<String> lines =
+        runCommand(0, "tail superseded --provisional --no-follow").lines().toList();
+
+    runCommand(0, "attempt abort superseded --epoch=0,1,1 --writer=" + firstWriterId);
+    runCommand(0, "attempt abort superseded --epoch=0,1,2 --writer=" + secondWriterId);
+    assertThat(lines).hasSize(31).startsWith("provisional workflow " + new Epoch(0, 1, 2) + " 2");
+    assertThat(lines.subList(1, 31))
+        .isEqualTo(
+            Lists.transform(
+                records, record -> "prepared workflow " + new Epoch(0, 1, 1) + " " + record));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--epoch=0,1,2 --writer=%s",
+        "--epoch=0,1,1 --writer=%s --producer=other",
+        "--epoch=0,1,1 --writer=other"
+      })
+  void abortFailsUnlessItWithdrawsAnAttempt(String arguments) {
+    String stream = "abort/" + arguments.length();
+    String writerId = prepareAttempt(stream, 1, List.of("1"));
+
+    String output = runCommand(1, "attempt abort " + stream + " " + arguments.formatted(writerId));
+
+    assertThat(output).startsWith("error: ");
+    runCommand(0, "attempt commit " + stream + " --epoch=0,1,1 --writer=" + writerId);
+  }
+
+  /** Returns the writer id. */
+  private static String prepareAttempt(String stream, int attemptNumber, List<String> records) {
+    try (EpochStreamClient client =
+        EpochStreamClient.builder().url(cluster.getUrls().get(0)).build()) {
+      var writer = client.openAttempt(stream, new Epoch(0, 1, attemptNumber), Instant.now());
+      records.forEach(writer::append);
+      writer.prepare();
+      return writer.getId().writer();
+    }
   }
 
   @ParameterizedTest
