@@ -42,6 +42,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private @Nullable List<TailCursor> cursorList;
 
   private Cancellable ttlRenewer = () -> {};
+  private @Nullable StreamInfo snapshotInfo;
   private long incarnation;
   private long snapshotCount;
   private long nextOffset;
@@ -74,6 +75,11 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   /** Returns 0 before the first snapshot and while the stream does not exist. */
   long getIncarnation() {
     return incarnation;
+  }
+
+  /** Returns the stream's metadata in the last snapshot, or null if that had none. */
+  @Nullable StreamInfo getSnapshotInfo() {
+    return snapshotInfo;
   }
 
   long getSnapshotCount() {
@@ -225,6 +231,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
 
   private void applySnapshot(StreamChange.Snapshot change) {
     StreamInfo info = change.stream();
+    snapshotInfo = info;
     incarnation = info == null ? 0 : info.incarnation();
     snapshotCount++;
     nextOffset = info == null ? 0 : info.nextOffset();

@@ -1,6 +1,7 @@
 package io.epochstream.client.tail;
 
 import com.google.common.collect.ImmutableListMultimap;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
@@ -35,6 +36,9 @@ public final class TailCursor implements Cancellable {
   private final TailListener listener;
   private final DeliveredState delivered;
   private final PageSizer pageSizer = new PageSizer();
+
+  /** The content type that the listener knows. */
+  private String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
 
   private long initialTailOffset;
   private long describedSnapshotCount;
@@ -157,13 +161,34 @@ public final class TailCursor implements Cancellable {
       initialTailOffset = info == null ? 0 : info.nextOffset();
       listener.onStart(info);
     }
+    reportContentType();
     advance();
   }
 
   private void bindIncarnation(StreamInfo info, long offset) {
     boolean created = started && delivered.getIncarnation() == 0;
+    if (created || !started) {
+      contentType = info.contentType();
+    }
     delivered.setPosition(new TailPosition(info.incarnation(), offset));
     if (created && !closed) {
+      listener.onCreated(info);
+    }
+  }
+
+  /**
+   * An abort creates a stream with the default content type, which the first open or create
+   * replaces. That snapshot may reach the feed before or after the cursor's description.
+   */
+  private void reportContentType() {
+    StreamInfo info = feed.getSnapshotInfo();
+    if (started
+        && !closed
+        && info != null
+        && info.incarnation() == delivered.getIncarnation()
+        && contentType.equals(ContentKind.DEFAULT_CONTENT_TYPE)
+        && !info.contentType().equals(contentType)) {
+      contentType = info.contentType();
       listener.onCreated(info);
     }
   }
@@ -179,6 +204,7 @@ public final class TailCursor implements Cancellable {
     if (started && delivered.getIncarnation() == 0 && info != null && pendingRequestCount == 0) {
       bindIncarnation(info, 0);
     }
+    reportContentType();
     advance();
   }
 

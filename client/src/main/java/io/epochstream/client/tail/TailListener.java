@@ -18,7 +18,10 @@ public interface TailListener {
    */
   default void onStart(@Nullable StreamInfo stream) {}
 
-  /** Reports the creation of the stream that the cursor waited for, before its first record. */
+  /**
+   * Reports the creation of the stream that the cursor waited for, or the content type of a stream
+   * that an abort had created without one. Both precede the stream's first record.
+   */
   default void onCreated(StreamInfo stream) {}
 
   void onEvent(TailEvent event);
