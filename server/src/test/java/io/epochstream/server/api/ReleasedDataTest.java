@@ -13,36 +13,42 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens the data directories of a cluster that ran release 0.1.0. The streams under {@code stored/}
- * come from its stores, and those under {@code logged/} are replayed from its logs. A failure here
- * calls for a migration, never for a new archive.
+ * Opens the data directories of a cluster that ran an earlier release. The streams under {@code
+ * stored/} come from its stores, and those under {@code logged/} are replayed from its logs. A
+ * failure here calls for a migration, never for a new archive.
  */
 @ParameterizedClass
-@ValueSource(strings = {"stored", "logged"})
+@CsvSource({"0.1.0, stored", "0.1.0, logged", "0.2.0, stored", "0.2.0, logged"})
 class ReleasedDataTest {
   /** The start time of every attempt in the archive. */
   private static final long STARTED_AT_MS = 1_700_000_000_000L;
 
   private static final Epoch FIRST_EPOCH = new Epoch(0, 1, 1);
 
-  @TempDir static Path directory;
+  @TempDir static Path parentDirectory;
+  private static Path directory;
   private static EmbeddedCluster cluster;
   private static ApiClient client;
 
-  @Parameter String prefix;
+  @Parameter(0)
+  String release;
 
-  @BeforeAll
-  static void startCluster() throws IOException {
-    cluster = ReleasedData.startCluster(directory);
+  @Parameter(1)
+  String prefix;
+
+  @BeforeParameterizedClassInvocation
+  static void startCluster(String release, String prefix) throws IOException {
+    directory = parentDirectory.resolve(release + "-" + prefix);
+    cluster = ReleasedData.startCluster(release, directory);
     // The second start reads what the first one has migrated.
     cluster.stopNode(0);
     cluster.startNode(0);
@@ -50,7 +56,7 @@ class ReleasedDataTest {
     client = new ApiClient(cluster.getUrls().get(0));
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation(injectArguments = false)
   static void stopCluster() {
     cluster.close();
   }

@@ -76,7 +76,7 @@ class DamagedDirectoryTest {
     Path node = copyCluster(ownNodes, "own").get(0);
     startNode(node).close();
     replacePath(
-        ReleasedData.extractArchive(directory.resolve("released")).get(0).resolve("store"),
+        ReleasedData.extractArchive("0.1.0", directory.resolve("released")).get(0).resolve("store"),
         node.resolve("store"));
 
     assertThatThrownBy(() -> startNode(node)).hasMessageContaining("store/ was not written");

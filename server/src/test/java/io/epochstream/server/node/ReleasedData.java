@@ -13,13 +13,13 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
-/** The data directories that {@code released-data/write_fixture.py} wrote with release 0.1.0. */
+/** The data directories that {@code released-data/write_fixture.py} wrote with each release. */
 public final class ReleasedData {
   private ReleasedData() {}
 
   /** Extracts the archive into {@code directory}, and starts its three nodes on free ports. */
-  public static EmbeddedCluster startCluster(Path directory) throws IOException {
-    List<Path> nodeDirectories = extractArchive(directory);
+  public static EmbeddedCluster startCluster(String release, Path directory) throws IOException {
+    List<Path> nodeDirectories = extractArchive(release, directory);
     relocateToFreePorts(nodeDirectories);
     return EmbeddedCluster.startNodes(nodeDirectories);
   }
@@ -38,9 +38,10 @@ public final class ReleasedData {
   }
 
   /** Returns the nodes' data directories, by node id. */
-  static List<Path> extractArchive(Path directory) throws IOException {
+  static List<Path> extractArchive(String release, Path directory) throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(ReleasedData.class.getResourceAsStream("/released-data/0.1.0.zip"))) {
+        new ZipInputStream(
+            ReleasedData.class.getResourceAsStream("/released-data/" + release + ".zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
