@@ -77,7 +77,7 @@ final class Checkpointer {
 
   void maintainLog() {
     releaseEntries();
-    replicas.values().forEach(replica -> saveCommittedSuspensions(replica.getLog()));
+    replicas.values().forEach(replica -> saveCommitIndex(replica.getLog()));
     long limitBytes = isEarly() ? settings.retainedLogBytes() : settings.checkpointBytes();
     if (running) {
       return;
@@ -146,10 +146,7 @@ final class Checkpointer {
         });
   }
 
-  /**
-   * Only a marker tells a restarted replica that a removal committed, so that it need not wait for
-   * the removed node.
-   */
+  /** A marker holds the membership, so that a restart or a salvage need not find it in the log. */
   private static boolean hasNewMembership(Replica replica) {
     return hasMembershipAboveMarker(replica.getLog())
         && replica.getLog().getConfigurationIndex() <= replica.getDriver().getCheckpointableIndex();
@@ -160,14 +157,11 @@ final class Checkpointer {
   }
 
   /**
-   * Lets a cold start know that a suspension committed. A checkpoint would add load just when a
-   * node has failed or is catching up.
+   * Lets a replica tell, after a crash, which of its entries have committed. It keeps those even if
+   * its group has lost them.
    */
-  private static void saveCommittedSuspensions(ReplicaLog log) {
-    long index = log.getConfigurationIndex();
-    if (index > Math.max(log.getMarkerIndex(), log.getSavedCommitIndex())
-        && index <= log.getCommitIndex()
-        && !hasMembershipAboveMarker(log)) {
+  private static void saveCommitIndex(ReplicaLog log) {
+    if (log.getCommitIndex() > log.getSavedCommitIndex()) {
       log.saveCommitIndex();
     }
   }

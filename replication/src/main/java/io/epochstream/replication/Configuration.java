@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The content of a membership entry. Only this module sees suspensions: for placement and routing,
@@ -10,18 +11,47 @@ import java.util.List;
  *
  * @param suspendedIds the voters that count in no {@link Quorum}
  * @param suspensionTerm the term in which {@code suspendedIds} was written, or 0 if it is empty
+ * @param promotableIds the learners that the next entry may make voters. No other learner can
+ *     campaign, so {@link ProbeReplies} awaits only these
+ * @param generation rises with each change of the set of voters; see {@link CommittedVoters}
  */
-record Configuration(Membership membership, List<Integer> suspendedIds, long suspensionTerm) {
+record Configuration(
+    Membership membership,
+    List<Integer> suspendedIds,
+    long suspensionTerm,
+    List<Integer> promotableIds,
+    long generation) {
   static final Configuration NONE = new Configuration(Membership.NONE);
 
   /** Drops the {@code suspendedIds} that are not voters, and sorts the others in voter order. */
   Configuration {
     suspendedIds = membership.voters().stream().filter(suspendedIds::contains).toList();
     suspensionTerm = suspendedIds.isEmpty() ? 0 : suspensionTerm;
+    promotableIds = membership.learners().stream().filter(promotableIds::contains).toList();
+  }
+
+  /** Creates a configuration of generation 0, in which every learner is promotable. */
+  Configuration(Membership membership, List<Integer> suspendedIds, long suspensionTerm) {
+    this(membership, suspendedIds, suspensionTerm, membership.learners(), 0);
   }
 
   Configuration(Membership membership) {
     this(membership, List.of(), 0);
+  }
+
+  /** Returns the configuration that the leader of {@code term} appends after this one. */
+  Configuration createSuccessor(Membership next, List<Integer> nextSuspendedIds, long term) {
+    boolean sameVoters = Set.copyOf(next.voters()).equals(Set.copyOf(membership.voters()));
+    return new Configuration(
+        next, nextSuspendedIds, term, promotableIds, sameVoters ? generation : generation + 1);
+  }
+
+  Configuration withPromotableIds(List<Integer> nodeIds) {
+    return new Configuration(membership, suspendedIds, suspensionTerm, nodeIds, generation);
+  }
+
+  Configuration withGeneration(long value) {
+    return new Configuration(membership, suspendedIds, suspensionTerm, promotableIds, value);
   }
 
   /** A forced recovery cancels all earlier suspensions, by the increment of its term. */
@@ -33,9 +63,18 @@ record Configuration(Membership membership, List<Integer> suspendedIds, long sus
     membership.write(output);
     Membership.writeNodeIds(output, suspendedIds);
     Fields.writeVarLong(output, suspensionTerm);
+    Membership.writeNodeIds(output, promotableIds);
+    Fields.writeVarLong(output, generation);
   }
 
   static Configuration read(ByteBuf input) {
+    return readWithoutGeneration(input)
+        .withPromotableIds(Membership.readNodeIds(input))
+        .withGeneration(Fields.readVarLong(input));
+  }
+
+  /** Reads the format of release 0.2.0. */
+  static Configuration readWithoutGeneration(ByteBuf input) {
     return new Configuration(
         Membership.read(input), Membership.readNodeIds(input), Fields.readVarLong(input));
   }

@@ -88,7 +88,7 @@ final class Election {
   /** Waits for one timeout, and makes {@code peerId} repeat a pre-vote that this replica missed. */
   void deferTo(int peerId) {
     restartTimer();
-    send(peerId, new VoteRequest(log.getCurrentTerm() + 1, true, log.getLastPosition()));
+    send(peerId, createRequest(log.getCurrentTerm() + 1, true));
   }
 
   /** Requests votes while the fsync of its own runs. That one counts only once it is durable. */
@@ -107,7 +107,7 @@ final class Election {
     } else if (hasElectionPriorityOver(peerId, request.last())) {
       // The peer may have refused this node earlier, when it still knew a leader.
       if (isPreCandidate()) {
-        send(peerId, new VoteRequest(preVoteTerm, true, log.getLastPosition()));
+        send(peerId, createRequest(preVoteTerm, true));
       }
     } else {
       // A peer that cannot win must not postpone this node's attempts forever.
@@ -177,8 +177,13 @@ final class Election {
 
   private void requestVotes(long term, boolean preVote) {
     for (int voterId : log.getMembership().without(node.nodeId()).voters()) {
-      send(voterId, new VoteRequest(term, preVote, log.getLastPosition()));
+      send(voterId, createRequest(term, preVote));
     }
+  }
+
+  private VoteRequest createRequest(long term, boolean preVote) {
+    return new VoteRequest(
+        term, preVote, log.getLastPosition(), log.getConfiguration().generation());
   }
 
   private void send(int peerId, PeerMessage message) {

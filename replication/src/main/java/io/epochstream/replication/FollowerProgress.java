@@ -251,7 +251,8 @@ final class FollowerProgress {
                 log.getPosition(nextIndex - 1),
                 log.getCommitIndex(),
                 entries,
-                optional));
+                optional,
+                log.getConfiguration().generation()));
     nextIndex += entries.size();
     sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
     if (!entries.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -10,10 +11,17 @@ import io.netty.buffer.Unpooled;
  *
  * @param commitIndex the commit index when the marker was written
  * @param split the group's latest split entry, or the origin if there is none
+ * @param divergedNodeId if not 0, the replica waits for an operator; see {@link
+ *     Recovery#recordDivergence}
  */
 record GroupMetadata(
-    State state, Configuration configuration, long commitIndex, LogPosition split) {
-  private static final int FORMAT_VERSION = 4;
+    State state,
+    Configuration configuration,
+    long commitIndex,
+    LogPosition split,
+    int divergedNodeId) {
+  private static final int FORMAT_VERSION = 5;
+  private static final int VERSION_WITHOUT_GENERATION = 4;
   private static final int VERSION_WITHOUT_SUSPENSIONS = 3;
 
   /** The condition of the replica's state machine. */
@@ -25,6 +33,10 @@ record GroupMetadata(
     DELETED
   }
 
+  GroupMetadata(State state, Configuration configuration, long commitIndex, LogPosition split) {
+    this(state, configuration, commitIndex, split, 0);
+  }
+
   byte[] encode() {
     ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
     Fields.writeString(output, state.name());
@@ -32,6 +44,7 @@ record GroupMetadata(
     Fields.writeVarLong(output, commitIndex);
     Fields.writeVarLong(output, split.term());
     Fields.writeVarLong(output, split.index());
+    Fields.writeVarLong(output, divergedNodeId);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -41,13 +54,17 @@ record GroupMetadata(
       return new GroupMetadata(State.INSTALLING, Configuration.NONE, 0, LogPosition.ORIGIN);
     }
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
-    boolean hasSuspensions = bytes[0] != VERSION_WITHOUT_SUSPENSIONS;
-    Fields.checkFormatVersion(
-        input, "group metadata", hasSuspensions ? FORMAT_VERSION : VERSION_WITHOUT_SUSPENSIONS);
+    int version = Ints.constrainToRange(bytes[0], VERSION_WITHOUT_SUSPENSIONS, FORMAT_VERSION);
+    Fields.checkFormatVersion(input, "group metadata", version);
     return new GroupMetadata(
         State.valueOf(Fields.readString(input)),
-        hasSuspensions ? Configuration.read(input) : new Configuration(Membership.read(input)),
+        switch (version) {
+          case VERSION_WITHOUT_SUSPENSIONS -> new Configuration(Membership.read(input));
+          case VERSION_WITHOUT_GENERATION -> Configuration.readWithoutGeneration(input);
+          default -> Configuration.read(input);
+        },
         Fields.readVarLong(input),
-        new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)));
+        new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)),
+        version == FORMAT_VERSION ? Fields.readVarInt(input) : 0);
   }
 }

@@ -39,8 +39,9 @@ public final class GroupSalvage {
   /**
    * Returns the latest position that the intact parts of {@code group} prove to be committed.
    *
-   * <p>A marker is committed. And a leader appends its second entry only once its first has
-   * committed, and then has a bounded number of uncommitted proposals and one membership entry.
+   * <p>A marker and its commit index are committed. And a leader appends its second entry only once
+   * its first has committed, and then has a bounded number of uncommitted proposals and one
+   * membership entry.
    */
   public static LogPosition findProvenCommit(ScannedGroup group) {
     Map.Entry<Long, SnapshotMarker> marker = group.getMarkers().lastEntry();
@@ -48,6 +49,11 @@ public final class GroupSalvage {
         marker == null
             ? LogPosition.ORIGIN
             : new LogPosition(marker.getValue().term(), marker.getKey());
+    long savedIndex =
+        marker == null ? 0 : GroupMetadata.decode(marker.getValue().metadata()).commitIndex();
+    if (savedIndex > proven.index() && group.hasTerm(savedIndex)) {
+      proven = new LogPosition(group.estimateTerm(savedIndex), savedIndex);
+    }
     int distance = ReplicaGroup.MAX_UNAPPLIED_PROPOSALS + 1;
     for (long index :
         group.getIndexes().tailSet(proven.index() + distance, false).descendingSet()) {
@@ -63,14 +69,18 @@ public final class GroupSalvage {
    * Writes the group to {@code output}. Blocks.
    *
    * @param appliedIndex the index of the stored state, or 0
-   * @param knownMembership used if the log has lost the membership
+   * @param knownMembership used if the log has lost the membership, as is {@code knownGeneration}
    */
-  public Result writeGroup(long appliedIndex, Membership knownMembership, OfflineLogWriter output) {
+  public Result writeGroup(
+      long appliedIndex,
+      Membership knownMembership,
+      long knownGeneration,
+      OfflineLogWriter output) {
     NavigableMap<Long, SnapshotMarker> markers = local.getMarkers();
     SnapshotMarker start =
         createMarker(
             appliedIndex > 0 || markers.isEmpty() ? appliedIndex : markers.firstKey(),
-            knownMembership);
+            new Configuration(knownMembership).withGeneration(knownGeneration));
     output.startGroup(groupId, start);
     LogPosition last = new LogPosition(start.term(), start.index());
     for (LogEntry entry = readSuccessor(last); entry != null; entry = readSuccessor(last)) {
@@ -86,16 +96,12 @@ public final class GroupSalvage {
     return new Result(start.index(), last.index(), local.getLastIndex());
   }
 
-  private SnapshotMarker createMarker(long index, Membership knownMembership) {
+  private SnapshotMarker createMarker(long index, Configuration known) {
     Map.Entry<Long, SnapshotMarker> previous = local.getMarkers().floorEntry(index);
     GroupMetadata metadata =
         previous != null
             ? GroupMetadata.decode(previous.getValue().metadata())
-            : new GroupMetadata(
-                GroupMetadata.State.COMPLETE,
-                new Configuration(knownMembership),
-                0,
-                LogPosition.ORIGIN);
+            : new GroupMetadata(GroupMetadata.State.COMPLETE, known, 0, LogPosition.ORIGIN);
     LogEntry change =
         local.readLastEntry(
             ReplicaLog.MEMBERSHIP_ENTRY, previous == null ? 0 : previous.getKey(), index);

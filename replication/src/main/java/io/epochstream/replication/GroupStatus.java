@@ -13,7 +13,8 @@ import java.util.Map;
  *     unreachable voters, if the reachable ones are a majority only with a suspended voter
  * @param lostNodeIds the damaged or empty replicas, if only they may have held a committed entry
  *     and this replica therefore waits for an operator
- * @param suspendedNodeIds the voters that count in no quorum, and that no restart waits for
+ * @param suspendedNodeIds the voters whose suspension has committed, until their reinstatement has
+ *     committed too
  */
 public record GroupStatus(
     int shardId,

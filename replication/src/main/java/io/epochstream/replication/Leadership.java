@@ -229,6 +229,8 @@ final class Leadership {
     followers.values().forEach(FollowerProgress::runTick);
     dropRemovedFollowers();
     updateSuspensions();
+    updatePromotableLearners();
+    raiseGeneration();
     noQuorumNanos =
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
@@ -283,7 +285,8 @@ final class Leadership {
     List<Integer> added =
         target.voters().stream().filter(nodeId -> !current.voters().contains(nodeId)).toList();
     int removedCount = current.voters().size() + added.size() - target.voters().size();
-    Configuration next = new Configuration(target, log.getConfiguration().suspendedIds(), term);
+    Configuration next =
+        log.getConfiguration().createSuccessor(target, log.getConfiguration().suspendedIds(), term);
     if (target.voters().size() < node.getMinVoterCount()
         || added.size() + removedCount > 1
         || !current.learners().containsAll(added)) {
@@ -297,7 +300,7 @@ final class Leadership {
     target.getMembers().stream()
         .filter(nodeId -> !current.contains(nodeId))
         .forEach(this::addFollower);
-    appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
+    appendConfiguration(next);
     return ChangeResult.ACCEPTED;
   }
 
@@ -306,7 +309,43 @@ final class Leadership {
    */
   private boolean isPromotable(int learnerId) {
     FollowerProgress learner = getFollower(learnerId);
-    return learner.isCaughtUp() && learner.getMatchIndex() >= log.getConfigurationIndex();
+    return log.getConfiguration().promotableIds().contains(learnerId)
+        && learner.isCaughtUp()
+        && learner.getMatchIndex() >= log.getConfigurationIndex();
+  }
+
+  /** A learner is promotable from when it has caught up until it fails. */
+  private void updatePromotableLearners() {
+    Configuration current = log.getConfiguration();
+    if (current.membership().learners().isEmpty() || !isConfigurationChangeable()) {
+      return;
+    }
+    List<Integer> promotableIds =
+        current.membership().learners().stream()
+            .filter(
+                id ->
+                    current.promotableIds().contains(id)
+                        ? !node.hasFailed(id)
+                        : getFollower(id).isCaughtUp()
+                            && getMatchIndex(id) >= log.getConfigurationIndex())
+            .toList();
+    if (!promotableIds.equals(current.promotableIds())) {
+      appendConfiguration(current.withPromotableIds(promotableIds));
+    }
+  }
+
+  /** After a forced recovery that lost a move, the cluster map must accept this group's voters. */
+  private void raiseGeneration() {
+    long lostGeneration = node.getLatestVoters(log.getGroupId()).generation();
+    if (lostGeneration > log.getConfiguration().generation()
+        && !node.isSuperseded(log)
+        && isConfigurationChangeable()) {
+      appendConfiguration(log.getConfiguration().withGeneration(lostGeneration + 1));
+    }
+  }
+
+  private void appendConfiguration(Configuration next) {
+    appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
   }
 
   private boolean isConfigurationChangeable() {
@@ -325,13 +364,13 @@ final class Leadership {
     List<Integer> responsiveIds =
         current.membership().voters().stream().filter(this::isResponsive).toList();
     Configuration next =
-        new Configuration(
+        current.createSuccessor(
             current.membership(),
             suspensionPolicy.selectSuspendedIds(current, responsiveIds, reportsByVoter),
             term);
     if (!next.equals(current)) {
       LOG.info("Shard {} sets its suspended voters to {}", log.getGroupId(), next.suspendedIds());
-      appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
+      appendConfiguration(next);
     }
   }
 

@@ -31,6 +31,7 @@ import io.epochstream.replication.PeerMessage.ReachabilityReport;
 import io.epochstream.replication.PeerMessage.ReadIndexReply;
 import io.epochstream.replication.PeerMessage.ReadIndexRequest;
 import io.epochstream.replication.PeerMessage.Resignation;
+import io.epochstream.replication.PeerMessage.RollbackNotice;
 import io.epochstream.replication.PeerMessage.SnapshotHeader;
 import io.epochstream.replication.PeerMessage.SnapshotPage;
 import io.epochstream.replication.PeerMessage.StaleTerm;
@@ -39,6 +40,7 @@ import io.epochstream.replication.PeerMessage.Unavailable;
 import io.epochstream.replication.PeerMessage.UrgentLeadershipOffer;
 import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
+import io.epochstream.replication.PeerMessage.VoterReport;
 import io.epochstream.storage.wal.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -47,7 +49,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 11;
+  static final int WIRE_VERSION = 12;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;
@@ -77,6 +79,8 @@ final class MessageCodec {
   private static final int LEADERSHIP_OFFER = 31;
   private static final int LEADERSHIP_REQUEST = 32;
   private static final int URGENT_LEADERSHIP_OFFER = 33;
+  private static final int VOTER_REPORT = 34;
+  private static final int ROLLBACK_NOTICE = 35;
 
   /** Indexed by wire code. */
   private static final List<Pressure> PRESSURES =
@@ -118,6 +122,12 @@ final class MessageCodec {
           loss.committed().index());
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
+    } else if (message instanceof VoterReport report) {
+      writeNumbers(output, VOTER_REPORT);
+      Membership.writeNodeIds(output, report.voters().nodeIds());
+      writeNumbers(output, report.voters().generation(), report.voters().term());
+    } else if (message instanceof RollbackNotice) {
+      writeNumbers(output, ROLLBACK_NOTICE);
     } else if (message instanceof LeadershipOffer) {
       writeNumbers(output, LEADERSHIP_OFFER);
     } else if (message instanceof UrgentLeadershipOffer) {
@@ -169,7 +179,8 @@ final class MessageCodec {
               readPosition(input),
               readVarLong(input),
               readEntries(input),
-              readBoolean(input));
+              readBoolean(input),
+              readVarLong(input));
       case APPEND_REPLY ->
           new AppendReply(
               readVarLong(input), readVarLong(input), readVarLong(input), readBoolean(input));
@@ -182,7 +193,8 @@ final class MessageCodec {
       case FOLLOWER_REPORT -> new FollowerReport(readVarLong(input), readBytes(input));
       case STALE_TERM -> new StaleTerm(readVarLong(input));
       case VOTE_REQUEST ->
-          new VoteRequest(readVarLong(input), readBoolean(input), readPosition(input));
+          new VoteRequest(
+              readVarLong(input), readBoolean(input), readPosition(input), readVarLong(input));
       case VOTE_REPLY -> new VoteReply(readVarLong(input), readBoolean(input), readBoolean(input));
       case RESIGNATION -> new Resignation(readVarLong(input), readVarInt(input));
       case TRANSFER_REQUIRED -> new TransferRequired(readVarLong(input));
@@ -205,6 +217,11 @@ final class MessageCodec {
               Membership.readNodeIds(input),
               readLogLoss(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
+      case VOTER_REPORT ->
+          new VoterReport(
+              new CommittedVoters(
+                  Membership.readNodeIds(input), readVarLong(input), readVarLong(input)));
+      case ROLLBACK_NOTICE -> new RollbackNotice();
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case URGENT_LEADERSHIP_OFFER -> new UrgentLeadershipOffer();
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));
@@ -257,6 +274,7 @@ final class MessageCodec {
           append.commitIndex());
       writeEntries(output, append.entries());
       output.writeBoolean(append.optional());
+      writeNumbers(output, append.generation());
     } else if (message instanceof AppendReply reply) {
       writeNumbers(output, APPEND_REPLY, term, reply.sequence(), reply.durableIndex());
       output.writeBoolean(reply.eligible());
@@ -271,7 +289,7 @@ final class MessageCodec {
     } else if (message instanceof VoteRequest request) {
       writeNumbers(output, VOTE_REQUEST, term);
       output.writeBoolean(request.preVote());
-      writeNumbers(output, request.last().term(), request.last().index());
+      writeNumbers(output, request.last().term(), request.last().index(), request.generation());
     } else if (message instanceof VoteReply reply) {
       writeNumbers(output, VOTE_REPLY, term);
       output.writeBoolean(reply.preVote()).writeBoolean(reply.granted());

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /** What all replicas of one node share. Owned by the shard loop. */
@@ -14,12 +15,32 @@ record NodeContext(
     PeerTransport transport,
     CatchUpThrottle throttle,
     PressureExchange pressure,
-    IntFunction<List<Integer>> publishedVoters,
+    IntFunction<CommittedVoters> publishedVoters,
+    Map<Integer, CommittedVoters> reportedVotersByGroup,
     LostLog lostLog,
     ReplicationSettings settings) {
   /** A move may remove one voter before it promotes the successor. */
   int getMinVoterCount() {
     return Math.max(1, replicationFactor - 1);
+  }
+
+  /** Returns the latest voters of {@code groupId} that the cluster map or a peer has reported. */
+  CommittedVoters getLatestVoters(int groupId) {
+    CommittedVoters published = publishedVoters.apply(groupId);
+    CommittedVoters reported = reportedVotersByGroup.getOrDefault(groupId, CommittedVoters.NONE);
+    return reported.generation() > published.generation() ? reported : published;
+  }
+
+  void recordVoters(int groupId, CommittedVoters voters) {
+    if (voters.generation() > getLatestVoters(groupId).generation()) {
+      reportedVotersByGroup.put(groupId, voters);
+    }
+  }
+
+  /** Returns whether {@code log} lacks a committed change of its group's voters. */
+  boolean isSuperseded(ReplicaLog log) {
+    return getLatestVoters(log.getGroupId())
+        .supersedes(log.getConfiguration().generation(), log.getCurrentTerm());
   }
 
   boolean isDiskStalled() {
@@ -28,6 +49,10 @@ record NodeContext(
 
   boolean isReachable(int memberId) {
     return memberId == nodeId || transport.isAlive(memberId);
+  }
+
+  boolean hasFailed(int memberId) {
+    return transport.getUnreachableNanos(memberId) > settings.failureTimeout().toNanos();
   }
 
   List<Integer> listUnreachableVoters(Membership membership) {
@@ -40,7 +65,7 @@ record NodeContext(
    */
   boolean hasFailedOrSuspendedVoter(Configuration configuration) {
     for (int voterId : configuration.membership().voters()) {
-      if (transport.getUnreachableNanos(voterId) > settings.failureTimeout().toNanos()) {
+      if (hasFailed(voterId)) {
         return true;
       }
     }

@@ -13,6 +13,8 @@ sealed interface PeerMessage {
   /**
    * Entries that follow {@code previous}. {@code sequence} rises with each append of a term. A
    * follower without disk space may ignore an {@code optional} append.
+   *
+   * @param generation that of the last configuration in the leader's log
    */
   record Append(
       long term,
@@ -20,7 +22,8 @@ sealed interface PeerMessage {
       LogPosition previous,
       long commitIndex,
       List<LogEntry> entries,
-      boolean optional)
+      boolean optional,
+      long generation)
       implements RaftMessage {}
 
   /** The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead. */
@@ -30,7 +33,7 @@ sealed interface PeerMessage {
   /** The logs differ at the append's previous position, and may agree at {@code hint}. */
   record AppendRejection(long term, long sequence, LogPosition hint) implements RaftMessage {}
 
-  /** The leader's log is committed through {@code position}. It gets no reply. */
+  /** The sender's log is committed through {@code position}. It gets no reply. */
   record CommitNotice(long term, LogPosition position) implements RaftMessage {}
 
   /** Asks the leader for an index that covers everything committed so far. */
@@ -47,7 +50,9 @@ sealed interface PeerMessage {
   /** Answers an append of an earlier term. */
   record StaleTerm(long term) implements RaftMessage {}
 
-  record VoteRequest(long term, boolean preVote, LogPosition last) implements RaftMessage {}
+  /** {@code generation} is that of the last configuration in the candidate's log. */
+  record VoteRequest(long term, boolean preVote, LogPosition last, long generation)
+      implements RaftMessage {}
 
   record VoteReply(long term, boolean preVote, boolean granted) implements RaftMessage {}
 
@@ -63,6 +68,12 @@ sealed interface PeerMessage {
 
   /** The follower {@code voterId} has asked the sender for a pre-vote, so it hears no leader. */
   record LeaderlessReport(long term, int voterId) implements RaftMessage {}
+
+  /** The sender's committed voters, which it reports to the other members in each session. */
+  record VoterReport(CommittedVoters voters) implements PeerMessage {}
+
+  /** Starts a session whose recipient has resumed from an old memory image. */
+  record RollbackNotice() implements PeerMessage {}
 
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}

@@ -18,13 +18,18 @@ import java.util.stream.Stream;
  * with a committed suspension, which can neither lead nor complete a quorum.
  *
  * <p>The members are those named by the most up-to-date log reported, so an old membership leads to
- * the current one. Learners, and voters whose removal has not committed, are asked as well: either
- * may be a candidate under a membership that this replica has lost. A learner is not awaited while
- * the group has an {@linkplain #hasEstablishedLeader established leader}.
+ * the current one. Promotable learners, and voters whose removal has not committed, are asked as
+ * well: either may be a candidate under a membership that this replica has lost. A learner is not
+ * awaited while the group has an {@linkplain #hasEstablishedLeader established leader}.
  *
  * @param localReply the answer that the recovering replica on node {@code localId} would give
+ * @param latestVoters the latest committed voters that the node knows from outside its log
  */
-record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply> repliesByPeer) {
+record ProbeReplies(
+    int localId,
+    ProbeReply localReply,
+    Map<Integer, ProbeReply> repliesByPeer,
+    CommittedVoters latestVoters) {
   static final Comparator<ProbeReply> BY_LOG =
       Comparator.comparing(ProbeReply::last)
           .thenComparing(ProbeReply::hasState)
@@ -34,11 +39,64 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
   int findBestNodeId() {
     int bestId = localId;
     for (Map.Entry<Integer, ProbeReply> reply : repliesByPeer.entrySet()) {
-      if (BY_LOG.compare(reply.getValue(), getReply(bestId)) > 0) {
+      ProbeReply best = getReply(bestId);
+      int order = Boolean.compare(isSuperseded(best), isSuperseded(reply.getValue()));
+      if (order > 0 || (order == 0 && BY_LOG.compare(reply.getValue(), best) > 0)) {
         bestId = reply.getKey();
       }
     }
     return bestId;
+  }
+
+  /**
+   * Returns whether the log of {@code reply} lacks a committed change of the voters. Its terms then
+   * prove nothing, because restored voters may have continued it among themselves.
+   */
+  boolean isSuperseded(ProbeReply reply) {
+    long generation = reply.latest().generation();
+    if (latestVoters.generation() > generation
+        && latestVoters.supersedes(generation, getHighestTerm())) {
+      return true;
+    }
+    for (ProbeReply other : repliesByPeer.values()) {
+      if (supersedes(other, reply)) {
+        return true;
+      }
+    }
+    return supersedes(localReply, reply);
+  }
+
+  private static boolean supersedes(ProbeReply later, ProbeReply earlier) {
+    return later.committed().generation() > earlier.latest().generation()
+        && !Recovery.isForcedSince(later.last().term(), earlier.last().term());
+  }
+
+  /**
+   * Returns whether the local log lacks a committed change of its voters, and so does each of those
+   * voters that has answered. Once all have answered, that proves that a majority was restored from
+   * before the change.
+   */
+  boolean isRestoreSuspected(int replicationFactor) {
+    List<Integer> voterIds = localReply.membership().voters();
+    return isSuperseded(localReply)
+        && voterIds.size() >= replicationFactor
+        && !Recovery.isForcedSince(localReply.last().term(), getHighestTerm())
+        && voterIds.stream()
+            .map(this::getReply)
+            .allMatch(
+                reply ->
+                    reply.hasState()
+                        && reply.latest().generation() <= localReply.latest().generation());
+  }
+
+  long getHighestCommittedGeneration() {
+    return repliesByPeer.values().stream()
+        .mapToLong(reply -> reply.committed().generation())
+        .reduce(latestVoters.generation(), Math::max);
+  }
+
+  boolean hasAnswered(int nodeId) {
+    return nodeId == localId || repliesByPeer.containsKey(nodeId);
   }
 
   ProbeReply findBestReply() {
@@ -59,14 +117,23 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
   /** Returns the members that have yet to answer, which are the seeds if no log names any. */
   List<Integer> listAwaitedIds(List<Integer> seedNodeIds) {
     ProbeReply best = findBestReply();
-    Set<Integer> nodeIds =
-        new TreeSet<>(
-            hasEstablishedLeader() ? best.membership().voters() : best.membership().getMembers());
+    Set<Integer> nodeIds = new TreeSet<>(best.membership().voters());
+    if (!hasEstablishedLeader()) {
+      best.membership().learners().stream()
+          .filter(
+              id ->
+                  best.latest().promotableIds().contains(id)
+                      || best.committed().promotableIds().contains(id))
+          .forEach(nodeIds::add);
+    }
     nodeIds.addAll(nodeIds.isEmpty() ? seedNodeIds : best.committed().membership().voters());
     // A voter of the best log may have been replaced, and then have lost its tombstone.
     best.membership().voters().stream()
         .filter(repliesByPeer::containsKey)
         .forEach(voterId -> nodeIds.addAll(getReply(voterId).referredIds()));
+    if (isSuperseded(best)) {
+      nodeIds.addAll(latestVoters.nodeIds());
+    }
     return nodeIds.stream().filter(this::isReplyMissing).toList();
   }
 
@@ -75,11 +142,12 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
    * evidence if a voter knows nothing of the group, because that voter may have ended it.
    */
   boolean isReplyMissing(int nodeId) {
-    if (nodeId == localId || repliesByPeer.containsKey(nodeId)) {
+    if (hasAnswered(nodeId)) {
       return false;
     }
     ProbeReply best = findBestReply();
     return !best.getQuorum().hasCommittedSuspension(nodeId)
+        || isSuperseded(best)
         || best.membership().voters().stream().anyMatch(this::isGroupUnknownTo);
   }
 
@@ -124,9 +192,7 @@ record ProbeReplies(int localId, ProbeReply localReply, Map<Integer, ProbeReply>
   }
 
   private LogLoss getLoss(int nodeId) {
-    return nodeId == localId || repliesByPeer.containsKey(nodeId)
-        ? getReply(nodeId).loss()
-        : LogLoss.NONE;
+    return hasAnswered(nodeId) ? getReply(nodeId).loss() : LogLoss.NONE;
   }
 
   /**

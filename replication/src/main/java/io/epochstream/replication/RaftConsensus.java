@@ -67,6 +67,9 @@ final class RaftConsensus implements Leadership.Listener {
   /** Whether the log had all committed entries as of the leader's latest append. */
   private boolean hasCommittedEntries;
 
+  /** Whether {@link #hasCommittedEntries} has been true since the current leader became known. */
+  private boolean hasCaughtUp;
+
   private boolean reportedLogEnd;
   private boolean retired;
   private List<Integer> reportedUnreachableIds = List.of();
@@ -130,6 +133,9 @@ final class RaftConsensus implements Leadership.Listener {
   void handleMessage(int peerId, RaftMessage message) {
     // A pre-vote and its grant carry a term that has not started.
     if (message instanceof VoteRequest request && request.preVote()) {
+      if (leaderId == 0) {
+        sendCommitNotice(peerId);
+      }
       election.handlePreVoteRequest(peerId, request, leaderId != 0);
       if (leadership != null) {
         leadership.handleMessage(peerId, request);
@@ -170,6 +176,11 @@ final class RaftConsensus implements Leadership.Listener {
         && leaderId != 0
         && hasCommittedEntries
         && log.getMembership().contains(node.nodeId());
+  }
+
+  boolean isCurrentVoter() {
+    return leadership != null
+        || (leaderId != 0 && hasCaughtUp && log.getQuorum().isActiveVoter(node.nodeId()));
   }
 
   Role getRole() {
@@ -231,7 +242,9 @@ final class RaftConsensus implements Leadership.Listener {
     } else if (message instanceof Append append) {
       handleAppend(peerId, append);
     } else if (message instanceof PeerMessage.CommitNotice notice) {
-      handleCommitNotice(notice.position());
+      if (leaderId == 0 || leaderId == peerId) {
+        handleCommitNotice(notice.position());
+      }
     } else if (message instanceof PeerMessage.ReadIndexReply reply) {
       reads.handleReply(reply);
       listener.onStateChange();
@@ -241,6 +254,17 @@ final class RaftConsensus implements Leadership.Listener {
       forgetLeader(resignation.successorId());
     } else if (message instanceof TransferRequired) {
       listener.onTransferRequired(peerId);
+    }
+  }
+
+  /**
+   * The candidate {@code peerId} may have the longest log without knowing that this replica's
+   * reinstatement has committed. It would then never count this replica's vote.
+   */
+  private void sendCommitNotice(int peerId) {
+    if (log.getMembership().contains(peerId)) {
+      LogPosition committed = log.getPosition(log.getCommitIndex());
+      send(peerId, new PeerMessage.CommitNotice(log.getCurrentTerm(), committed));
     }
   }
 
@@ -260,11 +284,13 @@ final class RaftConsensus implements Leadership.Listener {
   private void handleAppend(int peerId, Append append) {
     if (leaderId != peerId) {
       leaderId = peerId;
+      hasCaughtUp = false;
       election.reset();
     }
     leaderSilenceNanos = 0;
     hasCommittedEntries = false;
     if (append.optional() && node.pressure().isLocalDiskExhausted()) {
+      hasCaughtUp = true; // The leader makes its appends mandatory when it needs this voter.
       listener.onStateChange();
       return; // A rejection would make the leader resend, or demand a state transfer.
     }
@@ -278,6 +304,7 @@ final class RaftConsensus implements Leadership.Listener {
     }
     long matchIndex = append.previous().index() + append.entries().size();
     hasCommittedEntries = matchIndex >= append.commitIndex();
+    hasCaughtUp |= hasCommittedEntries;
     boolean eligible = isSuitableLeader() && driver.isKeepingUp();
     AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible);
     if (matchIndex <= durableMatchIndex) {
@@ -371,7 +398,7 @@ final class RaftConsensus implements Leadership.Listener {
   }
 
   private boolean mayCampaign() {
-    return log.getQuorum().isActiveVoter(node.nodeId()) && isEligible();
+    return log.getQuorum().isActiveVoter(node.nodeId()) && isEligible() && !node.isSuperseded(log);
   }
 
   private boolean isVoter() {

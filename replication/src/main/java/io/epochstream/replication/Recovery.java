@@ -60,8 +60,8 @@ final class Recovery {
   private boolean lossReported;
   private long nonce;
 
-  /** A peer whose log contradicts a commit of this replica, or 0. */
-  private int divergedPeerId;
+  /** A generation that had committed before this round of probes began. */
+  private long roundGeneration;
 
   /** The lowest usable state's index, which had committed before this round of probes began. */
   private long requiredIndex;
@@ -99,6 +99,9 @@ final class Recovery {
     this.callback = callback;
     startNanos = node.loop().nanoTime();
     snapshotEndNanos = startNanos;
+    if (log.getDivergedNodeId() != 0) {
+      logDivergence(log.getDivergedNodeId());
+    }
     discardReplies();
   }
 
@@ -107,6 +110,9 @@ final class Recovery {
     Set<Integer> nodeIds = new TreeSet<>(seedNodeIds);
     nodeIds.addAll(getAwaitedNodeIds());
     nodeIds.addAll(replies.keySet());
+    if (isRestoreSuspected(getReplies())) {
+      nodeIds.addAll(log.getMembership().voters());
+    }
     for (int nodeId : nodeIds) {
       if (nodeId != node.nodeId()) {
         node.transport()
@@ -160,26 +166,55 @@ final class Recovery {
         log.getGroupId(),
         Iterables.concat(getAwaitedNodeIds(), getLostNodeIds()));
     forced = true;
-    if (divergedPeerId != 0) {
-      discardReplica();
+    // Only the term of a forced recovery voids the voters that supersede this log.
+    mayHaveLostState |= node.isSuperseded(log);
+    if (log.getDivergedNodeId() != 0) {
+      mayHaveLostState = true;
       discardReplies();
     }
   }
 
-  /** Keeps the replica unchanged until {@link #force}, because it may hold the only copies. */
-  void recordDivergence(int peerId) {
-    if (divergedPeerId == 0) {
-      LOG.error(
-          "Shard {} has lost acknowledged writes: node {} continued without entries that this replica committed through index {}. Copy this node's data directory to keep them, then run 'epochstream cluster recover --accept-data-loss'",
-          log.getGroupId(),
-          peerId,
-          log.getCommitIndex());
+  /**
+   * Keeps the replica unchanged until {@link #force}, also across restarts, because it may hold the
+   * only copies.
+   *
+   * @param nodeId the peer that has lost commits of this replica, or this node if it was restored
+   */
+  void recordDivergence(int nodeId) {
+    if (log.getDivergedNodeId() == 0) {
+      log.saveDivergedNodeId(nodeId);
+      logDivergence(nodeId);
     }
-    divergedPeerId = peerId;
     if (transfer != null) {
       transfer.cancel();
       transfer = null;
     }
+  }
+
+  private void logDivergence(int nodeId) {
+    if (nodeId == node.nodeId()) {
+      LOG.error(
+          "Shard {} stays stopped on this node, because nodes {} were restored to before a move to nodes {}. To return to the backup, stop all nodes, empty those that it lacks, and restore it again. To keep the later data, run 'epochstream cluster recover --accept-data-loss' on each restored node while the later nodes run, which discards this replica",
+          log.getGroupId(),
+          log.getMembership().voters(),
+          node.getLatestVoters(log.getGroupId()).nodeIds());
+    } else {
+      LOG.error(
+          "Shard {} has lost acknowledged writes: node {} continued without entries that this replica committed through index {}. Copy this node's data directory to keep them, then run 'epochstream cluster recover --accept-data-loss'",
+          log.getGroupId(),
+          nodeId,
+          log.getCommitIndex());
+    }
+  }
+
+  /** Returns whether the replica has diverged, or has yet to rule out that it was restored. */
+  boolean mayHoldLastCopy() {
+    return log.getDivergedNodeId() != 0
+        || (transfer == null && isRestoreSuspected(getReplies()) && !isRoundTimedOut());
+  }
+
+  private boolean isRestoreSuspected(ProbeReplies received) {
+    return !forced && driver.hasState() && received.isRestoreSuspected(node.replicationFactor());
   }
 
   /** Returns whether a forced recovery lies between {@code earlierTerm} and {@code laterTerm}. */
@@ -214,28 +249,44 @@ final class Recovery {
   }
 
   List<Integer> getAwaitedNodeIds() {
-    return getReplies().listAwaitedIds(seedNodeIds);
+    ProbeReplies received = getReplies();
+    Set<Integer> nodeIds = new TreeSet<>(received.listAwaitedIds(seedNodeIds));
+    CommittedVoters latest = received.latestVoters();
+    if (forced && latest.generation() > received.findBestReply().latest().generation()) {
+      // The term of a peer that was forced first voids these voters, which may still run.
+      latest.nodeIds().stream().filter(id -> !received.hasAnswered(id)).forEach(nodeIds::add);
+    }
+    return List.copyOf(nodeIds);
   }
 
   /** Returns the nodes whose lost logs make this replica wait for an operator. */
   List<Integer> getLostNodeIds() {
-    if (divergedPeerId != 0) {
-      return List.of(divergedPeerId);
+    if (log.getDivergedNodeId() != 0) {
+      return List.of(log.getDivergedNodeId());
     }
     return transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
   }
 
   private List<Integer> listBlockingLossIds() {
-    return mayHaveLostState && !forced
-        ? getReplies().listBlockingLossIds(node.getMinVoterCount())
-        : List.of();
+    ProbeReplies received = getReplies();
+    if (forced) {
+      return List.of();
+    } else if (received.isSuperseded(received.findBestReply())) {
+      return received.latestVoters().nodeIds();
+    }
+    return mayHaveLostState ? received.listBlockingLossIds(node.getMinVoterCount()) : List.of();
   }
 
   private ProbeReplies getReplies() {
     return new ProbeReplies(
         node.nodeId(),
         TransferSource.answerProbe(node, new Probe(nonce), log, driver.hasState(), false),
-        replies);
+        replies,
+        node.getLatestVoters(log.getGroupId()));
+  }
+
+  private boolean isRoundTimedOut() {
+    return elapsedNanos - roundStartNanos > OPTIONAL_REPLY_TIMEOUT_NANOS;
   }
 
   private boolean hasEnoughReplies() {
@@ -243,7 +294,7 @@ final class Recovery {
     if (awaited.isEmpty()) {
       return true;
     }
-    boolean timedOut = elapsedNanos - roundStartNanos > OPTIONAL_REPLY_TIMEOUT_NANOS;
+    boolean timedOut = isRoundTimedOut();
     if (!mayHaveLostState) {
       return timedOut || awaited.stream().noneMatch(node.transport()::isAlive);
     } else if (forced) {
@@ -253,12 +304,26 @@ final class Recovery {
   }
 
   private void evaluateReplies() {
-    if (divergedPeerId != 0 || !hasEnoughReplies()) {
+    if (isHeldForOperator() || !hasEnoughReplies()) {
       return;
     }
     if (!listBlockingLossIds().isEmpty()) {
-      reportLoss();
+      if (!restartOutdatedRound()) {
+        reportLoss();
+      }
       return;
+    }
+    if (hasSupersededSuffix()) {
+      if (!forced && (!getAwaitedNodeIds().isEmpty() || restartOutdatedRound())) {
+        return;
+      }
+      recordDivergence(node.nodeId());
+    }
+    if (log.getDivergedNodeId() != 0) {
+      if (!forced) {
+        return;
+      }
+      endDivergence();
     }
     ProbeReplies received = getReplies();
     int bestId = received.findBestNodeId();
@@ -283,6 +348,59 @@ final class Recovery {
         new StateTransfer(
             node, log, driver, sourceId, target, result -> finishTransfer(sourceId, result));
     transfer.start();
+  }
+
+  /** Returns whether the replica has diverged, or awaits the voters that could prove a restore. */
+  private boolean isHeldForOperator() {
+    ProbeReplies received = getReplies();
+    if (isRestoreSuspected(received)) {
+      if (log.getMembership().voters().stream().allMatch(received::hasAnswered)) {
+        if (restartOutdatedRound()) {
+          return true;
+        }
+        recordDivergence(node.nodeId());
+      } else if (!isRoundTimedOut()) {
+        return true;
+      }
+    }
+    return log.getDivergedNodeId() != 0 && !forced;
+  }
+
+  /**
+   * Probes again if some replies may predate the latest change of the voters, and returns whether
+   * it did. Only a later reply that lacks the change proves a restore.
+   */
+  private boolean restartOutdatedRound() {
+    long generation = getReplies().getHighestCommittedGeneration();
+    if (generation <= roundGeneration) {
+      return false;
+    }
+    roundGeneration = generation;
+    discardReplies();
+    return true;
+  }
+
+  /**
+   * Returns whether the local log ends after the best one, although it lacks a committed change of
+   * the voters. Unless a better log exists, it was continued after a restore.
+   */
+  private boolean hasSupersededSuffix() {
+    ProbeReplies received = getReplies();
+    ProbeReply best = received.findBestReply();
+    return received.isSuperseded(received.localReply())
+        && !received.isSuperseded(best)
+        && log.getLastPosition().isAtLeast(best.last());
+  }
+
+  /** Discards a diverged replica only if a peer has a state that can replace it. */
+  private void endDivergence() {
+    ProbeReplies received = getReplies();
+    if (replies.values().stream()
+        .anyMatch(reply -> reply.hasState() && !received.isSuperseded(reply))) {
+      discardReplica();
+    } else {
+      log.saveDivergedNodeId(0);
+    }
   }
 
   private void reportLoss() {
@@ -315,9 +433,13 @@ final class Recovery {
   }
 
   private int findSnapshotSourceId() {
+    ProbeReplies received = getReplies();
+    Comparator<ProbeReply> order =
+        Comparator.<ProbeReply, Boolean>comparing(reply -> !received.isSuperseded(reply))
+            .thenComparing(AS_SNAPSHOT_SOURCE);
     return replies.entrySet().stream()
         .filter(reply -> reply.getValue().hasState())
-        .max(Map.Entry.comparingByValue(AS_SNAPSHOT_SOURCE))
+        .max(Map.Entry.comparingByValue(order))
         .map(Map.Entry::getKey)
         .orElse(0);
   }
@@ -367,7 +489,6 @@ final class Recovery {
         "Shard {} discards its replica: the group's log differs at or below applied index {}",
         log.getGroupId(),
         driver.getAppliedIndex());
-    divergedPeerId = 0;
     mayHaveLostState = true;
     driver.invalidateState();
     log.reset(LogPosition.ORIGIN, log.getConfiguration(), State.INSTALLING);

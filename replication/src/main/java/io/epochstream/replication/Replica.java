@@ -43,6 +43,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private Membership publishedMembership = Membership.NONE;
   private Pressure followerPressure = Pressure.NONE;
   private boolean membershipInDoubt;
+  private boolean rolledBack;
   private boolean retired;
   private boolean stopped;
 
@@ -77,7 +78,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   /** Joins a group that no earlier boot of this node can have taken part in. */
   void startWithoutRecovery() {
-    if (!stopped) {
+    if (rolledBack) {
+      start(log.getMembership().voters());
+    } else if (!stopped) {
       driver.start();
       node.lostLog().recordRecovery(log.getGroupId(), () -> {});
       joinConsensus();
@@ -202,6 +205,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
       }
     } else if (message instanceof PeerMessage.FollowerReport report) {
       stateMachine.onFollowerReport(peerId, report.content());
+    } else if (message instanceof PeerMessage.VoterReport report) {
+      node.recordVoters(log.getGroupId(), report.voters());
+      recoverIfSuperseded();
     } else if (message instanceof TransferReply reply) {
       if (recovery != null) {
         recovery.handleReply(peerId, reply);
@@ -210,13 +216,80 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
       if (revealsLaterMembership(peerId)) {
         leaveConsensus();
         startRecovery(List.of(peerId), true);
+      } else if (message instanceof PeerMessage.Append append
+          && peerId != consensus.getLeaderId()) {
+        handleNewLeader(consensus, peerId, append);
+      } else if (message instanceof PeerMessage.VoteRequest request
+          && (!request.preVote() || consensus.getLeaderId() == 0)
+          && log.getCommittedVoters().supersedes(request.generation(), request.last().term())) {
+        // The candidate lacks a committed entry, however high the terms in its log are.
+        node.transport()
+            .send(peerId, log.getGroupId(), new PeerMessage.VoterReport(log.getCommittedVoters()));
       } else {
         consensus.handleMessage(peerId, raftMessage);
       }
     }
   }
 
+  /**
+   * Voters that were restored from before a move can elect a leader of their own, in any term. Only
+   * the generation tells which of two such leaders has the later log.
+   */
+  private void handleNewLeader(RaftConsensus current, int peerId, PeerMessage.Append append) {
+    if (log.getCommittedVoters().supersedes(append.generation(), append.term())
+        || node.getLatestVoters(log.getGroupId()).supersedes(append.generation(), append.term())) {
+      return;
+    }
+    if (getLeadership() != null
+        && append.term() == log.getCurrentTerm()
+        && append.generation() != log.getConfiguration().generation()) {
+      if (append.generation() > log.getConfiguration().generation()) {
+        onTransferRequired(peerId);
+      }
+    } else {
+      current.handleMessage(peerId, append);
+    }
+  }
+
+  /** A superseded follower may only lag, so it stays for as long as it has a leader. */
+  private void recoverIfSuperseded() {
+    if (consensus != null
+        && (consensus.getLeaderId() == 0 || getLeadership() != null)
+        && node.isSuperseded(log)) {
+      leaveConsensus();
+      startRecovery(node.getLatestVoters(log.getGroupId()).nodeIds(), false);
+    }
+  }
+
+  /** Recovers as after a start, because the node has forgotten an unknown part of its past. */
+  void restartRecovery() {
+    if (recovery != null) {
+      recovery.cancel();
+    } else if (consensus == null) {
+      // A split's child may be about to start without a recovery.
+      rolledBack = true;
+      return;
+    }
+    leaveConsensus();
+    recoveredIndex = Long.MAX_VALUE;
+    startRecovery(node.getLatestVoters(log.getGroupId()).nodeIds(), true);
+  }
+
+  boolean isCurrentVoter() {
+    return consensus != null && consensus.isCurrentVoter();
+  }
+
+  boolean mayHoldLastCopy() {
+    return recovery != null
+        ? recovery.mayHoldLastCopy()
+        : log.getDivergedNodeId() != 0 || (driver.hasState() && node.isSuperseded(log));
+  }
+
   void onSessionChange(int peerId) {
+    CommittedVoters voters = log.getCommittedVoters();
+    if (voters.generation() > 0 && log.getMembership().contains(peerId)) {
+      node.transport().send(peerId, log.getGroupId(), new PeerMessage.VoterReport(voters));
+    }
     if (recovery != null) {
       recovery.onSessionChange(peerId);
     } else if (consensus != null) {
@@ -225,6 +298,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   void runTick() {
+    recoverIfSuperseded();
     if (recovery != null) {
       recovery.runTick();
     } else if (consensus != null) {
@@ -254,6 +328,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   void suggestMembers(List<Integer> nodeIds) {
     if (recovery != null) {
       recovery.setSeedNodeIds(nodeIds);
+    } else {
+      // In a later task, because the caller is a listener of the cluster map.
+      node.loop().execute(this::recoverIfSuperseded);
     }
   }
 
@@ -331,7 +408,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         listAwaitedIds(),
         recovery == null ? List.of() : recovery.getLostNodeIds(),
         log.getMembership().voters().stream()
-            .filter(log.getQuorum()::hasCommittedSuspension)
+            .filter(id -> log.getQuorum().committed().isSuspended(id, log.getCurrentTerm()))
             .toList());
   }
 
@@ -355,7 +432,16 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
       publishLeader();
       stateMachine.onLeadershipLost();
     }
+    saveCommittedConfiguration();
     driver.applyCommitted();
+  }
+
+  /** Lets a cold start skip a member that was removed or suspended just before. */
+  private void saveCommittedConfiguration() {
+    long index = log.getConfigurationIndex();
+    if (index > log.getSavedCommitIndex() && index <= log.getCommitIndex()) {
+      log.saveCommitIndex();
+    }
   }
 
   @Override

@@ -43,6 +43,7 @@ final class ReplicaLog {
   private long savedCommitIndex;
 
   private LogPosition splitPosition;
+  private int divergedNodeId;
   private long writePosition;
 
   /** The last released entry, whose term the write-ahead log forgets. It starts at the marker. */
@@ -55,6 +56,7 @@ final class ReplicaLog {
     GroupMetadata metadata = GroupMetadata.decode(marker.metadata());
     state = metadata.state();
     splitPosition = metadata.split();
+    divergedNodeId = metadata.divergedNodeId();
     releasedPosition = new LogPosition(marker.term(), marker.index());
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
     savedCommitIndex = commitIndex;
@@ -276,6 +278,22 @@ final class ReplicaLog {
     saveMarker(getMarkerIndex(), state);
   }
 
+  int getDivergedNodeId() {
+    return divergedNodeId;
+  }
+
+  /** Stores {@link GroupMetadata#divergedNodeId}, which {@link #reset} clears. */
+  void saveDivergedNodeId(int nodeId) {
+    divergedNodeId = nodeId;
+    saveCommitIndex();
+  }
+
+  CommittedVoters getCommittedVoters() {
+    Configuration committed = getCommittedConfiguration();
+    return new CommittedVoters(
+        committed.membership().voters(), committed.generation(), getTerm(commitIndex));
+  }
+
   long getSavedCommitIndex() {
     return savedCommitIndex;
   }
@@ -289,6 +307,7 @@ final class ReplicaLog {
   /** Drops all entries, and continues after the committed {@code position}. Keeps term and vote. */
   void reset(LogPosition position, Configuration configuration, State newState) {
     state = newState;
+    divergedNodeId = 0;
     commitIndex = position.index();
     releasedPosition = position;
     writePosition = wal.resetGroup(groupId, createMarker(position, configuration));
@@ -302,7 +321,8 @@ final class ReplicaLog {
     return new SnapshotMarker(
         position.index(),
         position.term(),
-        new GroupMetadata(state, configuration, commitIndex, splitPosition).encode());
+        new GroupMetadata(state, configuration, commitIndex, splitPosition, divergedNodeId)
+            .encode());
   }
 
   private void recordMembership(LogEntry entry) {

@@ -12,6 +12,7 @@ import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicationService {
   private static final int TICKS_PER_MAINTENANCE = 10;
 
+  /** The shortest silence after which a leader with the default settings suspends a voter. */
+  private static final long MAX_TICK_GAP_NANOS = 1_000_000_000;
+
   /** On an idle node, groups only send keepalives. An overdue heartbeat ends the idle period. */
   private static final int IDLE_TICKS_PER_GROUP_TICK = 5;
 
@@ -44,9 +48,14 @@ public final class ReplicationService {
   private final LeadershipTransferScheduler leadershipTransfers;
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
-  private IntFunction<List<Integer>> publishedVoterSource = groupId -> List.of();
+  private IntFunction<CommittedVoters> publishedVoterSource = groupId -> CommittedVoters.NONE;
   private LongSupplier operationCountSource = () -> 0;
   private long previousOperationCount;
+  private long lastTickNanos;
+
+  /** The time until which the replicas may not know of a suspension during a pause of the loop. */
+  private long catchUpDeadlineNanos;
+
   private Cancellable tickTimer;
   private long tickCount;
   private boolean shuttingDown;
@@ -97,8 +106,11 @@ public final class ReplicationService {
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
             new PressureExchange(localNodeId, loop, transport),
             groupId -> publishedVoterSource.apply(groupId),
+            new HashMap<>(),
             lostLog,
             settings);
+    lastTickNanos = loop.nanoTime();
+    catchUpDeadlineNanos = lastTickNanos;
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
     leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization, starvation);
@@ -195,7 +207,8 @@ public final class ReplicationService {
           .getLog()
           .reset(
               new LogPosition(1, splitIndex),
-              new Configuration(membership, inherited.suspendedIds(), 1),
+              new Configuration(membership, inherited.suspendedIds(), 1)
+                  .withGeneration(inherited.generation()),
               State.COMPLETE);
       child.getLog().saveTerm(1, node.nodeId());
     }
@@ -258,9 +271,10 @@ public final class ReplicationService {
 
   /**
    * Sets the source of each group's voters, as the cluster last published them. It replaces the
-   * tombstones that this node has lost with a disk.
+   * tombstones that this node has lost with a disk, and stops a replica that was restored from
+   * before a move.
    */
-  public void setPublishedVoterSource(IntFunction<List<Integer>> source) {
+  public void setPublishedVoterSource(IntFunction<CommittedVoters> source) {
     publishedVoterSource = source;
   }
 
@@ -271,7 +285,7 @@ public final class ReplicationService {
 
   /**
    * Replaces the nodes that a recovering replica asks beside the members in its own log, which may
-   * all have left. It has no effect on any other replica.
+   * all have left. Any other replica compares its log with the published voters.
    */
   public void suggestMembers(int shardId, List<Integer> nodeIds) {
     Replica replica = replicas.get(shardId);
@@ -296,6 +310,51 @@ public final class ReplicationService {
     return getStartedLog(shardId).getQuorum().isActiveVoter(nodeId);
   }
 
+  /** Returns the last voters that the started {@code shardId} knows to be committed. */
+  public CommittedVoters getCommittedVoters(int shardId) {
+    return getStartedLog(shardId).getCommittedVoters();
+  }
+
+  /**
+   * Returns whether the started replica of {@code shardId} leads, or has caught up with a leader
+   * that counts it in quorums. It can then take the place of another voter.
+   */
+  public boolean isCurrentVoter(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica != null
+        && replica.isCurrentVoter()
+        && !isTickOverdue()
+        && node.loop().nanoTime() - catchUpDeadlineNanos >= 0;
+  }
+
+  /** Returns whether the loop has paused for long enough that peers may have suspended the node. */
+  private boolean isTickOverdue() {
+    return node.loop().nanoTime() - lastTickNanos > MAX_TICK_GAP_NANOS;
+  }
+
+  /** Returns whether this node reaches a quorum of the started {@code shardId}. */
+  public boolean isQuorumReachable(int shardId) {
+    return getStartedLog(shardId).getQuorum().isMetBy(node::isReachable);
+  }
+
+  /** Returns whether the replica of {@code shardId} may hold commits that its group lacks. */
+  public boolean mayHoldLastCopy(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica != null && replica.mayHoldLastCopy();
+  }
+
+  /**
+   * Returns the lowest generation of a group that has removed this node after the last commit of
+   * the local replica. It is 0 if that is unknown, because release 0.2.0 counted no generations.
+   */
+  public long getMinRemovalGeneration(int shardId) {
+    Replica replica = replicas.get(shardId);
+    CommittedVoters voters =
+        replica == null ? CommittedVoters.NONE : replica.getLog().getCommittedVoters();
+    boolean isVoter = voters.generation() > 0 && voters.nodeIds().contains(node.nodeId());
+    return voters.generation() + (isVoter ? 1 : 0);
+  }
+
   /**
    * Returns the last commit in the local log of {@code shardId}, or the origin without a replica.
    */
@@ -307,13 +366,16 @@ public final class ReplicationService {
   }
 
   /**
-   * On a confirmed leader, returns whether the retained log contradicts {@code committed}, although
-   * no operator has accepted a loss since.
+   * On a confirmed leader, returns whether the log contradicts {@code committed} or is below {@code
+   * minGeneration}, although no operator has accepted a loss since.
    */
-  public boolean hasLostCommit(int shardId, LogPosition committed) {
+  public boolean hasLostCommit(int shardId, LogPosition committed, long minGeneration) {
     ReplicaLog log = getStartedLog(shardId);
-    return committed.index() >= log.getBaseIndex()
-        && !log.contains(committed)
+    boolean contradicts =
+        committed.index() >= log.getBaseIndex()
+            ? !log.contains(committed)
+            : committed.term() > log.getTerm(log.getBaseIndex());
+    return (contradicts || log.getConfiguration().generation() < minGeneration)
         && !Recovery.isForcedSince(committed.term(), log.getCurrentTerm());
   }
 
@@ -440,6 +502,10 @@ public final class ReplicationService {
   }
 
   private void runTick() {
+    if (isTickOverdue()) {
+      catchUpDeadlineNanos = node.loop().nanoTime() + MAX_TICK_GAP_NANOS;
+    }
+    lastTickNanos = node.loop().nanoTime();
     long operationCount = operationCountSource.getAsLong();
     if (operationCount != previousOperationCount) {
       previousOperationCount = operationCount;

@@ -192,7 +192,9 @@ final class StateTransfer {
   private void startInstallation(SnapshotHeader received) {
     LogPosition marker = received.marker();
     LogPosition committed = log.getPosition(log.getCommitIndex());
-    if (marker.index() <= committed.index() && marker.term() > committed.term()) {
+    // Terms never fall along one log.
+    if ((marker.index() <= committed.index() && marker.term() > committed.term())
+        || (marker.index() >= committed.index() && marker.term() < committed.term())) {
       finish(Result.DIVERGED);
       return;
     }

@@ -51,7 +51,7 @@ final class TransferSource {
   }
 
   private static List<Integer> listReferredIds(NodeContext node, ReplicaLog log) {
-    List<Integer> voterIds = node.publishedVoters().apply(log.getGroupId());
+    List<Integer> voterIds = node.publishedVoters().apply(log.getGroupId()).nodeIds();
     return log.getMembership().equals(Membership.NONE) && !voterIds.contains(node.nodeId())
         ? voterIds
         : List.of();

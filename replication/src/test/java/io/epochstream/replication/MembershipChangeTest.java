@@ -70,15 +70,30 @@ class MembershipChangeTest {
   }
 
   @Test
-  void suggestedMembersReplaceFormerPeersThatAreGone() {
+  void currentVotersReportThemselvesToAnOldDiskWhoseFormerPeersAreGone() {
     TestNode.DiskImage oldDisk = replaceBothFollowers();
     List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).crash());
     cluster.getNode(1).restoreDisk(oldDisk);
     cluster.restartNode(1);
-    cluster.runMillis(1000);
-    assertThat(cluster.getNode(1).getStatus(0).awaitedNodeIds()).containsExactly(2, 3);
-    cluster.getNode(1).service.suggestMembers(0, List.of(4));
     cluster.awaitProgress();
+  }
+
+  /** Node 1 has been replaced too, so no current voter reports to it. */
+  @Test
+  void suggestedMembersReplaceFormerPeersThatAreGone() {
+    TestNode first = cluster.getNode(1);
+    TestNode.DiskImage oldDisk = replaceBothFollowers();
+    cluster.addNode().boot();
+    moveGroup(List.of(4, 5, 6));
+    cluster.runMillis(500);
+    List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).crash());
+    first.restoreDisk(oldDisk);
+    cluster.restartNode(1);
+    cluster.runMillis(1000);
+    assertThat(first.getStatus(0).awaitedNodeIds()).containsExactly(2, 3);
+    first.service.suggestMembers(0, List.of(4));
+    cluster.waitUntil("recovery", first::isRecovered);
+    assertThat(first.getStatus(0).membership().voters()).containsExactly(4, 5, 6);
   }
 
   @Test
@@ -116,7 +131,7 @@ class MembershipChangeTest {
 
     erased.eraseDisk();
     erased.boot();
-    erased.service.setPublishedVoterSource(groupId -> List.of(1, 3, 4));
+    erased.service.setPublishedVoterSource(groupId -> new CommittedVoters(List.of(1, 3, 4), 0, 0));
     first.restoreDisk(oldDisk);
     cluster.restartNode(1);
     cluster.network.heal();
@@ -165,10 +180,37 @@ class MembershipChangeTest {
     cluster.awaitProgress();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coldStartDoesNotWaitForADeadLearner(boolean hadCaughtUp) {
+    if (hadCaughtUp) {
+      addRunningLearner().crash();
+      cluster.runMillis(500);
+    } else {
+      addDeadLearner();
+    }
+    List.of(1, 2, 3).forEach(cluster::restartNode);
+
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void coldStartDoesNotWaitForAVoterThatWasJustRemoved() {
+    cluster.proposing = false;
+    cluster.runMillis(500);
+    cluster.getNode(3).crash();
+    moveGroup(List.of(1, 2));
+    cluster.runMillis(3);
+    List.of(1, 2).forEach(cluster::restartNode);
+    cluster.proposing = true;
+
+    cluster.awaitProgress();
+  }
+
   /** The former leader may have sent a promotion to the learner alone. */
   @Test
-  void coldStartWaitsForALearner() {
-    addDeadLearner();
+  void coldStartWaitsForAPromotableLearner() {
+    addRunningLearner().crash();
     List.of(1, 2, 3).forEach(cluster::restartNode);
     cluster.runMillis(3000);
     assertThat(cluster.getNode(1).getStatus(0).awaitedNodeIds()).containsExactly(4);
@@ -264,6 +306,15 @@ class MembershipChangeTest {
     moveGroup(List.of(1, 4, 5));
     cluster.runMillis(500);
     return oldDisk;
+  }
+
+  private TestNode addRunningLearner() {
+    addDeadLearner();
+    TestNode learner = cluster.getNode(4);
+    cluster.startNode(learner, false);
+    cluster.runMillis(1000);
+    assertThat(learner.getStatus(0).role()).isEqualTo(Role.LEARNER);
+    return learner;
   }
 
   private void addDeadLearner() {

@@ -23,4 +23,9 @@ record ModelScenario(
     List<Integer> candidateIds,
     List<Integer> restartableIds,
     List<Integer> erasableIds,
-    Budget budget) {}
+    Budget budget) {
+  /** Otherwise each learner is promotable from the start, which leaves more changes for moves. */
+  boolean variesPromotability() {
+    return !initial.promotableIds().equals(initial.membership().learners());
+  }
+}

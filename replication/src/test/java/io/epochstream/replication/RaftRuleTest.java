@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.CommitNotice;
 import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.OpenSnapshot;
+import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.Resignation;
 import io.epochstream.replication.PeerMessage.StaleTerm;
 import io.epochstream.replication.PeerMessage.Unavailable;
@@ -15,6 +17,8 @@ import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules whose violation loses data too rarely for random faults to show it. */
 class RaftRuleTest {
@@ -27,10 +31,10 @@ class RaftRuleTest {
   void treatsItsVoteInTheHighestReportedTermAsSpent() {
     third.reportedTerm = 7;
     startNode();
-    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of(), false));
+    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of(), false, 0));
     assertThat(second.getReceived(StaleTerm.class)).containsExactly(new StaleTerm(7));
-    second.send(new VoteRequest(7, false, LogPosition.ORIGIN));
-    second.send(new VoteRequest(8, false, LogPosition.ORIGIN));
+    second.send(new VoteRequest(7, false, LogPosition.ORIGIN, 0));
+    second.send(new VoteRequest(8, false, LogPosition.ORIGIN, 0));
     assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(8, false, true));
   }
 
@@ -38,8 +42,8 @@ class RaftRuleTest {
   void votesOncePerTermAndOnlyAfterTheFsync() {
     startNode();
     stallDisk();
-    second.send(new VoteRequest(1, false, LogPosition.ORIGIN));
-    third.send(new VoteRequest(1, false, LogPosition.ORIGIN));
+    second.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0));
+    third.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0));
     assertThat(second.getReceived(VoteReply.class)).isEmpty();
     cluster.runMillis(1000);
     assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(1, false, true));
@@ -56,7 +60,8 @@ class RaftRuleTest {
             LogPosition.ORIGIN,
             0,
             List.of(new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0])),
-            false));
+            false,
+            0));
     third.send(new Resignation(1, 0));
     long term = electNode();
     second.send(new AppendReply(term, 100, 1, true));
@@ -90,6 +95,62 @@ class RaftRuleTest {
     assertThat(second.getReceived(Unavailable.class))
         .extracting(Unavailable::nonce)
         .containsExactly(1L, 2L, 3L);
+  }
+
+  /** The candidate may not know that the reinstatement of node 1 has committed. */
+  @Test
+  void answersAPreVoteWithItsCommitIndex() {
+    startNode();
+    LogEntry entry = new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0]);
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 0));
+    third.send(new Resignation(1, 0));
+    second.send(new VoteRequest(2, true, new LogPosition(1, 2), 0));
+    assertThat(second.getReceived(CommitNotice.class))
+        .containsExactly(new CommitNotice(1, new LogPosition(1, 1)));
+  }
+
+  @Test
+  void refusesACandidateThatLacksACommittedChangeOfTheVoters() {
+    startNode();
+    Configuration changed =
+        new Configuration(new Membership(List.of(1, 3), List.of())).withGeneration(1);
+    LogEntry entry =
+        new LogEntry(1, 1, ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(changed));
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 1));
+    second.send(new VoteRequest(9, false, new LogPosition(8, 100), 0));
+    second.send(new Append(9, 1, LogPosition.ORIGIN, 0, List.of(), false, 0));
+
+    assertThat(second.getReceived(VoteReply.class)).isEmpty();
+    assertThat(node.getStatus(0).term()).isOne();
+    assertThat(node.getStatus(0).leaderId()).isEqualTo(3);
+  }
+
+  /** The answer of node 2 predates the change that the cluster map reports. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnswersAfterAChangeOfTheVotersProveARestore(boolean peersAreRestored) {
+    Configuration initial = new Configuration(new Membership(List.of(1, 2, 3), List.of()));
+    Configuration changed =
+        initial.createSuccessor(initial.membership().without(1), List.of(), /* term= */ 1);
+    second.reportedConfiguration = initial;
+    third.reportedConfiguration = initial;
+    third.answersProbes = false;
+    cluster.startNode(node, true);
+    Probe earlyProbe = third.awaitNext(Probe.class);
+    cluster.runMillis(250);
+
+    second.answersProbes = false;
+    node.service.setPublishedVoterSource(groupId -> new CommittedVoters(List.of(2, 3), 1, 1));
+    third.send(third.createProbeReply(earlyProbe));
+    for (ScriptedPeer peer : List.of(second, third)) {
+      peer.reportedConfiguration = peersAreRestored ? initial : changed;
+      peer.reportedLast = peersAreRestored ? LogPosition.ORIGIN : new LogPosition(1, 1);
+      peer.answersProbes = true;
+    }
+    cluster.runMillis(1000);
+
+    assertThat(node.getStatus(0).lostNodeIds())
+        .isEqualTo(peersAreRestored ? List.of(1) : List.of());
   }
 
   private void startNode() {

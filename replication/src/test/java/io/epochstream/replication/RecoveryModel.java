@@ -42,6 +42,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     TERM_IS_NOT_ADOPTED,
     LOG_IS_NOT_COPIED,
     LEARNERS_ARE_NOT_AWAITED,
+    ANY_LEARNER_IS_PROMOTED,
     UNCOMMITTED_SUSPENSION_IS_TRUSTED,
     SUSPENSION_IS_TRUSTED_BESIDE_AN_EMPTY_DISK,
     SUSPENSION_STARTS_AT_COMMIT,
@@ -174,6 +175,9 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       } else if (local.isInConsensus() && scenario.candidateIds().contains(localId)) {
         startCampaign();
       }
+      if (local.isInConsensus() && !(local.role() instanceof Leader)) {
+        forEachPeer(this::adoptCommitIndex);
+      }
       if (local.role() instanceof Candidate candidate) {
         forEachPeer(peerId -> requestVote(candidate, peerId));
         countVotes(candidate);
@@ -198,6 +202,20 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
 
     private Membership getMembership() {
       return local.log().configuration.membership();
+    }
+
+    /** A replica without a leader answers a pre-vote with its commit index. */
+    private void adoptCommitIndex(int peerId) {
+      ReplicaState peer = state.getReplica(peerId);
+      if (peer.isInConsensus()
+          && !(peer.role() instanceof Leader)
+          && peer.commitIndex() > local.commitIndex()
+          && local.log().startsWith(peer.log().prefixes.get(peer.commitIndex()))) {
+        ReplicaState informed =
+            new ReplicaState(
+                local.term(), local.voted(), local.log(), peer.commitIndex(), local.role());
+        consumer.accept("commit notice", state.withReplica(localId, informed));
+      }
     }
 
     private void startCampaign() {
@@ -267,20 +285,32 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
 
     private List<Configuration> listNextConfigurations() {
       Membership members = getMembership();
-      List<Integer> suspendedIds = local.log().configuration.suspendedIds();
+      Configuration current = local.log().configuration;
+      List<Integer> suspendedIds = current.suspendedIds();
       List<Configuration> configurations = new ArrayList<>();
       for (Integer nodeId : scenario.suspendableIds()) {
         List<Integer> toggledIds = new ArrayList<>(suspendedIds);
         if (!toggledIds.remove(nodeId)) {
           toggledIds.add(nodeId);
         }
-        configurations.add(new Configuration(members, toggledIds, 1));
+        configurations.add(current.createSuccessor(members, toggledIds, 1));
       }
       for (int nodeId : scenario.movableIds()) {
-        Membership added =
-            members.contains(nodeId) ? members.withVoter(nodeId) : members.withLearner(nodeId);
-        configurations.add(new Configuration(added, suspendedIds, 1));
-        configurations.add(new Configuration(members.without(nodeId), suspendedIds, 1));
+        boolean promotable = current.promotableIds().contains(nodeId);
+        if (!members.contains(nodeId)) {
+          Configuration added =
+              current.createSuccessor(members.withLearner(nodeId), suspendedIds, 1);
+          configurations.add(
+              scenario.variesPromotability()
+                  ? added
+                  : added.withPromotableIds(added.membership().learners()));
+        } else if (promotable || defect == Defect.ANY_LEARNER_IS_PROMOTED) {
+          configurations.add(current.createSuccessor(members.withVoter(nodeId), suspendedIds, 1));
+        }
+        if (scenario.variesPromotability()) {
+          configurations.add(current.withPromotableIds(promotable ? List.of() : List.of(nodeId)));
+        }
+        configurations.add(current.createSuccessor(members.without(nodeId), suspendedIds, 1));
       }
       configurations.removeIf(next -> !isValidChange(next));
       return configurations;
@@ -380,7 +410,8 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       Map<Integer, ProbeReply> messages = new TreeMap<>();
       replies.forEach((nodeId, reply) -> messages.put(nodeId, toMessage(reply)));
       Reply localReply = local.createReply();
-      ProbeReplies received = new ProbeReplies(localId, toMessage(localReply), messages);
+      ProbeReplies received =
+          new ProbeReplies(localId, toMessage(localReply), messages, CommittedVoters.NONE);
       if (!hasEnoughReplies(received)
           || !received.findBestReply().hasState()
           || waitsForOperator(received)) {

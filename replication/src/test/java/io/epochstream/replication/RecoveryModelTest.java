@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Checks every state of each {@link ModelScenario}, and that the same scenario exposes the wrong
  * rules in its last column. Each digit of a set of nodes is a node id. The digits of a budget are
- * the numbers of campaigns, data entries, configuration changes and restarts.
+ * the numbers of campaigns, data entries, configuration changes and restarts. Learners in
+ * parentheses are not promotable at first.
  */
 class RecoveryModelTest {
   private static final int FIRST_DEFECT_COLUMN = 10;
@@ -31,6 +32,7 @@ class RecoveryModelTest {
           3, 123,   -, -,  123, -,  123, 123, -, 1031
           3, 123,   -, 3,  3,   2,  -,   123, -, 0023, SUSPENSION_IS_TRUSTED_BESIDE_AN_EMPTY_DISK
           4, 123,   4, -,  -,   4,  14,  1,   -, 2011, LEARNERS_ARE_NOT_AWAITED
+          4, 123, (4), -,  -,   4,  14,  1,   -, 2021, LEARNERS_ARE_NOT_AWAITED, ANY_LEARNER_IS_PROMOTED
           4, 123,   4, 3,  -,   34, 24,  1,   -, 1021
           5, 12345, -, -,  5,   -,  5,   2,   -, 1011
           3, 123,   -, -,  3,   -,  23,  -, 123,  1112, ERASED_DISKS_ARE_IGNORED
@@ -62,6 +64,8 @@ class RecoveryModelTest {
           5, 12345, -, 5,  5,   -,  -,     12,    -, 0012
           5, 12345, -, 45, 5,   -,  25,    1,     -, 1011
           4, 123,   4, -,  -,   24, 3,     -,     14, 1022
+          4, 123, (4), -,  -,   4,  24,    1,     -, 2031
+          4, 123, (4), 3,  -,   34, 24,    12,    -, 1031
           """)
   void productionRulesAreSafeInLargerScenarios(ArgumentsAccessor row) {
     assertSafe(parseScenario(row));
@@ -76,9 +80,11 @@ class RecoveryModelTest {
   private static ModelScenario parseScenario(ArgumentsAccessor row) {
     Membership membership = new Membership(parseDigits(row, 1), parseDigits(row, 2));
     List<Integer> counts = parseDigits(row, 9);
+    List<Integer> promotableIds =
+        row.getString(2).startsWith("(") ? List.of() : membership.learners();
     return new ModelScenario(
         row.getInteger(0),
-        new Configuration(membership, parseDigits(row, 3), 1),
+        new Configuration(membership, parseDigits(row, 3), 1).withPromotableIds(promotableIds),
         parseDigits(row, 4),
         parseDigits(row, 5),
         parseDigits(row, 6),

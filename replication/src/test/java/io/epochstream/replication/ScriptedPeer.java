@@ -7,8 +7,12 @@ import java.util.List;
 final class ScriptedPeer implements PeerTransport.Listener {
   final List<PeerMessage> received = new ArrayList<>();
 
-  /** The term in this peer's probe replies, which report an empty log. */
+  /** The term in this peer's probe replies, which by default report an empty log. */
   long reportedTerm;
+
+  Configuration reportedConfiguration = Configuration.NONE;
+  LogPosition reportedLast = LogPosition.ORIGIN;
+  boolean answersProbes = true;
 
   private final TestCluster cluster;
   private final TestLoop loop;
@@ -50,22 +54,23 @@ final class ScriptedPeer implements PeerTransport.Listener {
   @Override
   public void onMessage(int peerId, int groupId, PeerMessage message) {
     received.add(message);
-    if (message instanceof PeerMessage.Probe probe) {
-      transport.send(
-          peerId,
-          groupId,
-          new PeerMessage.ProbeReply(
-              probe.nonce(),
-              reportedTerm,
-              LogPosition.ORIGIN,
-              0,
-              Configuration.NONE,
-              Configuration.NONE,
-              false,
-              false,
-              List.of(),
-              LogLoss.NONE));
+    if (answersProbes && message instanceof PeerMessage.Probe probe) {
+      transport.send(peerId, groupId, createProbeReply(probe));
     }
+  }
+
+  PeerMessage.ProbeReply createProbeReply(PeerMessage.Probe probe) {
+    return new PeerMessage.ProbeReply(
+        probe.nonce(),
+        reportedTerm,
+        reportedLast,
+        0,
+        reportedConfiguration,
+        reportedConfiguration,
+        /* hasState= */ !reportedConfiguration.equals(Configuration.NONE),
+        false,
+        List.of(),
+        LogLoss.NONE);
   }
 
   @Override

@@ -18,6 +18,22 @@ class StoredFormatTest {
   }
 
   @Test
+  void readsAMembershipEntryOfVersion5() {
+    assertThat(MembershipEntry.decode(HexFormat.of().parseHex("05030301020104010206")))
+        .isEqualTo(new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0));
+  }
+
+  @Test
+  void readsGroupMetadataOfVersion4() {
+    byte[] encoded = HexFormat.of().parseHex("0408434f4d504c455445030301020104010206090207");
+    Configuration expected =
+        new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0);
+
+    assertThat(GroupMetadata.decode(encoded))
+        .isEqualTo(new GroupMetadata(State.COMPLETE, expected, 9, new LogPosition(2, 7)));
+  }
+
+  @Test
   void readsGroupMetadataOfVersion3() {
     assertThat(
             GroupMetadata.decode(HexFormat.of().parseHex("0308434f4d504c455445030301020104090207")))

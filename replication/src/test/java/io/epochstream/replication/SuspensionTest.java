@@ -188,6 +188,21 @@ class SuspensionTest {
     cluster.awaitProgress();
   }
 
+  /** The disk of node 2 delays the commit of the reinstatement. */
+  @Test
+  void statusListsASuspendedVoterUntilItsReinstatementHasCommitted() {
+    suspendThirdNode();
+    TestNode second = cluster.getNode(2);
+    cluster.network.heal();
+    cluster.waitUntil("the connection", () -> cluster.getNode(1).service.isPeerAlive(3));
+    second.diskResumeNanos = second.loop.nanoTime() + 200 * MILLISECOND;
+    cluster.runMillis(150);
+    assertThat(getSuspendedIds(1)).containsExactly(3);
+
+    cluster.runMillis(500);
+    assertThat(getSuspendedIds(1)).isEmpty();
+  }
+
   @Test
   void suspendedVoterWaitsForASecondFailedVoter() {
     failLeaderDuringSuspension();

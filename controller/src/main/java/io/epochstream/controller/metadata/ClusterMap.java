@@ -54,7 +54,7 @@ public final class ClusterMap {
   private <T extends MetadataRecord> boolean mergeInto(RecordTable<T> records, T record) {
     T previous = records.findRecord(record.id());
     if (previous != null) {
-      if (!record.version().isAfter(previous.version())) {
+      if (!record.isAfter(previous)) {
         return false;
       }
       addToDigest(previous, -1);
@@ -77,6 +77,7 @@ public final class ClusterMap {
             .newHasher()
             .putLong(type << Integer.SIZE | record.id())
             .putLong(rank)
+            .putLong(record instanceof ShardDescriptor shard ? shard.generation() : 0)
             .hash()
             .asLong();
     digest[getBucket(record)] += sign * hash;

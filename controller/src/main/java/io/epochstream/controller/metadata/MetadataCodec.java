@@ -23,7 +23,8 @@ import java.util.List;
  * components are part of the format.
  */
 public final class MetadataCodec {
-  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION = 4;
+  private static final byte VERSION_WITHOUT_GENERATION = 3;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   /** The types that a map holds thousands of. They are written as arrays, without names. */
@@ -79,7 +80,8 @@ public final class MetadataCodec {
   /** Throws {@link MalformedDataException} unless {@code encoded} holds a value of {@code type}. */
   public static <T> T decodeValue(byte[] encoded, Class<T> type) {
     int bodyBytes = encoded.length - HEADER_BYTES;
-    if (bodyBytes < 0 || encoded[0] != FORMAT_VERSION) {
+    if (bodyBytes < 0
+        || (encoded[0] != FORMAT_VERSION && encoded[0] != VERSION_WITHOUT_GENERATION)) {
       throw new MalformedDataException(
           "cluster metadata of "
               + encoded.length

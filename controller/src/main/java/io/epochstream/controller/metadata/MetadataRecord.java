@@ -15,4 +15,9 @@ public sealed interface MetadataRecord permits NodeRecord, ShardPlan, ShardDescr
   int id();
 
   Version version();
+
+  /** Returns whether this record replaces {@code previous}, which has the same key. */
+  default boolean isAfter(MetadataRecord previous) {
+    return version().isAfter(previous.version());
+  }
 }

@@ -10,6 +10,7 @@ import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.MalformedDataException;
@@ -58,8 +59,11 @@ import java.util.Map;
 public sealed interface ControlMessage {
   /**
    * Opens a relay link, in each direction, with the sender's {@link ClusterMap#computeChecksum}.
+   *
+   * @param removalVersion the removal after which node {@code nodeId} joined with an empty disk, or
+   *     {@link Version#INITIAL}
    */
-  record Synchronize(long checksum) implements ControlMessage {}
+  record Synchronize(long checksum, int nodeId, Version removalVersion) implements ControlMessage {}
 
   /** Sent on a relay link whose checksums differ. Answered by {@link Digest}. */
   record GetDigest() implements ControlMessage {}
@@ -103,8 +107,11 @@ public sealed interface ControlMessage {
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.
    *
    * @param committed the last commit of the replica that would be deleted
+   * @param minGeneration the generation that the group has reached if it removed the node after
+   *     that commit
    */
-  record ConfirmRemoval(int groupId, int nodeId, LogPosition committed) implements ControlMessage {}
+  record ConfirmRemoval(int groupId, int nodeId, LogPosition committed, long minGeneration)
+      implements ControlMessage {}
 
   /** Answers a {@link ConfirmRemoval} whose commit the group has lost. */
   record Diverged(int leaderId) implements ControlMessage {}

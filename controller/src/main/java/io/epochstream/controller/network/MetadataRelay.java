@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.EventLoop;
@@ -36,6 +37,7 @@ public final class MetadataRelay {
   private final EventLoop loop;
   private final Network network;
   private final NodeInfo localNode;
+  private final Version removalVersion;
   private final List<HostAndPort> seeds;
   private final Set<RelayLink> links = new LinkedHashSet<>();
 
@@ -45,6 +47,7 @@ public final class MetadataRelay {
   private @Nullable Upstream upstream;
   private @Nullable Upstream attempt;
   private @Nullable RelayLink mergingLink;
+  private @Nullable RelayLink removedNodeLink;
   private long nextFlushNanos;
   private int tickCount;
   private boolean flushScheduled;
@@ -59,12 +62,14 @@ public final class MetadataRelay {
       ClusterMap map,
       String clusterId,
       NodeInfo localNode,
+      Version removalVersion,
       List<HostAndPort> seeds) {
     this.loop = loop;
     this.network = network;
     this.map = map;
     this.clusterId = clusterId;
     this.localNode = localNode;
+    this.removalVersion = removalVersion;
     this.seeds = seeds;
     nextFlushNanos = loop.nanoTime();
     map.addListener(this::forwardRecord);
@@ -82,6 +87,21 @@ public final class MetadataRelay {
     links.add(link);
     link.start(connection);
     return link;
+  }
+
+  ControlMessage.Synchronize createSynchronize() {
+    return new ControlMessage.Synchronize(map.computeChecksum(), localNode.id(), removalVersion);
+  }
+
+  /**
+   * Returns whether the sender of {@code peer} was removed, and has not rejoined since. Such nodes
+   * may have been restored from a backup, and have elected a controller of their own.
+   */
+  boolean isRemoved(ControlMessage.Synchronize peer) {
+    NodeRecord node = map.findNode(peer.nodeId());
+    return node != null
+        && node.state() == NodeRecord.State.REMOVED
+        && node.version().isAfter(peer.removalVersion());
   }
 
   void mergeDelta(RelayLink source, List<MetadataRecord> records) {
@@ -137,8 +157,38 @@ public final class MetadataRelay {
     }
     loop.schedule(TICK_NANOS, this::runTick);
     List.copyOf(links).forEach(RelayLink::runTick);
-    if (tickCount++ % TICKS_PER_UPSTREAM_SEARCH == 0 || upstream == null) {
+    if (tickCount % TICKS_PER_UPSTREAM_SEARCH == 0) {
+      connectToRemovedNode();
+    }
+    if (tickCount++ % TICKS_PER_UPSTREAM_SEARCH == 0
+        || upstream == null
+        || upstream.link().hasIgnoredRecords()) {
       searchUpstream();
+    }
+  }
+
+  /**
+   * Lets the root send its map to one removed node after another. If they were restored from a
+   * backup, they know no current member, and would otherwise keep serving their old replicas.
+   */
+  private void connectToRemovedNode() {
+    if (removedNodeLink != null) {
+      removedNodeLink.onClose();
+      removedNodeLink = null;
+    }
+    if (findLiveAddress(localNode.id()) == null
+        || map.streamMembers().anyMatch(node -> node.id() < localNode.id() && !node.down())) {
+      return;
+    }
+    List<NodeRecord> removedNodes =
+        map.getNodes().stream().filter(node -> node.state() == NodeRecord.State.REMOVED).toList();
+    if (!removedNodes.isEmpty()) {
+      NodeRecord node =
+          removedNodes.get(tickCount / TICKS_PER_UPSTREAM_SEARCH % removedNodes.size());
+      RelayLink link = new RelayLink(this);
+      removedNodeLink = link;
+      links.add(link);
+      link.start(network.connect(node.info().address(), Service.CONTROL, link));
     }
   }
 

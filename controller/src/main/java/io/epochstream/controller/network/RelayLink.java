@@ -25,7 +25,9 @@ final class RelayLink implements ConnectionHandler {
   private final MetadataRelay relay;
   private final List<MetadataRecord> outbox = new ArrayList<>();
   private @Nullable Connection connection;
+  private ControlMessage.@Nullable Synchronize peer;
   private boolean established;
+  private boolean ignoredRecords;
   private boolean sentSinceTick;
   private int silentTicks;
 
@@ -35,7 +37,7 @@ final class RelayLink implements ConnectionHandler {
 
   void start(Connection newConnection) {
     connection = newConnection;
-    sendMessage(new ControlMessage.Synchronize(relay.map.computeChecksum()));
+    sendMessage(relay.createSynchronize());
   }
 
   void enqueueRecord(MetadataRecord record) {
@@ -56,6 +58,9 @@ final class RelayLink implements ConnectionHandler {
   void runTick() {
     if (++silentTicks > (established ? MAX_SILENT_TICKS : MAX_HANDSHAKE_TICKS)) {
       onClose();
+    } else if (ignoredRecords && !isPeerRemoved()) {
+      // The peer has rejoined. The next link compares the maps again.
+      onClose();
     } else if (established && !sentSinceTick) {
       sendKeepalive();
     }
@@ -75,6 +80,7 @@ final class RelayLink implements ConnectionHandler {
     silentTicks = 0;
     if (!established && message instanceof ControlMessage.Synchronize synchronize) {
       established = true;
+      peer = synchronize;
       relay.onEstablished(this);
       if (synchronize.checksum() != relay.map.computeChecksum()) {
         sendMessage(new ControlMessage.GetDigest());
@@ -85,7 +91,11 @@ final class RelayLink implements ConnectionHandler {
       outbox.addAll(relay.map.listDifferences(digest.digest()));
       flushRecords();
     } else if (established && message instanceof ControlMessage.Delta delta) {
-      relay.mergeDelta(this, delta.records());
+      if (isPeerRemoved()) {
+        ignoredRecords = true;
+      } else {
+        relay.mergeDelta(this, delta.records());
+      }
     } else {
       onClose();
     }
@@ -98,6 +108,14 @@ final class RelayLink implements ConnectionHandler {
       connection = null;
       relay.onClosed(this);
     }
+  }
+
+  boolean hasIgnoredRecords() {
+    return ignoredRecords;
+  }
+
+  private boolean isPeerRemoved() {
+    return peer != null && relay.isRemoved(peer);
   }
 
   /** An empty frame keeps the codec, and its compilation, out of an idle node's CPU time. */

@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.epochstream.controller.ClusterHealth;
 import io.epochstream.controller.ClusterHealth.GroupHealth;
@@ -15,6 +16,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.Accepted;
 import io.epochstream.controller.network.ControlMessage.Refused;
@@ -72,6 +74,7 @@ public final class ControlPlane {
             context.map(),
             clusterId,
             identity.node(),
+            requireNonNullElse(identity.removalVersion(), Version.INITIAL),
             context.settings().seeds());
     mapFile =
         new ClusterMapFile(
@@ -291,7 +294,9 @@ public final class ControlPlane {
             .contains(request.nodeId())) {
       return new Refused("node " + request.nodeId() + " is a member");
     }
-    return context.replication().hasLostCommit(request.groupId(), request.committed())
+    return context
+            .replication()
+            .hasLostCommit(request.groupId(), request.committed(), request.minGeneration())
         ? new ControlMessage.Diverged(context.nodeId())
         : new Accepted();
   }

@@ -226,6 +226,7 @@ public final class DirectorySalvage {
             .writeGroup(
                 appliedIndex,
                 shard == null ? new Membership(List.of(), List.of()) : shard.membership(),
+                shard == null ? 0 : shard.generation(),
                 output);
     report.accept(
         "Shard %d is intact through index %d".formatted(groupId, result.lastIndex())

@@ -267,21 +267,26 @@ final class LocalReplicas {
     Membership membership =
         requireNonNull(context.replication().getGroupStatus(route.id())).membership();
     if (!membership.voters().isEmpty()) {
-      context.map().mergeRecord(createDescriptor(Version.INITIAL, route.id(), membership));
+      context
+          .map()
+          .mergeRecord(
+              createDescriptor(Version.INITIAL, route.id(), membership, /* generation= */ 0));
     }
   }
 
   /** Returns a descriptor with the range of the local replica of {@code groupId}. */
-  ShardDescriptor createDescriptor(Version version, int groupId, Membership membership) {
+  ShardDescriptor createDescriptor(
+      Version version, int groupId, Membership membership, long generation) {
     ShardReplica shard = shards.get(groupId);
     return shard == null
-        ? new ShardDescriptor(version, groupId, 0, 0, 0, membership)
+        ? new ShardDescriptor(version, groupId, 0, 0, 0, membership, generation)
         : new ShardDescriptor(
             version,
             groupId,
             shard.getRoute().startHash(),
             shard.getRoute().endHash(),
             shard.getRangeIndex(),
-            membership);
+            membership,
+            generation);
   }
 }

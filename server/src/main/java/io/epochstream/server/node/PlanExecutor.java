@@ -103,17 +103,22 @@ final class PlanExecutor {
   private ShardDescriptor publishDescriptor(GroupStatus status) {
     ShardDescriptor known = context.map().findShard(status.shardId());
     Version version = known == null ? Version.INITIAL : known.version();
+    long generation = context.replication().getCommittedVoters(status.shardId()).generation();
     ShardDescriptor actual =
-        replicas.createDescriptor(version, status.shardId(), status.membership());
+        replicas.createDescriptor(version, status.shardId(), status.membership(), generation);
     boolean superseded =
         known != null
-            && (version.term() > status.term() || known.rangeIndex() > actual.rangeIndex());
+            && ((version.term() > status.term() && known.generation() >= generation)
+                || known.rangeIndex() > actual.rangeIndex());
     if (!superseded && (actual.hasProvisionalVersion() || !actual.equals(known))) {
       context
           .map()
           .mergeRecord(
               replicas.createDescriptor(
-                  version.createSuccessor(status.term()), status.shardId(), status.membership()));
+                  version.createSuccessor(status.term()),
+                  status.shardId(),
+                  status.membership(),
+                  generation));
     }
     return actual;
   }

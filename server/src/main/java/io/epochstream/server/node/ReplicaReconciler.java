@@ -7,6 +7,7 @@ import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.replication.CommittedVoters;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.Cancellable;
 import java.util.HashMap;
@@ -56,7 +57,7 @@ final class ReplicaReconciler {
     voterNotifier = new UnlistedVoterNotifier(context, replicas);
     context.map().getShards().forEach(this::onRecordChanged);
     context.map().addListener(this::onRecordChanged);
-    context.replication().setPublishedVoterSource(this::listPublishedVoters);
+    context.replication().setPublishedVoterSource(this::getPublishedVoters);
     context.replication().setMembershipListener((groupId, membership) -> requestPass());
     requestPass();
   }
@@ -101,9 +102,9 @@ final class ReplicaReconciler {
     timer.cancel();
   }
 
-  private List<Integer> listPublishedVoters(int groupId) {
+  private CommittedVoters getPublishedVoters(int groupId) {
     ShardDescriptor group = context.map().findShard(groupId);
-    return group == null ? List.of() : group.membership().voters();
+    return group == null ? CommittedVoters.NONE : group.toCommittedVoters();
   }
 
   private boolean isVoter(ShardDescriptor group) {
@@ -203,7 +204,8 @@ final class ReplicaReconciler {
           if (reply instanceof ControlMessage.Diverged diverged) {
             context.replication().recordDivergence(groupId, diverged.leaderId());
           } else if (reply instanceof ControlMessage.Accepted
-              && !assignedGroups.containsKey(groupId)) {
+              && !assignedGroups.containsKey(groupId)
+              && !context.replication().mayHoldLastCopy(groupId)) {
             replicas.deleteReplica(groupId);
           }
         });
@@ -216,7 +218,10 @@ final class ReplicaReconciler {
             context.map(),
             groupId,
             new ControlMessage.ConfirmRemoval(
-                groupId, context.nodeId(), context.replication().getCommittedPosition(groupId)),
+                groupId,
+                context.nodeId(),
+                context.replication().getCommittedPosition(groupId),
+                context.replication().getMinRemovalGeneration(groupId)),
             reply -> {
               if (!closed) {
                 callback.accept(reply);

@@ -27,7 +27,8 @@ final class UnlistedVoterNotifier {
       return;
     }
     Membership latest = context.replication().getLatestMembership(status.shardId());
-    ShardDescriptor actual = replicas.createDescriptor(Version.INITIAL, status.shardId(), latest);
+    ShardDescriptor actual =
+        replicas.createDescriptor(Version.INITIAL, status.shardId(), latest, /* generation= */ 0);
     ShardDescriptor listed = context.map().findShard(status.shardId());
     for (int voterId : latest.without(context.nodeId()).voters()) {
       HostAndPort address = context.map().findAddress(voterId);

@@ -10,6 +10,7 @@ import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.NodeInfo;
@@ -117,7 +118,10 @@ final class ControlPlaneTest {
 
     assertThat(sender.apply(new ControlMessage.SetNodeState(4, NodeRecord.State.REMOVING)))
         .isEqualTo(new ControlMessage.Unavailable("the node belongs to another cluster"));
-    assertThat(sender.apply(new ControlMessage.Synchronize(new ClusterMap().computeChecksum())))
+    assertThat(
+            sender.apply(
+                new ControlMessage.Synchronize(
+                    new ClusterMap().computeChecksum(), 2, Version.INITIAL)))
         .isInstanceOf(ControlMessage.Unavailable.class);
     ControlMessage join =
         new ControlMessage.Join(new NodeInfo(0, cluster.seeds.get(1), "machine9", ""));

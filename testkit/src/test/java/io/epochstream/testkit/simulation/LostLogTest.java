@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard waits for an operator if acknowledged writes may be lost, and only then. */
 class LostLogTest {
@@ -129,10 +128,73 @@ class LostLogTest {
     assertThat(client.readTailOffset()).isEqualTo(60);
   }
 
-  /** The other nodes cannot detect this loss while the new voter is down. */
+  /** 60 later records release the part of the log that would contradict the commits of node D. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void replicaKeepsAndReportsCommitsThatItsGroupHasLost(int laterRecordCount) {
+  @CsvSource({
+    "0, true, true",
+    "5, true, true",
+    "60, true, true",
+    "0, true, false",
+    "5, true, false",
+    "60, true, false",
+    "0, false, false",
+    "5, false, false",
+    "60, false, false"
+  })
+  void replicaKeepsCommitsThatItsGroupHasLost(
+      int laterRecordCount, boolean shutsDown, boolean savesMap) {
+    SimulatedNode nodeD = loseCommitOfNewVoter(laterRecordCount, shutsDown, savesMap);
+
+    assertThat(nodeD.findStatus(SHARD_ID)).isPresent();
+    assertThat(List.of(nodeA, nodeC))
+        .as(cluster.describeReplicas())
+        .noneMatch(node -> getStatus(node).lostNodeIds().isEmpty());
+    assertThat(client.readTailOffset()).isEqualTo(-1);
+
+    cluster.nodes.forEach(LostLogTest::forceWaitingReplica);
+    cluster.runFor(Duration.ofSeconds(10));
+    if (savesMap) {
+      cluster.pollCondition("the placement", cluster.placement::isSettled);
+    }
+    assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+    assertThat(cluster.nodes).noneMatch(node -> node.hasRole(GroupStatus.Role.RECOVERING));
+    assertThat(client.readTailOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void forcedRecoveryWithoutTheNewVoterKeepsTheLaterRecords() {
+    SimulatedNode nodeD = loseCommitOfNewVoter(5, /* shutsDown= */ true, /* savesMap= */ true);
+    nodeD.kill();
+    List.of(nodeA, nodeB, nodeC).forEach(LostLogTest::forceWaitingReplica);
+    assertThat(client.readTailOffset()).isEqualTo(6);
+
+    nodeD.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    forceWaitingReplica(nodeD);
+    cluster.pollCondition("the placement", cluster.placement::isSettled);
+    assertThat(client.readTailOffset()).isEqualTo(6);
+  }
+
+  /** A replica keeps only those lost entries that it knows to be committed. */
+  @Test
+  void crashedReplicaRemembersItsCommitIndex() {
+    client.commitRecord(1);
+    cluster.runFor(Duration.ofSeconds(1));
+    long commitIndex = getStatus(nodeA).commitIndex();
+    cluster.nodes.forEach(SimulatedNode::cutPower);
+    nodeA.start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getStatus(nodeA).commitIndex()).isEqualTo(commitIndex);
+  }
+
+  private static void forceWaitingReplica(SimulatedNode node) {
+    node.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
+  }
+
+  /** The other nodes cannot detect this loss while the new voter, which is returned, is down. */
+  private SimulatedNode loseCommitOfNewVoter(
+      int laterRecordCount, boolean shutsDown, boolean savesMap) {
     cluster.addNode("machine4");
     client.commitRecord(1);
     cluster.runFor(Duration.ofSeconds(3));
@@ -141,8 +203,15 @@ class LostLogTest {
     nodeC.cutPower();
     ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(nodeA.getId(), nodeC.getId(), 4));
     client.commitRecord(2);
-    nodeD.shutDown();
-    cluster.awaitCondition("the shutdown", () -> !nodeD.getProcess().isAlive());
+    if (savesMap) {
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    if (shutsDown) {
+      nodeD.shutDown();
+      cluster.awaitCondition("the shutdown", () -> !nodeD.getProcess().isAlive());
+    } else {
+      nodeD.cutPower();
+    }
     nodeA.replaceStorage(backup);
     nodeB.replaceStorage(NodeStorage.createEmpty());
     List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::start);
@@ -151,11 +220,7 @@ class LostLogTest {
 
     nodeD.start();
     cluster.runFor(Duration.ofSeconds(5));
-    assertThat(nodeD.findStatus(SHARD_ID))
-        .hasValueSatisfying(status -> assertThat(status.lostNodeIds()).isNotEmpty());
-
-    nodeD.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
-    cluster.pollCondition("the placement", cluster.placement::isSettled);
+    return nodeD;
   }
 
   private void eraseBothCopiesOfARecord() {

@@ -41,6 +41,14 @@ record PlantedBug(
           "startChildGroup",
           removeCalls("saveCommitIndex"));
 
+  /** That save would hide {@link #NO_DURABLE_SPLIT_COMMIT} 100 ms after the split. */
+  static final PlantedBug NO_PERIODIC_COMMIT_INDEX =
+      new PlantedBug(
+          "no periodic save of the commit index",
+          "replication.Checkpointer",
+          "saveCommitIndex",
+          removeCalls("saveCommitIndex"));
+
   static final PlantedBug SNAPSHOT_SKIPS_SPLIT =
       new PlantedBug(
           "a snapshot skips a split",

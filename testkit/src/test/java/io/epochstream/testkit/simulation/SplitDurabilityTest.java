@@ -2,6 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
@@ -31,9 +32,21 @@ class SplitDurabilityTest {
   }
 
   @Test
+  void loneReplicaRepeatsASplitBeforeThePeriodicSaveOfItsCommitIndex() throws Exception {
+    PlantedBug.NO_PERIODIC_COMMIT_INDEX.runPlanted(this::loneReplicaRepeatsASplitAfterAPowerLoss);
+  }
+
+  @Test
   void loneReplicaForgetsTheSplitWithoutItsCommitIndex() throws Exception {
-    PlantedBug.NO_DURABLE_SPLIT_COMMIT.runPlanted(
-        () -> assertThat(LongStream.rangeClosed(1, 8)).anyMatch(seed -> !restartsWithChild(seed)));
+    PlantedBug.NO_PERIODIC_COMMIT_INDEX.runPlanted(
+        () ->
+            assertThatCode(
+                    () ->
+                        PlantedBug.NO_DURABLE_SPLIT_COMMIT.runPlanted(
+                            () ->
+                                assertThat(LongStream.rangeClosed(1, 8))
+                                    .anyMatch(seed -> !restartsWithChild(seed))))
+                .doesNotThrowAnyException());
   }
 
   /** The check for a missing store must accept a child whose state only the parent's log holds. */
