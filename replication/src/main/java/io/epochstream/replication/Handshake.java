@@ -1,27 +1,42 @@
 package io.epochstream.replication;
 
 import io.epochstream.protocol.Fields;
+import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 
 /**
  * The first frame in each direction of a peer connection.
  *
- * <p>Every wire version must start the frame with these fields, so that a refusal can name the
- * node.
+ * <p>Every wire version must start the frame with the fields up to {@code sequence}, so that a
+ * refusal can name the node.
  *
- * @param bootId random for each start of the sender
+ * @param bootId random for each start of the sender, and after each rollback
  * @param sequence rises with each handshake that this boot sends, from 1
  */
 record Handshake(
-    int wireVersion, String clusterId, int senderId, int recipientId, long bootId, long sequence) {
+    int wireVersion,
+    String clusterId,
+    int senderId,
+    int recipientId,
+    long bootId,
+    long sequence,
+    FrameCounts frameCounts) {
   /** Marks a heartbeat of the {@link LoopWatchdog}, which starts no session. */
   static final long WATCHDOG_SEQUENCE = 0;
 
   private static final int FIRST_RELEASE_WIRE_VERSION = 8;
+  private static final int SECOND_RELEASE_WIRE_VERSION = 11;
 
-  Handshake(String clusterId, int senderId, int recipientId, long bootId, long sequence) {
-    this(MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence);
+  Handshake(
+      String clusterId,
+      int senderId,
+      int recipientId,
+      long bootId,
+      long sequence,
+      FrameCounts frameCounts) {
+    this(
+        MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence, frameCounts);
   }
 
   void send(Connection connection) {
@@ -31,23 +46,28 @@ record Handshake(
     for (long field : new long[] {senderId, recipientId, bootId, sequence}) {
       Fields.writeVarLong(frame, field);
     }
+    frameCounts.write(frame);
     connection.send(frame);
   }
 
   static Handshake read(ByteBuf frame) {
+    int wireVersion = Fields.readVarInt(frame);
     return new Handshake(
-        Fields.readVarInt(frame),
+        wireVersion,
         Fields.readString(frame),
         Fields.readVarInt(frame),
         Fields.readVarInt(frame),
         Fields.readVarLong(frame),
-        Fields.readVarLong(frame));
+        Fields.readVarLong(frame),
+        wireVersion == MessageCodec.WIRE_VERSION ? FrameCounts.read(frame) : FrameCounts.ZERO);
   }
 
   /** Names the release of a sender whose wire version differs from this node's. */
   String describeRelease() {
     if (wireVersion == FIRST_RELEASE_WIRE_VERSION) {
       return "release 0.1.0";
+    } else if (wireVersion == SECOND_RELEASE_WIRE_VERSION) {
+      return "release 0.2.0";
     }
     return wireVersion < MessageCodec.WIRE_VERSION ? "an older release" : "a newer release";
   }

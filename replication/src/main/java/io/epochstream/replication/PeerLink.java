@@ -1,6 +1,7 @@
 package io.epochstream.replication;
 
 import io.epochstream.protocol.Fields;
+import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
  *
  * <p>A frame is whether the sender leads the recipient in some group, the sender's clock, the echo
- * of the recipient's clock plus the time it was held (0 if none), the sender's wall clock, and any
- * number of (group id, message) pairs. A heartbeat is a frame without messages.
+ * of the recipient's clock plus the time it was held (0 if none), the sender's wall clock, its
+ * {@link FrameCounts}, and any number of (group id, message) pairs. A heartbeat is a frame without
+ * messages.
  *
  * <p>Only the loss of a leader must be noticed without a request. Other nodes send slow heartbeats,
  * and one fast heartbeat after each message that they receive.
@@ -41,6 +43,8 @@ final class PeerLink {
   private final Connection connection;
   private final Handshake handshake;
   private final FailureDetector detector;
+  private final RollbackDetector rollbackDetector;
+  private final boolean peerRolledBack;
   private @Nullable ByteBuf frame;
   private long lastFrameNanos;
   private long remainingLeadingNanos;
@@ -51,12 +55,24 @@ final class PeerLink {
 
   private long roundTripSampleNanos = -1;
 
-  PeerLink(EventLoop loop, Connection connection, Handshake handshake, FailureDetector detector) {
+  PeerLink(
+      EventLoop loop,
+      Connection connection,
+      Handshake handshake,
+      FailureDetector detector,
+      RollbackDetector rollbackDetector) {
     this.loop = loop;
     this.connection = connection;
     this.handshake = handshake;
     this.detector = detector;
+    this.rollbackDetector = rollbackDetector;
+    peerRolledBack = rollbackDetector.isRolledBack(handshake.bootId(), handshake.frameCounts());
     lastFrameNanos = loop.nanoTime();
+  }
+
+  /** Returns whether the peer has forgotten earlier sessions, which voids its messages. */
+  boolean isPeerRolledBack() {
+    return peerRolledBack;
   }
 
   /** Returns whether the peer sent {@code other} before the handshake of this session. */
@@ -93,6 +109,13 @@ final class PeerLink {
     clockOffsetNanos = input.readLong() - now;
     long echoNanos = input.readLong();
     long wallClockMs = input.readLong();
+    FrameCounts counts = FrameCounts.read(input);
+    if (peerRolledBack) {
+      // Unlike a delayed handshake, a frame proves that the old state is running.
+      rollbackDetector.recordEndedBoot(handshake.bootId());
+      return;
+    }
+    rollbackDetector.recordReceivedFrame(handshake.bootId(), counts);
     if (echoNanos != 0) {
       roundTripSampleNanos = now - echoNanos;
       peerClock.recordSample(wallClockMs, roundTripSampleNanos);
@@ -127,12 +150,15 @@ final class PeerLink {
     long now = loop.nanoTime();
     lastFrameNanos = now;
     fastHeartbeatDue = false;
-    return connection
-        .allocateFrame()
-        .writeBoolean(remainingLeadingNanos > 0)
-        .writeLong(now)
-        .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
-        .writeLong(loop.currentTimeMillis());
+    ByteBuf header =
+        connection
+            .allocateFrame()
+            .writeBoolean(remainingLeadingNanos > 0)
+            .writeLong(now)
+            .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
+            .writeLong(loop.currentTimeMillis());
+    rollbackDetector.countSentFrame().write(header);
+    return header;
   }
 
   private void flush() {

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.Fields;
+import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
@@ -12,6 +13,7 @@ import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,9 @@ final class PeerTransport {
 
     /** A session with {@code peerId} started or ended, so earlier messages may have been lost. */
     void onSessionChange(int peerId);
+
+    /** This node has resumed from an old memory image, and has closed all its sessions. */
+    void onRollback();
   }
 
   private final EventLoop loop;
@@ -52,9 +57,13 @@ final class PeerTransport {
   private final IntFunction<@Nullable HostAndPort> addresses;
   private final Duration failureTimeout;
   private final Listener listener;
-  private final long bootId;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+
+  /** Outlives {@link #peers}, because a peer may return from an image of any age. */
+  private final Map<Integer, RollbackDetector> rollbackDetectors = new HashMap<>();
+
   private final TickInterval tickInterval;
+  private long bootId;
   private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
   private long lastTickNanos;
@@ -89,7 +98,13 @@ final class PeerTransport {
             watchdogNetwork,
             cpuTimes,
             peerId ->
-                new Handshake(clusterId, localId, peerId, bootId, Handshake.WATCHDOG_SEQUENCE));
+                new Handshake(
+                    clusterId,
+                    localId,
+                    peerId,
+                    /* bootId= */ 0,
+                    Handshake.WATCHDOG_SEQUENCE,
+                    FrameCounts.ZERO));
     updateWatchdogPeers();
   }
 
@@ -247,6 +262,19 @@ final class PeerTransport {
     peers.values().forEach(peer -> peer.replaceLink(null));
   }
 
+  private void deliverMessage(int peerId, Envelope envelope) {
+    if (envelope.message() instanceof PeerMessage.RollbackNotice) {
+      LOG.warn(
+          "Node {} remembers a later state of this node, which must have resumed from an old memory image. All replicas recover from their peers",
+          peerId);
+      bootId = loop.getRandom().nextLong();
+      peers.values().forEach(peer -> peer.replaceLink(null));
+      listener.onRollback();
+    } else {
+      listener.onMessage(peerId, envelope.groupId(), envelope.message());
+    }
+  }
+
   private void updateWatchdogPeers() {
     if (watchdog != null) {
       Map<Integer, HostAndPort> connected = new LinkedHashMap<>();
@@ -271,6 +299,7 @@ final class PeerTransport {
     final int id;
     final FailureDetector detector = new FailureDetector(failureTimeout);
     final PeerClock clock = new PeerClock(loop);
+    final RollbackDetector rollbackDetector;
     @Nullable PeerLink link;
     @Nullable Endpoint dial;
     long nextDialNanos = loop.nanoTime();
@@ -284,6 +313,7 @@ final class PeerTransport {
 
     Peer(int id) {
       this.id = id;
+      rollbackDetector = rollbackDetectors.computeIfAbsent(id, unused -> new RollbackDetector());
     }
 
     void dialIfDue() {
@@ -302,7 +332,9 @@ final class PeerTransport {
     }
 
     void sendHandshake(Connection connection) {
-      new Handshake(clusterId, localId, id, bootId, ++handshakeCount).send(connection);
+      new Handshake(
+              clusterId, localId, id, bootId, ++handshakeCount, rollbackDetector.getLocalCounts())
+          .send(connection);
     }
 
     /**
@@ -378,7 +410,9 @@ final class PeerTransport {
         completeHandshake(connection, Handshake.read(frame));
       } else if (peer != null && peer.link == link) {
         link.readFrameHeader(frame, peer.clock);
-        dispatchMessages(peer.id, frame);
+        if (!link.isPeerRolledBack()) {
+          dispatchMessages(peer.id, frame);
+        }
       }
     }
 
@@ -408,11 +442,7 @@ final class PeerTransport {
       }
       if (!envelopes.isEmpty()) {
         usePeer(peerId);
-        loop.execute(
-            () ->
-                envelopes.forEach(
-                    envelope ->
-                        listener.onMessage(peerId, envelope.groupId(), envelope.message())));
+        loop.execute(() -> envelopes.forEach(envelope -> deliverMessage(peerId, envelope)));
       }
     }
 
@@ -440,8 +470,11 @@ final class PeerTransport {
         return;
       }
       peer = sender;
-      link = new PeerLink(loop, established, handshake, sender.detector);
+      link = new PeerLink(loop, established, handshake, sender.detector, sender.rollbackDetector);
       sender.replaceLink(link);
+      if (link.isPeerRolledBack()) {
+        link.send(0, new PeerMessage.RollbackNotice());
+      }
     }
 
     private boolean isExpected(Handshake handshake) {

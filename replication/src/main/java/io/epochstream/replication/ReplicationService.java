@@ -559,5 +559,10 @@ public final class ReplicationService {
       forEachReplica(replica -> replica.onSessionChange(peerId));
       updateIsolation();
     }
+
+    @Override
+    public void onRollback() {
+      forEachReplica(Replica::restartRecovery);
+    }
   }
 }

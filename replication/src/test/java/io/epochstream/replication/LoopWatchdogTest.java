@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
+import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.testsupport.ManualLoop;
 import io.netty.buffer.Unpooled;
@@ -50,6 +51,6 @@ class LoopWatchdogTest {
 
   private Handshake createHeartbeat(int peerId) {
     lastHeartbeatMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
-    return new Handshake("cluster", 1, peerId, 1, Handshake.WATCHDOG_SEQUENCE);
+    return new Handshake("cluster", 1, peerId, 1, Handshake.WATCHDOG_SEQUENCE, FrameCounts.ZERO);
   }
 }

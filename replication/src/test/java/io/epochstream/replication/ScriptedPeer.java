@@ -76,6 +76,9 @@ final class ScriptedPeer implements PeerTransport.Listener {
   @Override
   public void onSessionChange(int peerId) {}
 
+  @Override
+  public void onRollback() {}
+
   private void runTick() {
     transport.retainPeer(1);
     transport.runTick();

@@ -52,6 +52,11 @@ final class TestNetwork {
     network.resetConnections(getHost(nodeId), /* probability= */ 1);
   }
 
+  /** Drops the packets in flight, and tells neither end. */
+  void discardConnections(int nodeId) {
+    network.discardConnections(getHost(nodeId));
+  }
+
   long countOpenSockets() {
     return network.getTotalTraffic().connectionCount();
   }

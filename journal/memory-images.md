@@ -1,0 +1,16 @@
+# A node that resumed from a memory image voted without recovering
+
+A model-run review found this by reasoning: recovery ran only at a start. `MemoryRollbackTest` confirmed that one such node loses
+commits, by electing a lagging peer.
+
+**Fix.** `RollbackDetector` keeps each peer's boot id and the frame counts in its latest frame. A handshake with lower counts or an ended
+boot opens a session in which that peer's messages are dropped, and which tells it to recover. A delayed handshake looks the same, but
+its sender has closed the connection and gets no notice.
+
+**What remains.** Let C be cut off, take an image of B, and let A and B commit. B then resumes from the image, A fails, and C returns.
+B and C hold exactly the state of a run in which B only paused and nothing committed, and from which the shard
+[must continue](../docs/recovery.md#when-a-group-waits). No rule on those two nodes separates the runs. After 10 s C is suspended, which ends the exposure.
+
+**Cost.** Two variable-length integers in each peer frame.
+
+**Test.** `MemoryRollbackTest`. It rebuilds the visible state of an image in the simulation; no virtual machine was restored.
