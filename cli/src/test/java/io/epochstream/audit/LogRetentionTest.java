@@ -134,6 +134,10 @@ class LogRetentionTest {
       Fault pause = cluster.pauseNodes(List.of(node));
       loads.forEach(StreamLoad::checkTranscript);
       pause.close();
+      // A long pause suspends the node, and its reinstatement needs both other nodes.
+      await()
+          .atMost(HttpApi.TIMEOUT)
+          .until(() -> cluster.getApi().get("/v1/cluster").getField("settled").asBoolean());
     }
   }
 

@@ -47,7 +47,7 @@ public record ClusterHealth(
   NodeHealth getNodeHealth(int nodeId) {
     NodeRecord node = map.findNode(nodeId);
     if (replies.get(nodeId) instanceof Pong pong) {
-      return pong.recovering() ? NodeHealth.RECOVERING : NodeHealth.UP;
+      return pong.recovering() || isSuspended(nodeId) ? NodeHealth.RECOVERING : NodeHealth.UP;
     } else if (node == null || (controller == null && !replies.containsKey(nodeId))) {
       return NodeHealth.UNKNOWN;
     } else if (node.down()) {
@@ -55,7 +55,20 @@ public record ClusterHealth(
     } else if (replies.containsKey(nodeId)) {
       return NodeHealth.UNKNOWN;
     }
-    return node.recovering() ? NodeHealth.RECOVERING : NodeHealth.UP;
+    return node.recovering() || isSuspended(nodeId) ? NodeHealth.RECOVERING : NodeHealth.UP;
+  }
+
+  /** Returns whether the controller has finished planning, and {@code map} has the result. */
+  boolean hasAllPlans() {
+    return controller != null
+        && !controller.planning()
+        && controller.mapChecksum() == map.computeChecksum();
+  }
+
+  /** A suspended voter cannot replace another, until every replica knows of its reinstatement. */
+  private boolean isSuspended(int nodeId) {
+    return replies.values().stream()
+        .anyMatch(reply -> reply instanceof Pong pong && pong.suspendedNodeIds().contains(nodeId));
   }
 
   DiskState getDiskState(int nodeId) {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * One node's view of the cluster, for operators.
  *
  * @param controller null if the controller has no reachable leader
- * @param settled whether every change planned so far is complete, and every group is available and
- *     fully replicated. The planner may add more changes
+ * @param settled whether the controller has planned for every change of the nodes, every plan is
+ *     fulfilled, and every group is available and fully replicated. A balancing split may still
+ *     follow
  * @param repairSuspended whether the {@link MassOutage} is engaged
  * @param pendingShardCount groups whose range, voters or preferred leader differ from their plan
  * @param underReplicatedShardCount groups with a voter on a node that is not up, or whose disk is
@@ -89,7 +90,8 @@ public record ClusterStatus(
             .filter(node -> node.diskState() == DiskState.OK)
             .toList();
     boolean settled =
-        pendingCount == 0
+        health.hasAllPlans()
+            && pendingCount == 0
             && underReplicatedCount == 0
             && health.countGroups(GroupHealth.AVAILABLE) == map.getShards().size()
             && shards.size() >= shardsPerNode * activeNodes.size()

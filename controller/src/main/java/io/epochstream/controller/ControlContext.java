@@ -1,11 +1,13 @@
 package io.epochstream.controller;
 
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What the control-plane components of one node share. All of it is owned by {@code loop}. */
@@ -22,13 +24,30 @@ public record ControlContext(
     client.sendToLeader(map, ClusterMap.CONTROLLER_GROUP_ID, request, callback);
   }
 
-  /**
-   * Returns whether a local replica that the map lists as a voter does not count in quorums yet.
-   */
+  /** Returns whether a local replica that {@link #isVoterOrDiverged} is recovering. */
   public boolean hasRecoveringVoter() {
     return replication.getGroupStatuses().stream()
-        .filter(status -> status.role() == GroupStatus.Role.RECOVERING)
-        .map(status -> map.findShard(status.shardId()))
-        .anyMatch(shard -> shard != null && shard.membership().voters().contains(nodeId));
+        .anyMatch(
+            status -> status.role() == GroupStatus.Role.RECOVERING && isVoterOrDiverged(status));
+  }
+
+  /**
+   * Returns whether the map or the replica's own log lists it as a voter, or it waits for an
+   * operator. No quorum depends on any other local replica.
+   */
+  public boolean isVoterOrDiverged(GroupStatus status) {
+    ShardDescriptor shard = map.findShard(status.shardId());
+    return (shard != null && shard.membership().voters().contains(nodeId))
+        || status.membership().voters().contains(nodeId)
+        || !status.lostNodeIds().isEmpty();
+  }
+
+  /** Returns the voters that any local replica in Raft knows to be suspended. */
+  public List<Integer> listSuspendedNodeIds() {
+    return replication.getGroupStatuses().stream()
+        .filter(status -> status.role() != GroupStatus.Role.RECOVERING)
+        .flatMap(status -> status.suspendedNodeIds().stream())
+        .distinct()
+        .toList();
   }
 }

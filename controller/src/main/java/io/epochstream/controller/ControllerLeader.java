@@ -114,7 +114,9 @@ final class ControllerLeader {
                   planner.getStepCount(),
                   logEntryCount,
                   recordCount),
-              new TreeMap<>(diskStates)));
+              new TreeMap<>(diskStates),
+              proposing || planner.hasPendingChanges(),
+              context.map().computeChecksum()));
       return;
     }
     requestCount++;

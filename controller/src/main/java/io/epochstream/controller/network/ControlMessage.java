@@ -147,8 +147,16 @@ public sealed interface ControlMessage {
   /** The request succeeded. */
   record Accepted() implements ControlMessage {}
 
-  /** The answer to {@link Ping}, with {@code recovering} as in the node's record. */
-  record Pong(boolean recovering, DiskState diskState, List<Integer> ledGroupIds)
+  /**
+   * The answer to {@link Ping}, with {@code recovering} as in the node's record.
+   *
+   * @param suspendedNodeIds the nodes that some local replica knows to be suspended
+   */
+  record Pong(
+      boolean recovering,
+      DiskState diskState,
+      List<Integer> ledGroupIds,
+      List<Integer> suspendedNodeIds)
       implements ControlMessage {}
 
   /** The request may succeed later or on another node. Also stands for a missing reply. */
@@ -166,8 +174,17 @@ public sealed interface ControlMessage {
   /** The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}. */
   record Joined(String clusterId, NodeInfo node, byte[] encodedRecords) implements ControlMessage {}
 
-  /** The answer to {@link GetStatistics}. {@code diskStates} omits the nodes that are OK. */
-  record Statistics(ControllerStatistics counters, Map<Integer, DiskState> diskStates)
+  /**
+   * The answer to {@link GetStatistics}. {@code diskStates} omits the nodes that are OK.
+   *
+   * @param planning whether the controller knows of a change for which it has yet to commit plans
+   * @param mapChecksum the controller's {@link ClusterMap#computeChecksum}
+   */
+  record Statistics(
+      ControllerStatistics counters,
+      Map<Integer, DiskState> diskStates,
+      boolean planning,
+      long mapChecksum)
       implements ControlMessage {}
 
   /** A message with the id of the sender's cluster, which is empty until the sender has joined. */

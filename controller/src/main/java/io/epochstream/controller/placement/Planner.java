@@ -238,6 +238,14 @@ public final class Planner {
     return records;
   }
 
+  /** Returns whether a known change of the nodes may still cause records that are not collected. */
+  public boolean hasPendingChanges() {
+    return !converged
+        || !unplannedNodes.isEmpty()
+        || !unissuedNodes.isEmpty()
+        || !placement.changedShards.isEmpty();
+  }
+
   /** Returns the number of nodes and shards examined so far. */
   public long getStepCount() {
     return stepCount;

@@ -220,7 +220,11 @@ public final class ControlPlane {
       callback.accept(answerJoin(join.node()));
     } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
       callback.accept(
-          new ControlMessage.Pong(context.hasRecoveringVoter(), getDiskState(), listLedGroupIds()));
+          new ControlMessage.Pong(
+              context.hasRecoveringVoter(),
+              getDiskState(),
+              listLedGroupIds(),
+              context.listSuspendedNodeIds()));
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
     } else if (request instanceof ControlMessage.StartReplica start) {

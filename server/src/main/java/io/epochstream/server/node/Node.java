@@ -195,17 +195,18 @@ public final class Node {
   }
 
   /**
-   * Returns whether the node is a member, each of its voting replicas has recovered and knows its
-   * leader, and its wall clock agrees with its peers'.
+   * Returns whether the node is a member, each of its voting replicas has recovered and counts in
+   * its leader's quorums, and its wall clock agrees with its peers'.
    */
   public boolean isReady() {
     return findReadinessProblem() == null;
   }
 
   @Nullable String findReadinessProblem() {
-    return controlPlane.isReady()
-        ? clockMonitor.findProblem()
-        : "the node is not a member, or a replica is recovering or has no leader; see 'epochstream cluster status'";
+    String clockProblem = clockMonitor.findProblem();
+    return clockProblem != null || controlPlane.isReady()
+        ? clockProblem
+        : "the node is not a member, or a replica is recovering, suspended, catching up or without a leader; see 'epochstream cluster status'";
   }
 
   /** Hands over leadership and writes a checkpoint, then runs {@code callback}. */

@@ -63,19 +63,30 @@ final class ReplicaReconciler {
   }
 
   /**
-   * Returns whether each replica for which this node votes has recovered, and each such shard knows
-   * its leader.
+   * Returns whether each replica for which this node votes has recovered and counts in quorums, so
+   * that another node may stop.
    */
   boolean isReady() {
     return assignedGroups.values().stream()
-        .filter(this::isVoter)
-        .allMatch(
-            group -> {
-              GroupStatus status = context.replication().getGroupStatus(group.id());
-              return status != null
-                  && status.role() != GroupStatus.Role.RECOVERING
-                  && (status.leaderId() != 0 || group.id() == ClusterMap.CONTROLLER_GROUP_ID);
-            });
+            .filter(this::isVoter)
+            .allMatch(group -> replicas.findGroup(group.id()) != null)
+        && context.replication().getGroupStatuses().stream()
+            .filter(context::isVoterOrDiverged)
+            .allMatch(this::isReplicaReady);
+  }
+
+  private boolean isReplicaReady(GroupStatus status) {
+    int groupId = status.shardId();
+    if (status.role() == GroupStatus.Role.RECOVERING) {
+      return false;
+    } else if (status.leaderId() == 0) {
+      // Streams need no controller. An election in progress may reveal a suspension, however.
+      return groupId == ClusterMap.CONTROLLER_GROUP_ID
+          && (status.role() == GroupStatus.Role.LEARNER
+              || !context.replication().isQuorumReachable(groupId));
+    }
+    return status.role() == GroupStatus.Role.LEARNER
+        || context.replication().isCurrentVoter(groupId);
   }
 
   /**

@@ -1,0 +1,200 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.shard.ReplicaSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All founding nodes return with a backup from before a move, and later nodes keep their disks. */
+class RestoredVotersTest {
+  private static final int SHARD_ID = 1;
+
+  /** Each restart of the restored nodes raises their term. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, true", "3, 0, false", "3, 6, true", "3, 6, false",
+    "1, 0, true", "1, 0, false", "1, 6, true", "1, 6, false"
+  })
+  void removedNodesDoNotTakeOver(int replicationFactor, int restartCount, boolean stopsLaterNodes) {
+    try (SimulatedCluster cluster = startCluster(replicationFactor, ControllerSettings.DEFAULTS)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<SimulatedNode> formerNodes = List.copyOf(cluster.nodes);
+      List<NodeStorage> backups = takeBackup(cluster);
+      List<SimulatedNode> laterNodes = addNodes(cluster, replicationFactor);
+      for (SimulatedNode node : formerNodes) {
+        node.runOnControlPlane(
+            control -> control.setNodeState(node.getId(), NodeRecord.State.REMOVING, reply -> {}));
+        cluster.pollCondition(
+            "the removal",
+            () -> cluster.placement.map.findNode(node.getId()).state() == NodeRecord.State.REMOVED);
+      }
+      cluster.pollCondition("the placement", cluster.placement::isSettled);
+      client.commitRecord(2);
+
+      if (stopsLaterNodes) {
+        shutDownNodes(cluster, laterNodes);
+      }
+      setPartitioned(cluster, formerNodes, laterNodes, true);
+      restoreBackup(cluster, backups);
+      for (int i = 0; i < restartCount; i++) {
+        formerNodes.forEach(SimulatedNode::kill);
+        formerNodes.forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
+      }
+      setPartitioned(cluster, formerNodes, laterNodes, false);
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(20));
+
+      assertThat(laterNodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+      assertThat(formerNodes)
+          .as(cluster.describeReplicas())
+          .noneMatch(node -> node.hasRole(GroupStatus.Role.LEADER));
+      assertThat(client.readTailOffset()).isEqualTo(2);
+      client.commitRecord(3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 0", "3, 5", "3, 3000"})
+  void restoreBesideALaterVoterWaitsForAnOperator(int replicationFactor, int commandIntervalMs) {
+    try (SimulatedCluster cluster =
+        startCluster(replicationFactor, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      List<SimulatedNode> restoredNodes = restoreBesideLaterVoter(cluster, client);
+      // The verdict must survive a restart.
+      restoredNodes.forEach(SimulatedNode::cutPower);
+      restoredNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(cluster.fetchStatus().settled()).isFalse();
+      for (SimulatedNode node : restoredNodes) {
+        assertThat(node.isReady()).isFalse();
+        assertThat(node.findStatus(SHARD_ID).orElseThrow().lostNodeIds()).isNotEmpty();
+      }
+      assertThat(client.readTailOffset()).isEqualTo(replicationFactor == 1 ? 2 : -1);
+
+      // The later voter answers each probe last.
+      SimulatedNode laterNode = cluster.nodes.get(replicationFactor);
+      restoredNodes.forEach(
+          node ->
+              cluster
+                  .network
+                  .getLink(laterNode.getHost(), node.getHost())
+                  .setConditions(0, 30_000_000));
+      for (SimulatedNode node : restoredNodes) {
+        node.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
+        cluster.runFor(Duration.ofMillis(commandIntervalMs));
+      }
+      cluster.pollCondition(
+          "the status", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+      assertThat(client.readTailOffset()).isEqualTo(2);
+      client.commitRecord(3);
+    }
+  }
+
+  @Test
+  void restoreWithTheLaterNodeEmptiedReturnsToTheBackup() {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      moveShardToNewNode(cluster, client);
+
+      cluster.nodes.get(3).replaceStorage(NodeStorage.createEmpty());
+      restoreBackup(cluster, backups);
+      cluster.nodes.get(3).start();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(cluster.nodes).allMatch(SimulatedNode::isReady);
+      assertThat(client.readTailOffset()).isOne();
+    }
+  }
+
+  private static List<SimulatedNode> restoreBesideLaterVoter(
+      SimulatedCluster cluster, ScriptedClient client) {
+    client.commitRecord(1);
+    List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
+    List<NodeStorage> backups = takeBackup(cluster);
+    SimulatedNode laterNode = moveShardToNewNode(cluster, client);
+    shutDownNodes(cluster, cluster.nodes);
+    restoreBackup(cluster, backups);
+    laterNode.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    return restoredNodes;
+  }
+
+  /** Replaces the shard's first voter, and commits a second record. */
+  private static SimulatedNode moveShardToNewNode(SimulatedCluster cluster, ScriptedClient client) {
+    SimulatedNode newNode = addNodes(cluster, 1).get(0);
+    ClusterFixture.moveGroup(
+        cluster, SHARD_ID, IntStream.rangeClosed(2, newNode.getId()).boxed().toList());
+    client.commitRecord(2);
+    return newNode;
+  }
+
+  private static SimulatedCluster startCluster(int nodeCount, ControllerSettings controller) {
+    NodeSettings node =
+        new NodeSettings(
+            ReplicaSettings.DEFAULT, ReplicationSettings.DEFAULTS, controller, 64 << 10);
+    SimulatedCluster cluster =
+        ClusterFixture.startCluster(
+            1, new SimulationSettings(nodeCount, 1, nodeCount, 1, 250_000, 2_000_000, node));
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.pollCondition("the placement", cluster.placement::isSettled);
+    return cluster;
+  }
+
+  private static List<SimulatedNode> addNodes(SimulatedCluster cluster, int nodeCount) {
+    int previousCount = cluster.nodes.size();
+    for (int i = 1; i <= nodeCount; i++) {
+      cluster.addNode("machine" + (previousCount + i));
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+    return List.copyOf(cluster.nodes.subList(previousCount, cluster.nodes.size()));
+  }
+
+  private static List<NodeStorage> takeBackup(SimulatedCluster cluster) {
+    shutDownNodes(cluster, cluster.nodes);
+    List<NodeStorage> backups =
+        cluster.nodes.stream().map(node -> node.getStorage().copy()).toList();
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    return backups;
+  }
+
+  private static void restoreBackup(SimulatedCluster cluster, List<NodeStorage> backups) {
+    for (int i = 0; i < backups.size(); i++) {
+      cluster.nodes.get(i).replaceStorage(backups.get(i));
+    }
+    cluster.nodes.subList(0, backups.size()).forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+  }
+
+  private static void shutDownNodes(SimulatedCluster cluster, List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::shutDown);
+    cluster.awaitCondition(
+        "the shutdown", () -> nodes.stream().noneMatch(node -> node.getProcess().isAlive()));
+  }
+
+  private static void setPartitioned(
+      SimulatedCluster cluster,
+      List<SimulatedNode> formerNodes,
+      List<SimulatedNode> laterNodes,
+      boolean partitioned) {
+    for (SimulatedNode node : formerNodes) {
+      laterNodes.forEach(
+          other -> ClusterFixture.setDisconnected(cluster, node, other.getHost(), partitioned));
+    }
+  }
+}
