@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -16,15 +17,19 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes, copies, damages and reads the data directories of real clusters. */
 final class DirectoryFixtures {
   static final int STREAM_COUNT = 30;
+
+  private static final Pattern FOLLOWER_LAG = Pattern.compile("\"followerLag\":\\{[^}]*:[1-9]");
 
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -45,10 +50,20 @@ final class DirectoryFixtures {
                         cluster.getUrls().get(0), "PUT", "/v1/stream/s" + i, formatRecord(text, i))
                     .statusCode())
             .isEqualTo(201);
+        // Gives each record its own block in every log, so that one flipped bit loses one record.
+        await()
+            .pollInterval(Duration.ofMillis(2))
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () -> cluster.getUrls().stream().noneMatch(DirectoryFixtures::hasLaggingFollower));
       }
       copyDirectories(nodeDirectories, directory.resolve("crashed"));
     }
     return nodeDirectories;
+  }
+
+  private static boolean hasLaggingFollower(URI url) {
+    return FOLLOWER_LAG.matcher(sendRequest(url, "GET", "/v1/node", "").body()).find();
   }
 
   static List<Path> listNodeDirectories(Path directory, int nodeCount) {
