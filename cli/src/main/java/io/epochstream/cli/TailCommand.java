@@ -34,6 +34,8 @@ final class TailCommand implements Callable<Integer> {
   /** Accepts every record that a node accepts. */
   private static final JsonFactory PARSER_FACTORY =
       JsonFactory.builder()
+          // The shared table of names would retain the keys of all records.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNumberLength(Integer.MAX_VALUE)

@@ -20,6 +20,11 @@ public interface Connection {
   /** Closes the connection on a later frame above {@code byteCount}, where frames are buffered. */
   default void setMaxFrameBytes(int byteCount) {}
 
+  /** Returns the account for the memory that the connection's handler retains. */
+  default MemoryAccount getMemoryAccount() {
+    return MemoryAccount.UNLIMITED;
+  }
+
   /** Closes the connection. {@link ConnectionHandler#onClose} follows in a later task. */
   void close();
 }

@@ -59,6 +59,10 @@ final class AttemptCounts {
     return keys;
   }
 
+  int getAttemptCount() {
+    return (latestProducer == null ? 0 : 1) + (otherCounts == null ? 0 : otherCounts.size());
+  }
+
   boolean isEmpty() {
     return latestProducer == null && (otherCounts == null || otherCounts.isEmpty());
   }

@@ -51,6 +51,10 @@ final class DeliveredState {
     return provisionalCounts.getCount(producer, epoch);
   }
 
+  int getProvisionalAttemptCount() {
+    return provisionalCounts.getAttemptCount();
+  }
+
   boolean hasProvisionalRecords() {
     return !provisionalCounts.isEmpty();
   }

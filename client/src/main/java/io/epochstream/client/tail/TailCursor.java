@@ -83,6 +83,11 @@ public final class TailCursor implements Cancellable {
     return delivered.getPosition();
   }
 
+  /** Returns the number of undecided attempts with delivered records. Each takes memory. */
+  public int getProvisionalAttemptCount() {
+    return delivered.getProvisionalAttemptCount();
+  }
+
   /** Returns whether every committed record that the hub knows of has been delivered. */
   public boolean isAtTail() {
     return delivered.getOffset() >= Math.max(initialTailOffset, feed.getNextOffset());

@@ -1,6 +1,7 @@
 package io.epochstream.client.cluster;
 
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
@@ -19,7 +20,7 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   final NodeConnection client;
   int relayedRequestCount;
   private final ManualLoop loop;
-  private final ClientMessageDecoder decoder = new ClientMessageDecoder(this, 1024);
+  private final ClientMessageDecoder decoder = new ClientMessageDecoder(this, Limits.DEFAULT);
   private final ArrayDeque<Transmission> unanswered = new ArrayDeque<>();
 
   ScriptedNode(ManualLoop loop, NodeConnection client) {

@@ -8,6 +8,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ final class AttemptEndpoint {
 
   /** A reply takes no further list of prepared attempts once its lists have this size. */
   private static final long MAX_LISTED_BYTES = 4 << 20;
+
+  /** The estimated size of an operation's command, result and entry in the cluster channel. */
+  private static final int OPERATION_BYTES = 768;
 
   private final ContentKindCache kindCache;
 
@@ -62,7 +66,9 @@ final class AttemptEndpoint {
               exchange.sendBytes(
                   200, HttpHeaderValues.APPLICATION_JSON, AttemptReplies.encodeBatch(results));
             });
-    for (JsonFields fields : parseBody(exchange).getOperations()) {
+    List<JsonFields> operations = parseBody(exchange).getOperations();
+    exchange.reserveStateBytes((long) OPERATION_BYTES * operations.size());
+    for (JsonFields fields : operations) {
       batch.addCommand(() -> AttemptCommandParser.parseCommand(fields.getString("op"), fields));
     }
     batch.start();
@@ -100,6 +106,9 @@ final class AttemptEndpoint {
         Command.AttemptCommand command = parser.get();
         TextValues.checkStreamName(command.stream(), exchange.getSettings().limits());
         exchange.checkAccess(Access.of(command));
+        if (command instanceof Command.Open open && !open.concurrentTasks().isEmpty()) {
+          exchange.reserveStateBytes(RequestSize.estimateFieldBytes(open));
+        }
         steps.add(new Step(results.size(), command, findKind(command)));
         results.add(UNANSWERED);
       } catch (RefusalException e) {
@@ -124,18 +133,22 @@ final class AttemptEndpoint {
     void start() {
       if (steps.isEmpty()) {
         reportIfComplete();
-      } else if (unknownStreams.isEmpty()) {
+        return;
+      }
+      exchange.checkClusterAdmission();
+      if (unknownStreams.isEmpty()) {
         steps.forEach(this::sendCommand);
       }
       for (String stream : unknownStreams) {
         kindCache.describeStream(
             stream,
-            response -> {
-              descriptions.put(stream, response);
-              if (descriptions.size() == unknownStreams.size()) {
-                exchange.runHandler(() -> steps.forEach(this::sendCommand));
-              }
-            });
+            exchange.trackClusterRequest(
+                response -> {
+                  descriptions.put(stream, response);
+                  if (descriptions.size() == unknownStreams.size()) {
+                    exchange.runHandler(() -> steps.forEach(this::sendCommand));
+                  }
+                }));
       }
     }
 

@@ -41,6 +41,7 @@ final class EventEncoder {
   private final IdentityHashMap<TailEvent, byte[]> largeEncodings = new IdentityHashMap<>();
 
   private @Nullable TailEvent lastEvent;
+  private ContentKind lastKind = ContentKind.JSON;
 
   /**
    * The encoding that the readers of {@link #lastEvent} share, or null while each copies it from
@@ -61,8 +62,11 @@ final class EventEncoder {
    */
   @SuppressWarnings("ReferenceEquality") // Cursors share an event by identity.
   void writeEvent(SseWriter writer, TailEvent event, byte[] quotedName, ContentKind kind) {
-    if (event != lastEvent) {
+    // A reader of text has its own instance of an event that splits a character.
+    if (event != lastEvent
+        && !(kind == ContentKind.TEXT && kind == lastKind && event.equals(lastEvent))) {
       lastEvent = event;
+      lastKind = kind;
       lastEventReaderCount = 0;
       sharedEncoding = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
       if (sharedEncoding == null) {

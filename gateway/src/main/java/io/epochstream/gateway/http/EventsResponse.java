@@ -25,6 +25,18 @@ import org.jspecify.annotations.Nullable;
 final class EventsResponse {
   private static final int RECONNECT_DELAY_MS = 250;
 
+  /** The estimated size of a stream's listener, cursor, feed and subscription, without its name. */
+  private static final int STREAM_BYTES = 2 << 10;
+
+  /** A name is held as a string and as JSON, and by the subscription's replica. */
+  private static final int BYTES_PER_NAME_CHARACTER = 6;
+
+  /** A reader's state for undecided attempts is charged in blocks of this many. */
+  private static final int ATTEMPTS_PER_BLOCK = 32;
+
+  /** The estimated size of an attempt's entries in the cursor and the text aligner. */
+  private static final int ATTEMPT_BYTES = 192;
+
   private final HttpExchange exchange;
   private final SseWriter writer;
   private final EventEncoder encoder;
@@ -77,6 +89,12 @@ final class EventsResponse {
   void start(TailHub hub) {
     IncomingRequest request = exchange.getRequest();
     TextValues.checkNoLimit(request);
+    // The first stream is part of a connection's fixed size.
+    exchange.reserveStateBytes(
+        streams.stream()
+            .skip(1)
+            .mapToLong(stream -> STREAM_BYTES + (long) BYTES_PER_NAME_CHARACTER * stream.length())
+            .sum());
     var initialEntry = new EventId.Entry(TextValues.parseStart(request), false);
     String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
     lastEventId =
@@ -156,6 +174,7 @@ final class EventsResponse {
     private final byte[] quotedName;
     private final TextEventAligner textAligner = new TextEventAligner();
     private ContentKind kind = ContentKind.JSON;
+    private int chargedBlockCount;
 
     StreamListener(int streamIndex, int cursorIndex) {
       this.streamIndex = streamIndex;
@@ -191,6 +210,10 @@ final class EventsResponse {
       if (event instanceof TailEvent.CaughtUp && !reportsCaughtUp) {
         return;
       }
+      if (!tryChargeAttempts()) {
+        sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
+        return;
+      }
       encoder.writeEvent(
           writer,
           kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event,
@@ -209,6 +232,14 @@ final class EventsResponse {
       if (ended && ++endedCount == cursors.size()) {
         writer.finish();
       }
+    }
+
+    private boolean tryChargeAttempts() {
+      int blockCount = cursors.get(cursorIndex).getProvisionalAttemptCount() / ATTEMPTS_PER_BLOCK;
+      long addedBytes =
+          (long) (blockCount - chargedBlockCount) * ATTEMPTS_PER_BLOCK * ATTEMPT_BYTES;
+      chargedBlockCount = blockCount;
+      return addedBytes == 0 || exchange.tryAddStateBytes(addedBytes);
     }
 
     @Override

@@ -2,15 +2,19 @@ package io.epochstream.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.MemoryAccount;
+import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.ReceiveReservation;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -27,10 +31,14 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
+  static final Response.Refused MEMORY_EXHAUSTED =
+      new Response.Refused(ErrorCode.OVERLOADED, MemoryAccount.EXHAUSTED_DETAIL);
+
   private final HttpGateway gateway;
+  private final RequestDecoder decoder;
   private final RequestAssembler assembler;
 
-  /** Holds at most the requests of one socket read, since reading stops while it is not empty. */
+  /** Holds at most one request, since reading and decoding stop while it is not empty. */
   private final ArrayDeque<IncomingRequest> queuedRequests = new ArrayDeque<>(1);
 
   private @Nullable ChannelHandlerContext context;
@@ -38,6 +46,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Covers the oldest unanswered request, if it is large. Later requests wait unread. */
   private @Nullable ReceiveReservation reservation;
+
+  private MemoryAccount account = MemoryAccount.UNLIMITED;
+  private long chargedBytes;
 
   private Cancellable timeoutTimer = () -> {};
   private long idleSinceNanos;
@@ -47,6 +58,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   HttpConnection(HttpGateway gateway) {
     this.gateway = gateway;
     assembler = new RequestAssembler(gateway, this::enqueueRequest);
+    decoder = new RequestDecoder(gateway.getSettings(), this);
+  }
+
+  RequestDecoder getDecoder() {
+    return decoder;
+  }
+
+  MemoryAccount getAccount() {
+    return account;
   }
 
   ChannelHandlerContext getContext() {
@@ -56,6 +76,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    account = ConnectionBudget.getAccount(context.channel());
+    assembler.setAccount(account);
     restartTimeout();
     checkTimeout();
     gateway.addConnection(this);
@@ -68,7 +90,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     gateway.removeConnection(this);
     releaseReservation();
     if (exchange != null) {
-      exchange.markFinished();
+      exchange.abandon();
     }
   }
 
@@ -76,9 +98,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (closing) {
       return;
-    }
-    if (message instanceof HttpRequest && !hasUnansweredRequest()) {
-      releaseReservation(); // It covered the request line.
     }
     assembler.addMessage(message);
     dispatchRequests();
@@ -107,6 +126,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         releaseBody(request); // A tail would hold it indefinitely.
       }
       exchange = new HttpExchange(gateway, this, request);
+      if (request.getRefusal() == null && !tryUpdateCharge()) {
+        request.setRefusal(MEMORY_EXHAUSTED);
+        request.disableKeepAlive();
+      }
       exchange.start();
     }
     dispatching = false;
@@ -118,16 +141,60 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Follows each socket read of {@code byteCount} bytes, once its messages have been handled. */
-  void onBytesDecoded(int byteCount, int undecodedBytes) {
-    assembler.setPartialLineBytes(undecodedBytes);
+  void onBytesDecoded(int byteCount) {
     if (reservation != null) {
       reservation.recordProgress(byteCount);
     }
     updateReading();
+    if (tryUpdateCharge() || closing) {
+      return;
+    }
+    if (hasUnansweredRequest()) {
+      // A refusal would wait behind that request, and retain the input meanwhile.
+      getContext().close();
+    } else {
+      assembler.refusePartialRequest(MEMORY_EXHAUSTED);
+      decoder.removeFromPipeline();
+      dispatchRequests();
+    }
+  }
+
+  /** Charges what the connection now retains to its account, or returns false. */
+  boolean tryUpdateCharge() {
+    long retainedBytes =
+        decoder.getRetainedBytes()
+            + getUnreservedBytes(assembler.getPartialRequest())
+            + getUnreservedBytes(queuedRequests.peek());
+    if (exchange != null) {
+      retainedBytes += getUnreservedBytes(exchange.getRequest()) + exchange.getStateBytes();
+    }
+    if (!account.isAuthenticated()) {
+      // The OutputBudget exempts small responses.
+      Channel channel = getContext().channel();
+      retainedBytes +=
+          Math.max(
+              0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable());
+    }
+    if (!account.tryAddBytes(retainedBytes - chargedBytes)) {
+      return false;
+    }
+    chargedBytes = retainedBytes;
+    return true;
+  }
+
+  private long getUnreservedBytes(@Nullable IncomingRequest request) {
+    if (request == null) {
+      return 0;
+    }
+    boolean isBodyReserved = reservation != null && reservation.isGranted();
+    return request.getHeadBytes() + (isBodyReserved ? 0 : request.getBodyCapacity());
   }
 
   /** Pauses reads behind a queued request, and while a large one lacks a reservation. */
   private void updateReading() {
+    if (queuedRequests.isEmpty() && !closing) {
+      decoder.resumeDecoding();
+    }
     int requiredBytes = assembler.getRequiredReservationBytes();
     boolean mayRead =
         queuedRequests.isEmpty() && (requiredBytes == 0 || (exchange == null && !closing));
@@ -145,6 +212,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     getContext().channel().config().setAutoRead(mayRead);
   }
 
+  boolean hasQueuedRequest() {
+    return !queuedRequests.isEmpty();
+  }
+
   private boolean hasUnansweredRequest() {
     return exchange != null || !queuedRequests.isEmpty();
   }
@@ -153,7 +224,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   void finishResponse(IncomingRequest request, LastHttpContent lastPart) {
     releaseBody(request);
     closing |= !request.isKeepAlive();
-    if (closing) {
+    if (closing && request.getRefusal() != null) {
+      // The client may still be sending this request.
+      queuedRequests.clear();
+      decoder.removeFromPipeline();
+      getContext()
+          .writeAndFlush(lastPart)
+          .addListener(written -> LingeringClose.closeChannel(getContext().channel()));
+    } else if (closing) {
       getContext().writeAndFlush(lastPart).addListener(ChannelFutureListener.CLOSE);
     } else {
       getContext().writeAndFlush(lastPart, getContext().voidPromise());
@@ -162,6 +240,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     dispatchRequests();
     updateReading();
+    boolean unused = tryUpdateCharge();
   }
 
   void shutDown() {

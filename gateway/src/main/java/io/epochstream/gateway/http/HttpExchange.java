@@ -13,6 +13,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -44,6 +45,16 @@ public final class HttpExchange {
       new Response.Refused(
           ErrorCode.UNAVAILABLE,
           "the request was not executed, because it may have waited through a pause of this node; send it again");
+  private static final Response.Refused RESPONSE_DISCARDED =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE,
+          "the node's response buffers are full; the request may have taken effect");
+
+  /**
+   * The estimated size of an exchange, its closed channel, and its entry in the cluster channel.
+   */
+  private static final int ABANDONED_OVERHEAD_BYTES = 4 << 10;
+
   private static final AsciiString CONTENT_TYPE_OPTIONS =
       AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
@@ -62,6 +73,10 @@ public final class HttpExchange {
   private Consumer<Response.Refused> abortHandler = this::abortBeforeResponse;
   private boolean finished;
   private boolean hasDeadline;
+  private boolean admittedToCluster;
+  private int unansweredRequestCount;
+  private long stateBytes;
+  private @Nullable Cancellable abandonedCharge;
 
   HttpExchange(HttpGateway gateway, HttpConnection connection, IncomingRequest request) {
     this.gateway = gateway;
@@ -88,6 +103,10 @@ public final class HttpExchange {
   /** Returns the loop on which a handler that used another thread must respond. */
   public EventLoop getLoop() {
     return gateway.getLoop();
+  }
+
+  public Channel getChannel() {
+    return getContext().channel();
   }
 
   /** Responds with {@code value}, serialized by Jackson. */
@@ -130,6 +149,12 @@ public final class HttpExchange {
 
   private void sendResponse(int status, ByteBuf body) {
     boolean isHead = request.getMethod().equals(HttpMethod.HEAD);
+    if (!isHead
+        && !finished
+        && !gateway.getOutputBudget().tryAdmitEncoding(body.readableBytes(), 0)) {
+      sendRefusal(RESPONSE_DISCARDED);
+      return;
+    }
     if (!isHead && status != 204 && status != 304) {
       getResponseHeaders().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
     }
@@ -173,6 +198,7 @@ public final class HttpExchange {
                 HttpVersion.HTTP_1_1, HttpResponseStatus.OK, getResponseHeaders()));
     responseHeaders = null;
     request.discardHead();
+    boolean unused = connection.tryUpdateCharge();
     return chunked;
   }
 
@@ -210,6 +236,61 @@ public final class HttpExchange {
     resources.clear();
   }
 
+  /** Finishes after a disconnect. Unanswered cluster requests then still hold memory. */
+  void abandon() {
+    markFinished();
+    if (unansweredRequestCount > 0) {
+      abandonedCharge = gateway.getAbandonedRequests().addRequest(estimateAbandonedBytes());
+    }
+    request.discardHead();
+    request.discardBody();
+  }
+
+  private long estimateAbandonedBytes() {
+    return ABANDONED_OVERHEAD_BYTES + request.getHeadBytes() + request.getBodySize() + stateBytes;
+  }
+
+  /** Refuses the exchange before its first cluster request if abandoned ones fill their memory. */
+  void checkClusterAdmission() {
+    if (!admittedToCluster) {
+      gateway.getAbandonedRequests().checkCapacity(estimateAbandonedBytes());
+      admittedToCluster = true;
+    }
+  }
+
+  /** Counts a cluster request as unanswered until the returned callback runs. */
+  Consumer<Response> trackClusterRequest(Consumer<Response> callback) {
+    unansweredRequestCount++;
+    return response -> {
+      if (--unansweredRequestCount == 0 && abandonedCharge != null) {
+        abandonedCharge.cancel();
+        abandonedCharge = null;
+      }
+      callback.accept(response);
+    };
+  }
+
+  /** Charges memory that a handler retains until the response ends, or refuses the request. */
+  void reserveStateBytes(long byteCount) {
+    if (!tryAddStateBytes(byteCount)) {
+      throw new RefusalException(HttpConnection.MEMORY_EXHAUSTED);
+    }
+  }
+
+  /** Like {@link #reserveStateBytes}, but returns false. A negative {@code byteCount} releases. */
+  boolean tryAddStateBytes(long byteCount) {
+    stateBytes += byteCount;
+    if (connection.tryUpdateCharge() || byteCount <= 0) {
+      return true;
+    }
+    stateBytes -= byteCount;
+    return false;
+  }
+
+  long getStateBytes() {
+    return stateBytes;
+  }
+
   /** Cancels {@code resource} when the response ends or the client disconnects. */
   void cancelOnFinish(Cancellable resource) {
     resources.add(resource);
@@ -231,7 +312,7 @@ public final class HttpExchange {
     Response.Refused originRefusal = gateway.getAccessPolicy().checkOrigin(this);
     Response.Refused refusal = originRefusal != null ? originRefusal : request.getRefusal();
     if (refusal != null) {
-      sendRefusal(refusal);
+      abort(refusal);
     } else {
       runHandler(() -> gateway.routeRequest(this));
     }
@@ -240,6 +321,12 @@ public final class HttpExchange {
   /** The one point where the access policy sees a request's action and stream. */
   void checkAccess(Access access) {
     Response.Refused refusal = gateway.getAccessPolicy().findRefusal(this, access);
+    if (access.action() != Access.Action.NONE) {
+      boolean authenticated = refusal == null || refusal.code() == ErrorCode.FORBIDDEN;
+      if (!connection.getAccount().trySetAuthenticated(authenticated) && refusal == null) {
+        refusal = HttpConnection.MEMORY_EXHAUSTED;
+      }
+    }
     if (refusal != null) {
       throw new RefusalException(refusal);
     }
@@ -258,6 +345,7 @@ public final class HttpExchange {
   /** Checks access, and passes the cluster's response or refusal to {@code callback}. */
   void forwardRequest(Request clusterRequest, Consumer<Response> callback) {
     checkAccess(Access.of(clusterRequest));
+    checkClusterAdmission();
     Consumer<Response> handler = response -> runHandler(() -> callback.accept(response));
     if (clusterRequest instanceof Command.IncarnationCommand) {
       // A task runs after the current socket read, which may also deliver the client's close.
@@ -268,11 +356,14 @@ public final class HttpExchange {
                       () ->
                           gateway
                               .getChannel()
-                              .send(clusterRequest, this::findStaleRefusal, handler)));
+                              .send(
+                                  clusterRequest,
+                                  this::findStaleRefusal,
+                                  trackClusterRequest(handler))));
     } else if (clusterRequest instanceof Query query) {
       scheduleQuery(query, /* expectedBytes= */ 0, handler);
     } else {
-      gateway.getChannel().send(clusterRequest, handler);
+      gateway.getChannel().send(clusterRequest, trackClusterRequest(handler));
     }
   }
 
@@ -291,17 +382,18 @@ public final class HttpExchange {
         gateway.getChannel(),
         query,
         expectedBytes,
-        response -> {
-          long sizeBytes = ResponseSize.estimateBytes(response);
-          if (response.equals(ResponseSize.BUFFERS_FULL)) {
-            scheduleQuery(
-                query, Math.max(expectedBytes, PageScheduler.REFUSED_PAGE_BYTES), handler);
-          } else if (scheduler.canDeliver(sizeBytes)) {
-            handler.accept(response);
-          } else {
-            scheduleQuery(query, sizeBytes, handler);
-          }
-        });
+        trackClusterRequest(
+            response -> {
+              long sizeBytes = ResponseSize.estimateBytes(response);
+              if (response.equals(ResponseSize.BUFFERS_FULL)) {
+                scheduleQuery(
+                    query, Math.max(expectedBytes, PageScheduler.REFUSED_PAGE_BYTES), handler);
+              } else if (scheduler.canDeliver(sizeBytes)) {
+                handler.accept(response);
+              } else {
+                scheduleQuery(query, sizeBytes, handler);
+              }
+            }));
   }
 
   void reserveOutputUntilFinished(long sizeBytes) {

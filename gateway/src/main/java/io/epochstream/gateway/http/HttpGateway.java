@@ -51,6 +51,7 @@ public final class HttpGateway {
   private final HttpSettings settings;
   private final IsolationGuard isolationGuard;
   private final OutputBudget outputBudget;
+  private final AbandonedRequests abandonedRequests;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final ReplicaRedirector redirector = new ReplicaRedirector();
@@ -72,6 +73,7 @@ public final class HttpGateway {
     this.settings = settings;
     this.isolationGuard = new IsolationGuard(loop);
     this.outputBudget = new OutputBudget(loop, settings.maxOutputBytes());
+    this.abandonedRequests = new AbandonedRequests(settings.maxOutputBytes() / 8);
     TailHub hub = new TailHub(loop, tailChannel, outputBudget.getPageScheduler());
     SseContext sseContext = new SseContext(loop, flushScheduler, saturation, outputBudget);
     EventEncoder encoder = new EventEncoder(loop);
@@ -157,8 +159,7 @@ public final class HttpGateway {
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
     HttpConnection connection = new HttpConnection(this);
-    pipeline.addLast(
-        new RequestDecoder(settings, connection), new HttpResponseEncoder(), connection);
+    pipeline.addLast(connection.getDecoder(), new HttpResponseEncoder(), connection);
   }
 
   /** Refuses new tails and gradually ends the others, then runs {@code callback}. */
@@ -209,6 +210,10 @@ public final class HttpGateway {
 
   OutputBudget getOutputBudget() {
     return outputBudget;
+  }
+
+  AbandonedRequests getAbandonedRequests() {
+    return abandonedRequests;
   }
 
   IsolationGuard getIsolationGuard() {

@@ -35,6 +35,11 @@ public record HttpSettings(
     return 8192 + limits.maxStreamsPerEventsConnection() * (3 * limits.maxNameBytes() + 8);
   }
 
+  /** Returns a count that fits the most streams and all other parameters. */
+  int getMaxParameterCount() {
+    return 1024 + limits.maxStreamsPerEventsConnection();
+  }
+
   /** Returns a size that fits ordinary headers and the longest event id. */
   int getMaxHeaderBytes() {
     return 16_384 + limits.maxStreamsPerEventsConnection() * 32;

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * The request of an {@link HttpExchange}. A getter that meets malformed input refuses the request.
  */
 public final class IncomingRequest {
+  /** The size of the objects for one header field or query parameter, without its text. */
+  static final int FIELD_OVERHEAD_BYTES = 128;
+
+  /** The URL is held as received, escaped, and decoded to two bytes per character. */
+  private static final int BYTES_PER_URL_CHARACTER = 4;
+
   private static final QueryStringDecoder DISCARDED_TARGET = new QueryStringDecoder("/");
   private static final byte[] EMPTY_BODY = {};
 
@@ -32,6 +38,8 @@ public final class IncomingRequest {
   private QueryStringDecoder target;
   private byte[] body = EMPTY_BODY;
   private int bodySize;
+  private final int parameterCount;
+  private long headBytes;
   private boolean keepAlive;
   private Response.@Nullable Refused refusal;
 
@@ -41,6 +49,28 @@ public final class IncomingRequest {
     this.keepAlive = HttpUtil.isKeepAlive(head);
     this.target =
         new QueryStringDecoder(escapeNonAscii(head.uri()), UTF_8, true, Integer.MAX_VALUE, true);
+    this.parameterCount =
+        target.rawQuery().isEmpty() ? 0 : CharMatcher.is('&').countIn(target.rawQuery()) + 1;
+    headBytes =
+        (long) BYTES_PER_URL_CHARACTER * target.uri().length()
+            + (long) FIELD_OVERHEAD_BYTES * (parameterCount + head.headers().size());
+    head.headers()
+        .iteratorCharSequence()
+        .forEachRemaining(
+            field -> headBytes += field.getKey().length() + field.getValue().length());
+  }
+
+  int getParameterCount() {
+    return parameterCount;
+  }
+
+  /** Returns the estimated memory of the decoded URL and headers. */
+  long getHeadBytes() {
+    return headBytes;
+  }
+
+  int getBodyCapacity() {
+    return body.length;
   }
 
   /** Percent-encodes the raw UTF-8 that curl sends, which Netty presents as one char per byte. */
@@ -163,6 +193,7 @@ public final class IncomingRequest {
   /** Drops the URL and the headers. */
   void discardHead() {
     target = DISCARDED_TARGET;
+    headBytes = 0;
     head =
         new DefaultHttpRequest(
             head.protocolVersion(), head.method(), "/", EmptyHttpHeaders.INSTANCE);

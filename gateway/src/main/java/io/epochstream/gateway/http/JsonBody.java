@@ -1,11 +1,14 @@
 package io.epochstream.gateway.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.IOContext;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -33,16 +36,42 @@ final class JsonBody {
   private static final int MAX_LONG_DIGITS = 18;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(MAX_NESTING_DEPTH)
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .build())
-          .build();
+  static final JsonFactory FACTORY = new UncachedNameFactory();
+
+  /**
+   * Creates parsers that keep no field name. By default, Jackson adds every name to a table that
+   * all parsers share. Without that table it would choose a parser that reports no byte offsets.
+   */
+  private static final class UncachedNameFactory extends JsonFactory {
+    private static final long serialVersionUID = 1;
+
+    UncachedNameFactory() {
+      super(
+          new JsonFactoryBuilder()
+              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(MAX_NESTING_DEPTH)
+                      .maxNumberLength(Integer.MAX_VALUE)
+                      .maxNameLength(Integer.MAX_VALUE)
+                      .build()));
+    }
+
+    @Override
+    protected JsonParser _createParser(byte[] input, int offset, int length, IOContext context) {
+      return new UTF8StreamJsonParser(
+          context,
+          _parserFeatures,
+          null,
+          null,
+          _byteSymbolCanonicalizer.makeChildOrPlaceholder(_factoryFeatures),
+          input,
+          offset,
+          offset + length,
+          /* bytesPreProcessed= */ 0,
+          /* bufferRecyclable= */ false);
+    }
+  }
 
   private interface ValueReader<T> {
     T readValue(JsonBody body) throws IOException;

@@ -26,6 +26,7 @@ final class OutputBudget implements OutputMemory {
 
   private static final Logger LOG = LoggerFactory.getLogger(OutputBudget.class);
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long OVERRUN_EVICTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LOG_INTERVAL_SECONDS = 5;
 
   /** A response with more than {@link #EXEMPT_BYTES}, which it releases when its channel closes. */
@@ -48,6 +49,7 @@ final class OutputBudget implements OutputMemory {
 
   private long usedBytes;
   private int unloggedEvictionCount;
+  private boolean overrunEvictionScheduled;
 
   OutputBudget(EventLoop loop, long limitBytes) {
     this.loop = loop;
@@ -72,6 +74,29 @@ final class OutputBudget implements OutputMemory {
   /** Returns whether responses should buffer as little as they can. */
   boolean isHalfUsed() {
     return usedBytes >= limitBytes / 2;
+  }
+
+  /**
+   * Returns whether a response may hold {@code unsentBytes}, of which {@code countedBytes} are
+   * already counted as used. This is the hard limit for output that the {@link PageScheduler} took
+   * for small, because escapes and error details can make an encoding many times as large as its
+   * source.
+   */
+  boolean tryAdmitEncoding(long unsentBytes, long countedBytes) {
+    if (unsentBytes <= 2 * EXEMPT_BYTES
+        || Math.max(0, usedBytes - countedBytes) - limitBytes < limitBytes / 4) {
+      return true;
+    }
+    if (!overrunEvictionScheduled) {
+      overrunEvictionScheduled = true;
+      loop.schedule(
+          OVERRUN_EVICTION_INTERVAL_NANOS,
+          () -> {
+            overrunEvictionScheduled = false;
+            evictStalledConsumers(limitBytes / 4 * 3);
+          });
+    }
+    return false;
   }
 
   void addHolder(Holder holder) {

@@ -2,12 +2,16 @@ package io.epochstream.gateway.http;
 
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class RequestAssembler {
   private final HttpGateway gateway;
   private final Consumer<IncomingRequest> listener;
+  private MemoryAccount account = MemoryAccount.UNLIMITED;
   private @Nullable IncomingRequest partialRequest;
-  private int partialLineBytes;
   private boolean continueExpected;
 
   RequestAssembler(HttpGateway gateway, Consumer<IncomingRequest> listener) {
@@ -35,7 +39,6 @@ final class RequestAssembler {
   void addMessage(HttpObject message) {
     if (message instanceof HttpRequest head) {
       partialRequest = new IncomingRequest(head, gateway.getLoop().nanoTime());
-      partialLineBytes = 0;
     }
     IncomingRequest request = partialRequest;
     if (request == null) {
@@ -54,13 +57,32 @@ final class RequestAssembler {
       receiveContent(request, content);
     } else {
       continueExpected = HttpUtil.is100ContinueExpected(request.getHead());
-      checkBodySize(request, HttpUtil.getContentLength(request.getHead(), 0L));
+      if (checkParameterCount(request)) {
+        checkBodySize(request, HttpUtil.getContentLength(request.getHead(), 0L));
+      }
     }
   }
 
-  /** Sets the number of bytes that the decoder holds back. */
-  void setPartialLineBytes(int byteCount) {
-    partialLineBytes = byteCount;
+  void setAccount(MemoryAccount account) {
+    this.account = account;
+  }
+
+  @Nullable IncomingRequest getPartialRequest() {
+    return partialRequest;
+  }
+
+  /**
+   * Refuses the request that is being received, even if its head is incomplete, as the last one.
+   */
+  void refusePartialRequest(Response.Refused refusal) {
+    IncomingRequest request =
+        partialRequest != null
+            ? partialRequest
+            : new IncomingRequest(
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
+                gateway.getLoop().nanoTime());
+    request.disableKeepAlive();
+    refuseRequest(request, refusal.code(), refusal.detail());
   }
 
   /** Returns true once for a request whose client waits for {@code 100 Continue}. */
@@ -70,16 +92,12 @@ final class RequestAssembler {
     return expected;
   }
 
-  /** Returns the size that the incomplete line or body can reach, or 0 while it is small. */
+  /** Returns the size that the incomplete body can reach, or 0 while it is small. */
   int getRequiredReservationBytes() {
-    HttpSettings settings = gateway.getSettings();
-    int bodyBytes = partialRequest == null ? 0 : partialRequest.getBodySize();
-    if (partialLineBytes + bodyBytes <= ReceiveBudget.UNRESERVED_BYTES) {
-      return 0;
-    }
-    return partialRequest == null
-        ? settings.getMaxRequestLineBytes()
-        : HttpUtil.getContentLength(partialRequest.getHead(), settings.limits().maxRequestBytes());
+    return partialRequest == null || partialRequest.getBodySize() <= ReceiveBudget.UNRESERVED_BYTES
+        ? 0
+        : HttpUtil.getContentLength(
+            partialRequest.getHead(), gateway.getSettings().limits().maxRequestBytes());
   }
 
   private void receiveContent(IncomingRequest request, HttpContent content) {
@@ -111,6 +129,9 @@ final class RequestAssembler {
     } catch (RefusalException e) {
       failure = e.getRefusal();
     }
+    if (!account.trySetAuthenticated(failure == null) && failure == null) {
+      failure = HttpConnection.MEMORY_EXHAUSTED;
+    }
     if (failure != null) {
       refuseRequest(request, failure.code(), failure.detail());
     }
@@ -131,6 +152,19 @@ final class RequestAssembler {
       }
     }
     return true;
+  }
+
+  private boolean checkParameterCount(IncomingRequest request) {
+    int count = request.getParameterCount();
+    int limit = gateway.getSettings().getMaxParameterCount();
+    if (count > limit) {
+      request.discardHead();
+      refuseRequest(
+          request,
+          ErrorCode.LIMIT_EXCEEDED,
+          "the URL has %d parameters, the limit is %d".formatted(count, limit));
+    }
+    return count <= limit;
   }
 
   private boolean checkBodySize(IncomingRequest request, long size) {

@@ -21,6 +21,7 @@ final class SseContext {
   final ProvisionalDelay provisionalDelay;
   final CoarseTimers keepAliveTimers;
   final OutputBudget outputBudget;
+  final StreamDataEncoder dataEncoder;
   final ObjectPool<ByteQueue.Node> outputBuffers = ByteQueue.createPool();
   private final ByteBuffer writeBuffer =
       ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
@@ -31,6 +32,7 @@ final class SseContext {
       SaturationMonitor saturation,
       OutputBudget outputBudget) {
     this.outputBudget = outputBudget;
+    this.dataEncoder = new StreamDataEncoder(loop);
     this.flushScheduler = flushScheduler;
     this.provisionalDelay = new ProvisionalDelay(saturation, loop.nanoTime());
     this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);

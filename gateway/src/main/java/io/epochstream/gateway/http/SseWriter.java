@@ -110,12 +110,31 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   /** Appends {@code bytes}, which must never change. The caller then requests a flush. */
   void writeBytes(byte[] bytes) {
     output.addBytes(bytes);
+    checkHardLimit();
     endsWithProvisional = false;
   }
 
   /** Appends a copy of the first {@code byteCount} bytes of {@code source}. */
   void writeCopy(byte[] source, int byteCount) {
     output.copyBytes(source, byteCount);
+    checkHardLimit();
+  }
+
+  /** Drops the output and disconnects if the node cannot hold it. The reader then resumes. */
+  private void checkHardLimit() {
+    long sizeBytes = output.getSizeBytes();
+    if (writeFailed) {
+      output.clear();
+    } else if (!shared.outputBudget.tryAdmitEncoding(sizeBytes, sizeBytes)) {
+      writeFailed = true;
+      writeInProgress = true;
+      updateBudget();
+      // In a task, because the caller is delivering an event. The close bypasses a TLS handler.
+      ChannelHandlerContext firstContext = context.pipeline().firstContext();
+      if (firstContext != null) {
+        loop.execute(firstContext::close);
+      }
+    }
   }
 
   void writeText(String text) {
@@ -215,7 +234,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
       write.addListener(
           result -> {
             blockedWriteBytes = 0;
-            if (result.isSuccess()) {
+            if (result.isSuccess() && !writeFailed) {
               writeInProgress = false;
               requestFlush(FlushPriority.BULK);
             } else {

@@ -1,9 +1,7 @@
 package io.epochstream.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
@@ -16,9 +14,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import java.util.Base64;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +23,9 @@ import org.jspecify.annotations.Nullable;
  * resume.
  */
 final class StreamSseResponse implements TailListener {
-  private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n|\r|\n");
-
   private final HttpExchange exchange;
   private final SseWriter writer;
+  private final StreamDataEncoder dataEncoder;
   private final String cacheCursor;
   private final Utf8Aligner aligner = new Utf8Aligner();
   private @Nullable TailCursor cursor;
@@ -40,6 +35,7 @@ final class StreamSseResponse implements TailListener {
   StreamSseResponse(HttpExchange exchange, SseContext sseContext) {
     this.exchange = exchange;
     this.writer = new SseWriter(exchange, sseContext);
+    this.dataEncoder = sseContext.dataEncoder;
     this.cacheCursor = StreamHeaders.createCacheCursor(exchange);
   }
 
@@ -103,26 +99,10 @@ final class StreamSseResponse implements TailListener {
 
   private void writeData(RecordBatch records) {
     writer.writeText("event: data\ndata:");
-    switch (kind) {
-      case JSON -> {
-        JsonOutput array = new JsonOutput(records.getSizeBytes() + 2);
-        RecordFormats.writeSingleLineArray(array, records, kind);
-        writer.writeBytes(array.toByteArray());
-      }
-      case TEXT -> writeLines(RecordFormats.concatenate(aligner.alignRecords(records)));
-      case BINARY ->
-          writer.writeBytes(Base64.getEncoder().encode(RecordFormats.concatenate(records)));
-    }
+    writer.writeBytes(
+        dataEncoder.encodeRecords(
+            kind == ContentKind.TEXT ? aligner.alignRecords(records) : records, kind));
     writer.writeText("\n\n");
-  }
-
-  /** Gives each line its own data field. A parser drops one leading space, so that is doubled. */
-  private void writeLines(byte[] text) {
-    writer.writeText(
-        LINE_SPLITTER
-            .splitToStream(new String(text, UTF_8))
-            .map(line -> line.startsWith(" ") ? " " + line : line)
-            .collect(Collectors.joining("\ndata:")));
   }
 
   private TailCursor getCursor() {

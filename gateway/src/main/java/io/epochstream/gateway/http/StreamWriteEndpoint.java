@@ -41,7 +41,7 @@ final class StreamWriteEndpoint {
             StreamHeaders.getStreamName(exchange),
             contentType,
             parseExpiry(request),
-            parseRecords(request, contentType),
+            parseRecords(exchange, contentType),
             requestsClose(request));
     exchange.forwardRequest(
         create,
@@ -65,7 +65,7 @@ final class StreamWriteEndpoint {
             StreamHeaders.getStreamName(exchange),
             parseIncarnation(request),
             contentType,
-            parseRecords(request, contentType),
+            parseRecords(exchange, contentType),
             requestsClose(request),
             request.getHeader(StreamHeaders.SEQUENCE),
             parseProducer(request));
@@ -181,8 +181,10 @@ final class StreamWriteEndpoint {
             Epoch.MAX_COMPONENT);
   }
 
-  private static RecordBatch parseRecords(IncomingRequest request, String contentType) {
-    byte[] body = request.getBody();
+  /** Checks the grant first, so that only a writer's body is parsed. */
+  private static RecordBatch parseRecords(HttpExchange exchange, String contentType) {
+    exchange.checkAccess(new Access(Access.Action.WRITE, StreamHeaders.getStreamName(exchange)));
+    byte[] body = exchange.getRequest().getBody();
     if (body.length == 0) {
       return RecordBatch.EMPTY;
     }

@@ -6,7 +6,9 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Moves a character that is split between text records into the record where it ends, because an
@@ -14,6 +16,7 @@ import java.util.Arrays;
  */
 final class Utf8Aligner {
   private static final int MAX_INCOMPLETE_BYTES = 3;
+  private static final int MAX_PAGE_BYTES = 16 << 10;
 
   private byte[] incomplete = {};
   private boolean splitFound;
@@ -39,6 +42,12 @@ final class Utf8Aligner {
    * Reads the start of a character that is split at {@code offset}, and then runs {@code onReady}.
    */
   void seekToOffset(HttpExchange exchange, StreamInfo stream, long offset, Runnable onReady) {
+    readPrecedingRecords(exchange, stream, offset, 1, onReady);
+  }
+
+  /** Doubles {@code recordCount} with each read, because any number of records may be empty. */
+  private void readPrecedingRecords(
+      HttpExchange exchange, StreamInfo stream, long offset, int recordCount, Runnable onReady) {
     if (ContentKind.of(stream.contentType()) != ContentKind.TEXT
         || offset <= stream.firstOffset()
         || incomplete.length >= MAX_INCOMPLETE_BYTES
@@ -47,15 +56,26 @@ final class Utf8Aligner {
       onReady.run();
       return;
     }
+    int count = (int) Math.min(recordCount, offset - stream.firstOffset());
     exchange.forwardRequest(
-        new Query.Read(stream.name(), stream.incarnation(), offset - 1, 1),
+        new Query.Read(
+            stream.name(), stream.incarnation(), offset - count, count == 1 ? 1 : MAX_PAGE_BYTES),
         Response.Records.class,
         page -> {
-          incomplete =
+          List<byte[]> records = new ArrayList<>();
+          page.ranges().forEach(range -> records.addAll(range.records().toList()));
+          if (count > 1 && records.size() < count) {
+            readPrecedingRecords(exchange, stream, offset, count / 2, onReady);
+            return;
+          }
+          byte[] text =
               Bytes.concat(
-                  RecordFormats.concatenate(page.ranges().get(0).records().slice(0, 1)),
-                  incomplete);
-          seekToOffset(exchange, stream, offset - 1, onReady);
+                  Bytes.concat(records.subList(0, count).toArray(byte[][]::new)), incomplete);
+          incomplete =
+              Arrays.copyOfRange(
+                  text, Math.max(0, text.length - MAX_INCOMPLETE_BYTES), text.length);
+          readPrecedingRecords(
+              exchange, stream, offset - count, Math.min(2 * count, MAX_PAGE_BYTES / 2), onReady);
         });
   }
 

@@ -14,6 +14,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
@@ -21,7 +22,9 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.DelayBudget;
+import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +46,15 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private static final long HELLO_TIMEOUT_MS = 30_000;
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
 
+  /** The estimated size of a handle's objects and array elements, without the text of its names. */
+  private static final int BINDING_BYTES = 256;
+
+  /** The estimated size of a subscription here and in the replica, without its stream's name. */
+  private static final int SUBSCRIPTION_BYTES = 512;
+
+  private static final Response.Refused MEMORY_EXHAUSTED =
+      new Response.Refused(ErrorCode.OVERLOADED, MemoryAccount.EXHAUSTED_DETAIL);
+
   private static final Permissions UNAUTHENTICATED =
       request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
 
@@ -52,9 +64,14 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final Connection connection;
   private final ClientMessageDecoder decoder;
   private final SessionOutput output;
-  private final Map<Long, ReplicaSubscription> subscriptions = new HashMap<>();
+  private final MemoryAccount account;
+  private final Map<Long, ChargedSubscription> subscriptions = new HashMap<>();
   private final Function<String, Permissions> authenticator;
   private final BitSet requestedRegions = new BitSet(0);
+
+  /** The charged size of each binding, by handle. */
+  private int[] bindingBytes = {};
+
   private SessionRequests requests;
   private Cancellable closeTimer = () -> {};
   private @Nullable RoutingTable pushedTable;
@@ -63,12 +80,15 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private boolean handshakeComplete;
   private boolean closed;
 
+  private record ChargedSubscription(ReplicaSubscription subscription, int sizeBytes) {}
+
   ClientSession(
       SessionGroup group, Connection connection, Function<String, Permissions> authenticator) {
     this.authenticator = authenticator;
     this.group = group;
     this.connection = connection;
-    this.decoder = new ClientMessageDecoder(this, group.limits.maxNameBytes());
+    this.decoder = new ClientMessageDecoder(this, group.limits);
+    this.account = connection.getMemoryAccount();
     this.output =
         new SessionOutput(
             group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
@@ -100,8 +120,19 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       if (frameUrgent && output.acceptsDelay()) {
         group.advisor.countUrgentFrame();
       }
+    } catch (SessionClosedException e) {
+      // The remainder of the frame is dropped.
     } catch (MalformedDataException e) {
       rejectConnection("malformed frame: " + e.getMessage());
+    }
+  }
+
+  /** Ends the decoding of a frame, whose remaining messages would take memory. */
+  private static final class SessionClosedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    SessionClosedException() {
+      super(null, null, false, false);
     }
   }
 
@@ -112,7 +143,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     requests.close();
     group.removeSession(this);
     group.responseBudget.removeConnection(connection);
-    subscriptions.values().forEach(ReplicaSubscription::cancel);
+    subscriptions.values().forEach(entry -> entry.subscription().cancel());
     subscriptions.clear();
   }
 
@@ -121,6 +152,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     Permissions granted = authenticator.apply(hello.credential());
     long nowMs = group.ioLoop.currentTimeMillis();
     Response.Refused failure = granted.findAuthenticationFailure(nowMs);
+    if (failure == null && !account.trySetAuthenticated(true)) {
+      failure = MEMORY_EXHAUSTED;
+    }
     if (failure != null) {
       // Not logged: the detail may quote parts of the token.
       output.sendReject(failure);
@@ -155,6 +189,17 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onBind(int handle, AttemptId attempt) {
+    if (handle >= bindingBytes.length) {
+      bindingBytes = Arrays.copyOf(bindingBytes, Math.max(16, 2 * handle));
+    }
+    int sizeBytes = BINDING_BYTES + (int) RequestSize.estimateNameBytes(attempt);
+    if (!account.tryAddBytes(sizeBytes - bindingBytes[handle])) {
+      // A binding has no response. The client reconnects, and binds only its active attempts.
+      output.sendReject(MEMORY_EXHAUSTED);
+      closeConnection(MemoryAccount.EXHAUSTED_DETAIL);
+      throw new SessionClosedException();
+    }
+    bindingBytes[handle] = sizeBytes;
     requests.bindAttempt(handle, attempt);
   }
 
@@ -182,6 +227,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (refusal == null) {
       refusal = requests.getPermissions().findRefusal(new Query.Describe(stream));
     }
+    int sizeBytes = SUBSCRIPTION_BYTES + Character.BYTES * stream.length();
+    if (refusal == null && !account.tryAddBytes(sizeBytes)) {
+      refusal = MEMORY_EXHAUSTED;
+    }
     if (refusal != null) {
       endSubscription(subscriptionId, refusal);
       return;
@@ -198,16 +247,25 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
             endSubscription(subscriptionId, NOT_LEADER);
           }
         };
-    subscriptions.put(subscriptionId, subscription);
+    subscriptions.put(subscriptionId, new ChargedSubscription(subscription, sizeBytes));
     subscription.start(stream, provisional);
   }
 
   @Override
   public void onUnsubscribe(long subscriptionId) {
-    ReplicaSubscription subscription = subscriptions.remove(subscriptionId);
+    ReplicaSubscription subscription = removeSubscription(subscriptionId);
     if (subscription != null) {
       subscription.cancel();
     }
+  }
+
+  private @Nullable ReplicaSubscription removeSubscription(long subscriptionId) {
+    ChargedSubscription entry = subscriptions.remove(subscriptionId);
+    if (entry == null) {
+      return null;
+    }
+    account.releaseBytes(entry.sizeBytes());
+    return entry.subscription();
   }
 
   @Override
@@ -251,7 +309,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   private void endSubscription(long subscriptionId, Response cause) {
-    subscriptions.remove(subscriptionId);
+    removeSubscription(subscriptionId);
     output.getUrgentEncoder().writeSubscriptionEnd(subscriptionId, cause);
   }
 

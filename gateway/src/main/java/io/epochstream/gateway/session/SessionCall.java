@@ -2,10 +2,12 @@ package io.epochstream.gateway.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.shard.AttemptHandle;
 import io.epochstream.shard.CachePrefetcher;
@@ -40,18 +42,31 @@ final class SessionCall implements Consumer<Response>, Runnable {
       SessionRequests owner,
       long requestId,
       Request request,
-      long receivedNanos) {
+      long receivedNanos,
+      int minPayloadBytes) {
     this.group = group;
     this.owner = owner;
     this.requestId = requestId;
     this.request = request;
     this.receivedNanos = receivedNanos;
     costBytes = WireProtocol.getCostBytes(request) + RequestBudget.REQUEST_OVERHEAD_BYTES;
-    payloadBytes = WireProtocol.getPayloadBytes(request);
+    payloadBytes = estimatePayloadBytes(request, minPayloadBytes);
     endSequence =
         request instanceof Command.Append append
             ? append.sequence() + append.records().getRecordCount()
             : -1;
+  }
+
+  /**
+   * Returns the size of the records or, if that is larger, of the strings and lists. Their sum
+   * could exceed a budget that fits exactly one request. Outcomes are exempt.
+   */
+  private static int estimatePayloadBytes(Request request, int minPayloadBytes) {
+    return request instanceof Command.Commit || request instanceof Command.Abort
+        ? 0
+        : Math.max(
+            Math.max(minPayloadBytes, WireProtocol.getPayloadBytes(request)),
+            Ints.saturatedCast(RequestSize.estimateFieldBytes(request)));
   }
 
   /** Checks an append's records while they are in the CPU's cache, and queues the request. */

@@ -8,6 +8,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.shard.overload.AttemptRateLimiter;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class SessionRequests {
   private final SessionOutput output;
   private final Permissions permissions;
   private final BoundAttempts attempts = new BoundAttempts();
+
+  /**
+   * The least that a request counts in the payload budget. An append can be the only holder of its
+   * attempt's names, since its handle may be rebound, so this covers the largest binding.
+   */
+  private int minPayloadBytes = RequestBudget.REQUEST_OVERHEAD_BYTES;
 
   private int inFlightCount;
   private long inFlightBytes;
@@ -55,6 +62,7 @@ final class SessionRequests {
 
   /** Checks the names and the permission, which are the same for all appends of the attempt. */
   void bindAttempt(int handle, AttemptId id) {
+    minPayloadBytes = Math.max(minPayloadBytes, (int) RequestSize.estimateNameBytes(id));
     attempts.bindAttempt(
         handle,
         id,
@@ -64,7 +72,8 @@ final class SessionRequests {
 
   void submitRequest(
       long requestId, Request request, int handle, boolean relayed, long receivedNanos) {
-    SessionCall call = new SessionCall(group, this, requestId, request, receivedNanos);
+    SessionCall call =
+        new SessionCall(group, this, requestId, request, receivedNanos, minPayloadBytes);
     Response.Refused refusal = findRefusal(request, handle);
     if (refusal == null && !group.budget.tryAcquireBytes(call.payloadBytes)) {
       refusal =

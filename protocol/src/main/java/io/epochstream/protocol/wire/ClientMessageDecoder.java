@@ -6,6 +6,7 @@ import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.RoutingTable;
@@ -39,6 +40,7 @@ public final class ClientMessageDecoder {
 
   private final Handler handler;
   private final int maxNameLength;
+  private final int maxTaskCount;
   private final RequestCodec.AttemptReader attemptReader = this::readBoundAttempt;
 
   /** Not a list, whose cast would read each attempt's header and miss the cache. */
@@ -49,12 +51,13 @@ public final class ClientMessageDecoder {
   private boolean helloReceived;
 
   /**
-   * Creates a decoder that retains at most {@code maxNameLength + 1} characters of each bound name:
-   * enough for the handler's validation to refuse a longer one.
+   * Creates a decoder that retains one character of each bound name, and one concurrent task, more
+   * than {@code limits} allow: enough for the handler's validation to refuse the request.
    */
-  public ClientMessageDecoder(Handler handler, int maxNameLength) {
+  public ClientMessageDecoder(Handler handler, Limits limits) {
     this.handler = handler;
-    this.maxNameLength = maxNameLength;
+    this.maxNameLength = limits.maxNameBytes();
+    this.maxTaskCount = limits.maxConcurrentTasks();
   }
 
   /**
@@ -74,7 +77,7 @@ public final class ClientMessageDecoder {
         case WireProtocol.REQUEST, WireProtocol.RELAYED_REQUEST -> {
           long requestId = readVarLong(frame);
           requestHandle = WireProtocol.NO_HANDLE;
-          Request request = RequestCodec.readRequest(frame, attemptReader);
+          Request request = RequestCodec.readRequest(frame, attemptReader, maxTaskCount);
           handler.onRequest(
               requestId, request, requestHandle, type == WireProtocol.RELAYED_REQUEST);
         }

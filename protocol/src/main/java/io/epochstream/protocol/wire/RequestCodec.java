@@ -9,7 +9,6 @@ import static io.epochstream.protocol.Fields.writeEpoch;
 import static io.epochstream.protocol.Fields.writeString;
 import static io.epochstream.protocol.Fields.writeVarLong;
 import static io.epochstream.protocol.wire.ValueCodec.readExpiry;
-import static io.epochstream.protocol.wire.ValueCodec.readList;
 import static io.epochstream.protocol.wire.ValueCodec.readOptional;
 import static io.epochstream.protocol.wire.ValueCodec.readScanCursor;
 import static io.epochstream.protocol.wire.ValueCodec.writeExpiry;
@@ -26,6 +25,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -83,18 +83,20 @@ public final class RequestCodec {
   }
 
   public static Request readRequest(ByteBuf input) {
-    return readRequest(input, ValueCodec::readAttemptId);
+    return readRequest(input, ValueCodec::readAttemptId, Integer.MAX_VALUE);
   }
 
-  static Request readRequest(ByteBuf input, AttemptReader attemptReader) {
+  /** Keeps at most {@code maxTaskCount + 1} of the concurrent tasks of an open. */
+  static Request readRequest(ByteBuf input, AttemptReader attemptReader, int maxTaskCount) {
     int tag = readVarInt(input);
     return tag < DESCRIBE
-        ? readCommandFields(input, tag, attemptReader)
+        ? readCommandFields(input, tag, attemptReader, maxTaskCount)
         : readQueryFields(input, tag);
   }
 
   public static Command readCommand(ByteBuf input) {
-    return readCommandFields(input, readVarInt(input), ValueCodec::readAttemptId);
+    return readCommandFields(
+        input, readVarInt(input), ValueCodec::readAttemptId, Integer.MAX_VALUE);
   }
 
   public static void writeCommand(ByteBuf output, Command command) {
@@ -167,7 +169,20 @@ public final class RequestCodec {
     }
   }
 
-  private static Command readCommandFields(ByteBuf input, int tag, AttemptReader attemptReader) {
+  private static List<Long> readTasks(ByteBuf input, int maxTaskCount) {
+    int taskCount = Fields.readLength(input);
+    List<Long> tasks = new ArrayList<>();
+    for (int i = 0; i < taskCount; i++) {
+      long task = readVarLong(input);
+      if (i <= maxTaskCount) {
+        tasks.add(task);
+      }
+    }
+    return List.copyOf(tasks);
+  }
+
+  private static Command readCommandFields(
+      ByteBuf input, int tag, AttemptReader attemptReader, int maxTaskCount) {
     return switch (tag) {
       case APPEND ->
           new Command.Append(
@@ -176,7 +191,7 @@ public final class RequestCodec {
           new Command.Open(
               attemptReader.readAttempt(input),
               readVarLong(input),
-              readList(input, Fields::readVarLong),
+              readTasks(input, maxTaskCount),
               readVarLong(input),
               readString(input, ContentKind.DEFAULT_CONTENT_TYPE),
               readString(input));

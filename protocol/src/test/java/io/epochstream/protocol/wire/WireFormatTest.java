@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
@@ -239,7 +240,8 @@ class WireFormatTest {
 
   private void decodeClientFrames() {
     ClientMessageDecoder decoder =
-        new ClientMessageDecoder(createRecorder(ClientMessageDecoder.Handler.class), 1024);
+        new ClientMessageDecoder(
+            createRecorder(ClientMessageDecoder.Handler.class), Limits.DEFAULT);
     frames.forEach(frame -> decoder.decodeFrame(Unpooled.wrappedBuffer(frame)));
   }
 

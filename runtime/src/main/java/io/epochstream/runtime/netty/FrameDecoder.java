@@ -2,9 +2,11 @@ package io.epochstream.runtime.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
   private @Nullable ChannelHandlerContext handlerContext;
   private @Nullable ByteBuf partialFrame;
   private @Nullable ReceiveReservation reservation;
+  private MemoryAccount account = MemoryAccount.UNLIMITED;
+
+  /** The size of {@link #partialFrame}, unless a granted reservation covers it. */
+  private int chargedBytes;
 
   /** A frame is valid only during the call to {@code frameConsumer}. */
   FrameDecoder(@Nullable ReceiveBudget budget, Consumer<ByteBuf> frameConsumer) {
@@ -42,6 +48,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     handlerContext = context;
+    account = ConnectionBudget.getAccount(context.channel());
   }
 
   @Override
@@ -96,7 +103,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
 
   private void assembleFrame(ChannelHandlerContext context, ByteBuf input) {
     if (partialFrame == null) {
-      if (budget != null && frameBytes > ReceiveBudget.UNRESERVED_BYTES) {
+      // A caller without a token must not delay the frames of others.
+      if (budget != null
+          && frameBytes > ReceiveBudget.UNRESERVED_BYTES
+          && account.isAuthenticated()) {
         var config = context.channel().config();
         reservation =
             new ReceiveReservation(
@@ -112,7 +122,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
     if (reservation != null) {
       reservation.recordProgress(byteCount);
     }
-    if (frame.readableBytes() == frameBytes) {
+    if (frame.readableBytes() < frameBytes) {
+      setChargedBytes(reservation != null && reservation.isGranted() ? 0 : frame.capacity());
+    } else {
+      setChargedBytes(0);
       context.channel().config().setAutoRead(true);
       lengthByteCount = 0;
       try {
@@ -121,6 +134,13 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
         releaseFrame();
       }
     }
+  }
+
+  private void setChargedBytes(int byteCount) {
+    if (!account.tryAddBytes(byteCount - chargedBytes)) {
+      throw new DecoderException(MemoryAccount.EXHAUSTED_DETAIL);
+    }
+    chargedBytes = byteCount;
   }
 
   private boolean isPaused() {

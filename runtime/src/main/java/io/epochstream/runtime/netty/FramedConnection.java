@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.IncompatibleFrameException;
+import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,6 +29,7 @@ public final class FramedConnection implements Connection {
 
   private final NettyEventLoop loop;
   private final FrameDecoder decoder;
+  private final MemoryAccount memoryAccount;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ArrayDeque<ByteBuf> framesBeforeConnect = new ArrayDeque<>(1);
   private @Nullable ConnectionHandler handler;
@@ -41,11 +43,15 @@ public final class FramedConnection implements Connection {
   private boolean closed;
 
   FramedConnection(NettyEventLoop loop, ConnectionHandler handler) {
-    this(loop, handler, null);
+    this(loop, handler, null, MemoryAccount.UNLIMITED);
   }
 
   private FramedConnection(
-      NettyEventLoop loop, @Nullable ConnectionHandler handler, @Nullable ReceiveBudget budget) {
+      NettyEventLoop loop,
+      @Nullable ConnectionHandler handler,
+      @Nullable ReceiveBudget budget,
+      MemoryAccount memoryAccount) {
+    this.memoryAccount = memoryAccount;
     this.decoder = new FrameDecoder(budget, this::deliverFrame);
     this.loop = loop;
     this.handler = handler;
@@ -62,7 +68,8 @@ public final class FramedConnection implements Connection {
       Channel channel,
       @Nullable ReceiveBudget budget,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    FramedConnection connection = new FramedConnection(loop, null, budget);
+    FramedConnection connection =
+        new FramedConnection(loop, null, budget, ConnectionBudget.getAccount(channel));
     connection.handler = handlerFactory.apply(connection);
     connection.attachChannel(channel);
   }
@@ -146,6 +153,11 @@ public final class FramedConnection implements Connection {
   @Override
   public void setMaxFrameBytes(int byteCount) {
     decoder.setMaxFrameBytes(byteCount);
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return memoryAccount;
   }
 
   @Override

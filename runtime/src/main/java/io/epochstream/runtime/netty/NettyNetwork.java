@@ -67,7 +67,7 @@ public final class NettyNetwork implements Network {
         .addLast(
             new NodeHandshake(
                 NodeHandshake.Role.INITIATOR,
-                secrets.get(),
+                secrets,
                 () -> {
                   timeout.cancel(false);
                   connection.attachChannel(channel);

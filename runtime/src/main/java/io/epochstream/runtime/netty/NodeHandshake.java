@@ -6,11 +6,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After the preamble, the acceptor sends a nonce. The initiator answers with its own nonce and
  * an HMAC of its role and both nonces, under its first secret. The acceptor checks that against all
- * its secrets, and only then sends its own HMAC. The handler removes itself on success.
+ * its secrets, and only then sends its own HMAC. The handler removes itself on success. The
+ * connection is closed once the secret that the other end has proved is no longer a current one.
  */
 final class NodeHandshake extends ByteToMessageDecoder {
   private static final int FIELD_BYTES = 32;
+  private static final long SECRET_CHECK_INTERVAL_SECONDS = 2;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   enum Role {
@@ -30,14 +36,16 @@ final class NodeHandshake extends ByteToMessageDecoder {
   }
 
   private final Role role;
+  private final Supplier<List<String>> currentSecrets;
   private final List<String> secrets;
   private final Runnable onSuccess;
   private final byte[] localNonce = new byte[FIELD_BYTES];
   private byte @Nullable [] remoteNonce;
 
-  NodeHandshake(Role role, List<String> secrets, Runnable onSuccess) {
+  NodeHandshake(Role role, Supplier<List<String>> currentSecrets, Runnable onSuccess) {
     this.role = role;
-    this.secrets = secrets;
+    this.currentSecrets = currentSecrets;
+    this.secrets = currentSecrets.get();
     this.onSuccess = onSuccess;
     RANDOM.nextBytes(localNonce);
   }
@@ -70,6 +78,7 @@ final class NodeHandshake extends ByteToMessageDecoder {
         if (role == Role.ACCEPTOR) {
           context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(secret, role)));
         }
+        closeOnRemoval(context.channel(), secret, currentSecrets);
         onSuccess.run();
         context.pipeline().remove(this);
         return;
@@ -80,6 +89,26 @@ final class NodeHandshake extends ByteToMessageDecoder {
         context.channel().remoteAddress(),
         "its secret is not in this node's --cluster-secret-file");
     context.close();
+  }
+
+  private static void closeOnRemoval(
+      Channel channel, String secret, Supplier<List<String>> currentSecrets) {
+    Future<?> timer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                () -> {
+                  if (!currentSecrets.get().contains(secret)) {
+                    ConnectionLog.logFailure(
+                        channel.remoteAddress(),
+                        "its secret was removed from --cluster-secret-file");
+                    channel.close();
+                  }
+                },
+                SECRET_CHECK_INTERVAL_SECONDS,
+                SECRET_CHECK_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
+    channel.closeFuture().addListener(closed -> timer.cancel(false));
   }
 
   @Override

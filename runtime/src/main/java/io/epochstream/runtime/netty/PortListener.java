@@ -104,6 +104,7 @@ public final class PortListener implements AutoCloseable {
       throws IOException {
     // One task per accepted socket, so the descriptor limit bounds these queues.
     Map<NettyEventLoop, Executor> httpExecutors = new HashMap<>();
+    ConnectionBudget connectionBudget = ConnectionBudget.createForHeap();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop.getDelegate())
@@ -115,7 +116,11 @@ public final class PortListener implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (socketLimit.isNearlyReached()) {
+                      connectionBudget.evictUnauthenticatedSocket();
+                    }
                     if (socketLimit.addSocket(channel)) {
+                      connectionBudget.addChannel(channel);
                       channel
                           .pipeline()
                           .addLast(

@@ -2,6 +2,7 @@ package io.epochstream.runtime.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.Service;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.PortListener.EndpointSelector;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   private static final long FIRST_BYTES_TIMEOUT_SECONDS = 30;
 
+  /** The estimated size of a TLS handshake's state and of one incomplete record. */
+  private static final int TLS_HANDSHAKE_BYTES = 16 << 10;
+
   private static final byte TLS_HANDSHAKE_BYTE = 0x16;
   static final String SOCKET_LIMIT_DETAIL = "the node is near its limit on open files (ulimit -n)";
   static final AttributeKey<Boolean> AUTHENTICATED_NODE =
@@ -38,6 +42,9 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   private final ByteBuf received = Unpooled.buffer(0);
   private @Nullable Future<?> timeout;
   private @Nullable Service service;
+
+  /** What the connection's account holds for this handler. */
+  private int chargedBytes;
 
   ProtocolDetector(
       TransportSecurity security,
@@ -66,20 +73,45 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    int byteCount = bytes.readableBytes();
     received.writeBytes(bytes);
     bytes.release();
+    if (tryChargeBytes(context.channel(), byteCount)
+        && received.readableBytes() > ReceiveBudget.UNRESERVED_BYTES) {
+      // Ends the read loop, which could otherwise add a megabyte.
+      channelReadComplete(context);
+    }
+  }
+
+  /** Closes {@code channel} if its account has no capacity for {@code byteCount}. */
+  private boolean tryChargeBytes(Channel channel, int byteCount) {
+    if (ConnectionBudget.getAccount(channel).tryAddBytes(byteCount)) {
+      chargedBytes += byteCount;
+      return true;
+    }
+    ConnectionLog.logFailure(channel.remoteAddress(), MemoryAccount.EXHAUSTED_DETAIL);
+    channel.close();
+    return false;
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     Channel channel = context.channel();
-    if (!channel.config().isAutoRead() || !advanceHandshake(context)) {
+    if (!channel.isOpen() || !channel.config().isAutoRead() || !advanceHandshake(context)) {
       return;
     }
     if (!socketLimit.admitsService(service) && !PortListener.isAuthenticatedNode(channel)) {
       refuseNearSocketLimit(channel);
       return;
     }
+    if (PortListener.isAuthenticatedNode(channel)
+        || (service != null && service != Service.CLIENT)) {
+      ConnectionBudget.removeChannel(channel);
+    } else if (security.clusterSecrets() == null) {
+      // A node without a cluster secret has no token keys either.
+      boolean unused = ConnectionBudget.getAccount(channel).trySetAuthenticated(true);
+    }
+    ConnectionBudget.setMigrating(channel, true);
     Endpoint endpoint = selector.selectEndpoint(service);
     requireNonNull(timeout).cancel(false);
     channel.config().setAutoRead(false);
@@ -133,6 +165,9 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
       }
       return;
     }
+    if (!tryChargeBytes(channel, TLS_HANDSHAKE_BYTES)) {
+      return;
+    }
     ByteBuf clientHello = received.copy();
     received.clear();
     channel
@@ -156,7 +191,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
               null,
               new NodeHandshake(
                   NodeHandshake.Role.ACCEPTOR,
-                  secrets.get(),
+                  secrets,
                   () -> context.channel().attr(AUTHENTICATED_NODE).set(true)));
     } else if (offersHandshake || (secrets != null && service != Service.CLIENT)) {
       ConnectionLog.logFailure(
@@ -180,7 +215,9 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
             registration -> {
               // The context is null if the channel closed before this listener ran.
               ChannelHandlerContext context = channel.pipeline().context(this);
-              if (registration.isSuccess() && context != null) {
+              ConnectionBudget.setMigrating(channel, false);
+              if (registration.isSuccess() && context != null && channel.isOpen()) {
+                ConnectionBudget.getAccount(channel).releaseBytes(chargedBytes);
                 channel.config().setAutoRead(true);
                 endpoint.initializer().accept(channel);
                 // The received bytes are already decrypted, so they enter after any TLS handler.

@@ -42,6 +42,11 @@ final class SocketLimit {
     return count <= maxSocketCount;
   }
 
+  /** Returns whether {@link #admitsService} is about to refuse HTTP, with one more socket. */
+  boolean isNearlyReached() {
+    return socketCount.get() + 1 > 0.97 * maxSocketCount;
+  }
+
   /** Returns whether a counted socket may stay open for {@code service}, which is null for HTTP. */
   boolean admitsService(@Nullable Service service) {
     double share = service == null ? 0.98 : service == Service.CLIENT ? 0.995 : 1;

@@ -10,8 +10,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeHandshakeTest {
   @ParameterizedTest
@@ -53,6 +55,46 @@ class NodeHandshakeTest {
               .connect(HostAndPort.fromParts("127.0.0.1", listener.getPort()), service, handler);
       connection.send(connection.allocateFrame().writeInt(1));
       assertThat(delivered.get(30, TimeUnit.SECONDS)).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removingItsSecretAtEitherEndClosesAConnection(boolean removedByAcceptor) throws Exception {
+    AtomicReference<List<String>> secrets = new AtomicReference<>(List.of("old", "new"));
+    TransportSecurity rotating = new TransportSecurity(null, null, secrets::get);
+    CompletableFuture<Boolean> delivered = new CompletableFuture<>();
+    CompletableFuture<Boolean> closed = new CompletableFuture<>();
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onFrame(ByteBuf frame) {
+            delivered.complete(true);
+          }
+
+          @Override
+          public void onClose() {
+            closed.complete(true);
+          }
+        };
+    try (NettyEventLoop loop = new NettyEventLoop("test");
+        PortListener listener =
+            PortListener.bind(
+                loop,
+                HostAndPort.fromParts("127.0.0.1", 0),
+                removedByAcceptor ? rotating : createSecurity("old"),
+                selected -> PortListener.Endpoint.ofFramed(loop, connection -> handler))) {
+      Connection connection =
+          new NettyNetwork(loop, removedByAcceptor ? createSecurity("old") : rotating)
+              .connect(
+                  HostAndPort.fromParts("127.0.0.1", listener.getPort()), Service.PEER, handler);
+      connection.send(connection.allocateFrame().writeInt(1));
+      assertThat(delivered).succeedsWithin(30, TimeUnit.SECONDS);
+      assertThat(closed).isNotDone();
+
+      secrets.set(List.of("new"));
+
+      assertThat(closed).succeedsWithin(20, TimeUnit.SECONDS);
     }
   }
 

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SocketLimitTest {
@@ -50,6 +52,37 @@ class SocketLimitTest {
               () -> {
                 try (Socket later = connect(listener, http)) {
                   return later.getInputStream().read() == GREETING;
+                }
+              });
+    }
+  }
+
+  @Test
+  void silentSocketsYieldToNewConnections() throws IOException {
+    try (NettyEventLoop loop = new NettyEventLoop("accept");
+        PortListener listener =
+            PortListener.bind(
+                loop,
+                HostAndPort.fromParts("127.0.0.1", 0),
+                TransportSecurity.NONE,
+                new SocketLimit(10),
+                service ->
+                    new PortListener.Endpoint(
+                        loop,
+                        channel -> channel.writeAndFlush(Unpooled.buffer().writeByte(GREETING))));
+        Closer sockets = Closer.create()) {
+      for (int i = 0; i < 10; i++) {
+        sockets.register(connect(listener, new byte[0]));
+      }
+
+      // Without an eviction, the silent sockets stay for 30 s.
+      await()
+          .atMost(Duration.ofSeconds(25))
+          .ignoreExceptions()
+          .until(
+              () -> {
+                try (Socket client = connect(listener, "GET ".getBytes(UTF_8))) {
+                  return client.getInputStream().read() == GREETING;
                 }
               });
     }

@@ -1,9 +1,10 @@
 package io.epochstream.server.security;
 
+import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.channel.Channel;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Bounds a node's HTTP and client connections, and the memory of their requests. Thread-safe. */
 public final class ConnectionLimits {
@@ -14,7 +15,8 @@ public final class ConnectionLimits {
   private static final long RECEIVE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final int maxConnections;
-  private final Semaphore connectionPermits;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final boolean requiresTokens;
   private final ReceiveBudget frameBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
 
   /**
@@ -23,23 +25,30 @@ public final class ConnectionLimits {
    */
   private final ReceiveBudget bodyBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
 
-  ConnectionLimits(int maxConnections) {
+  ConnectionLimits(int maxConnections, boolean requiresTokens) {
     this.maxConnections = maxConnections;
-    connectionPermits = new Semaphore(maxConnections);
+    this.requiresTokens = requiresTokens;
   }
 
   /**
    * Counts {@code socket} until it closes, or returns false at the limit. Authenticated nodes are
-   * exempt.
+   * exempt. At the limit, it replaces a connection that has sent no valid token, if there is one.
    */
   public boolean tryAdmitConnection(Channel socket) {
     if (PortListener.isAuthenticatedNode(socket)) {
       return true;
     }
-    if (!connectionPermits.tryAcquire()) {
+    if (connectionCount.incrementAndGet() > maxConnections
+        && !ConnectionBudget.tryEvictPermitHolder(socket)) {
+      connectionCount.decrementAndGet();
       return false;
     }
-    socket.closeFuture().addListener(closed -> connectionPermits.release());
+    socket.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+    if (requiresTokens) {
+      ConnectionBudget.addPermitHolder(socket);
+    } else {
+      boolean unused = ConnectionBudget.getAccount(socket).trySetAuthenticated(true);
+    }
     return true;
   }
 
@@ -54,6 +63,6 @@ public final class ConnectionLimits {
   }
 
   public int getConnectionCount() {
-    return maxConnections - connectionPermits.availablePermits();
+    return connectionCount.get();
   }
 }

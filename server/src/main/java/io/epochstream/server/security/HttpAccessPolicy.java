@@ -24,6 +24,7 @@ final class HttpAccessPolicy implements Access.Policy {
   private static final String BEARER_PREFIX = "Bearer ";
 
   private final @Nullable Function<String, TokenPermissions> verifier;
+  private final AdmittedConnections admittedConnections;
   private final List<String> allowedOrigins;
   private @Nullable Verification lastVerification;
 
@@ -31,7 +32,10 @@ final class HttpAccessPolicy implements Access.Policy {
   private record Verification(String header, long timeMs, TokenPermissions permissions) {}
 
   HttpAccessPolicy(
-      @Nullable Function<String, TokenPermissions> verifier, List<String> allowedOrigins) {
+      @Nullable Function<String, TokenPermissions> verifier,
+      AdmittedConnections admittedConnections,
+      List<String> allowedOrigins) {
+    this.admittedConnections = admittedConnections;
     this.verifier = verifier;
     this.allowedOrigins = allowedOrigins;
   }
@@ -76,6 +80,7 @@ final class HttpAccessPolicy implements Access.Policy {
     if (failure != null) {
       return failure;
     }
+    admittedConnections.addConnection(exchange.getChannel(), permissions);
     if (access.action() == Access.Action.READ) {
       exchange.setDeadline(permissions.getExpiresAtMs(), permissions.getExpiryRefusal());
     }

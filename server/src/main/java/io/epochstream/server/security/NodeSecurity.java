@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Key;
 import java.text.ParseException;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,8 @@ public final class NodeSecurity implements AutoCloseable {
   private final SecurityOptions options;
   private final TransportSecurity transport;
   private final ConnectionLimits limits;
+  private final AdmittedConnections admittedConnections =
+      new AdmittedConnections(this::isCurrentKey);
 
   private final ScheduledExecutorService reloadExecutor =
       Executors.newSingleThreadScheduledExecutor(
@@ -57,7 +60,7 @@ public final class NodeSecurity implements AutoCloseable {
   public NodeSecurity(SecurityOptions options, String listenHost) {
     options.checkSafety(listenHost);
     this.options = options;
-    limits = new ConnectionLimits(options.maxConnections);
+    limits = new ConnectionLimits(options.maxConnections, options.hasTokenKeys());
     keys = readKeys();
     tokenVerifier = createVerifier(keys);
     boolean hasSecrets = options.clusterSecretFile != null;
@@ -106,13 +109,19 @@ public final class NodeSecurity implements AutoCloseable {
   /** Returns a policy for one I/O loop. */
   public Access.Policy createHttpPolicy() {
     return new HttpAccessPolicy(
-        options.hasTokenKeys() ? this::verifyToken : null, options.allowedOrigins);
+        options.hasTokenKeys() ? this::verifyToken : null,
+        admittedConnections,
+        options.allowedOrigins);
   }
 
   /** Returns the function that maps the credential of a client connection to its permissions. */
   public Function<String, Permissions> getAuthenticator(Channel socket) {
     return options.hasTokenKeys() && !PortListener.isAuthenticatedNode(socket)
-        ? this::verifyToken
+        ? token -> {
+          TokenPermissions permissions = verifyToken(token);
+          admittedConnections.addConnection(socket, permissions);
+          return permissions;
+        }
         : token -> Permissions.UNRESTRICTED;
   }
 
@@ -124,6 +133,10 @@ public final class NodeSecurity implements AutoCloseable {
     return tokenVerifier.verifyToken(token).withClockLag(clockLagSource.get());
   }
 
+  private boolean isCurrentKey(Key key) {
+    return tokenVerifier.containsKey(key);
+  }
+
   private void reloadKeys() {
     try {
       Keys newKeys = readKeys();
@@ -131,6 +144,7 @@ public final class NodeSecurity implements AutoCloseable {
       if (!newKeys.equals(keys)) {
         tokenVerifier = createVerifier(newKeys);
         keys = newKeys;
+        admittedConnections.closeConnectionsOfRemovedKeys();
       }
     } catch (RuntimeException e) {
       LOG.warn("Keeping the previous keys: {}", e.getMessage());

@@ -6,6 +6,7 @@ import io.epochstream.gateway.session.Permissions;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import java.security.Key;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,19 +17,25 @@ final class TokenPermissions implements Permissions {
   private final List<Grant> grants;
   private final long expiresAtMs;
   private final Response.Refused expiryRefusal;
+  private final @Nullable Key signingKey;
 
-  private TokenPermissions(List<Grant> grants, long expiresAtMs, Response.Refused expiryRefusal) {
+  private TokenPermissions(
+      List<Grant> grants,
+      long expiresAtMs,
+      Response.Refused expiryRefusal,
+      @Nullable Key signingKey) {
+    this.signingKey = signingKey;
     this.grants = grants;
     this.expiresAtMs = expiresAtMs;
     this.expiryRefusal = expiryRefusal;
   }
 
-  static TokenPermissions ofGrants(List<Grant> grants, Instant expiresAt) {
+  static TokenPermissions ofGrants(List<Grant> grants, Instant expiresAt, Key signingKey) {
     return new TokenPermissions(
         grants,
         expiresAt.toEpochMilli(),
-        new Response.Refused(
-            ErrorCode.UNAUTHENTICATED, "the access token expired at " + expiresAt));
+        new Response.Refused(ErrorCode.UNAUTHENTICATED, "the access token expired at " + expiresAt),
+        signingKey);
   }
 
   static TokenPermissions ofInvalidToken(String detail) {
@@ -36,7 +43,8 @@ final class TokenPermissions implements Permissions {
   }
 
   private static TokenPermissions ofRefusal(ErrorCode code, String detail) {
-    return new TokenPermissions(List.of(), Long.MIN_VALUE, new Response.Refused(code, detail));
+    return new TokenPermissions(
+        List.of(), Long.MIN_VALUE, new Response.Refused(code, detail), null);
   }
 
   /**
@@ -54,12 +62,17 @@ final class TokenPermissions implements Permissions {
           "the node cannot check the token's expiry until it has compared its clock with its peers'");
     }
     return new TokenPermissions(
-        grants, expiresAtMs - Math.max(0, lagMs.getAsLong()), expiryRefusal);
+        grants, expiresAtMs - Math.max(0, lagMs.getAsLong()), expiryRefusal, signingKey);
   }
 
   @Override
   public long getExpiresAtMs() {
     return expiresAtMs;
+  }
+
+  /** Returns the key that verified the token, or null for an invalid token. */
+  @Nullable Key getSigningKey() {
+    return signingKey;
   }
 
   Response.Refused getExpiryRefusal() {

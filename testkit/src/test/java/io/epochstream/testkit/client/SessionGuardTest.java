@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.gateway.session.SessionGroup;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
@@ -19,6 +20,7 @@ import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +39,9 @@ class SessionGuardTest implements Connection {
   private static final String PING = "07";
   private static final String SUBSCRIBE = "0500017301";
 
+  private static final int ACCOUNT_LIMIT_BYTES = 100_000;
+
+  private long accountBytes;
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
   private final SessionGroup group =
@@ -183,6 +189,101 @@ class SessionGuardTest implements Connection {
 
     int requestBytes = Limits.DEFAULT.maxRequestBytes();
     assertThat(maxFrameBytes).isBetween(requestBytes, requestBytes + (1 << 20));
+  }
+
+  @Test
+  void bindingsBeyondTheConnectionsMemoryCloseIt() {
+    receiveFrame(HELLO);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < 1000; id++) {
+      // A commit releases its handle, and the next binding replaces the charge.
+      encoder.writeRequest(id, new Command.Commit(createLongAttemptId(id)), 0, false);
+    }
+    encoder.flush();
+    assertThat(closed).isFalse();
+
+    for (int id = 1000; id < 1100; id++) {
+      encoder.writeRequest(id, new Command.Prepare(createLongAttemptId(id), 0, false), 0, false);
+    }
+    encoder.flush();
+
+    assertThat(closed).isTrue();
+    assertThat(String.join("", sentFrames)).containsOnlyOnce(MemoryAccount.EXHAUSTED_DETAIL);
+  }
+
+  @Test
+  void subscriptionsBeyondTheConnectionsMemoryAreRefused() {
+    receiveFrame(HELLO);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < 100; id++) {
+      encoder.writeSubscribe(id, "s".repeat(1000), false);
+    }
+    encoder.flush();
+    cluster.runForMillis(100);
+    assertThat(node.subscribers).hasSizeBetween(1, 50);
+    assertThat(String.join("", sentFrames)).contains(MemoryAccount.EXHAUSTED_DETAIL);
+
+    for (int id = 0; id < 100; id++) {
+      encoder.writeUnsubscribe(id);
+    }
+    encoder.flush();
+
+    assertThat(accountBytes).isZero();
+    assertThat(closed).isFalse();
+  }
+
+  @Test
+  void concurrentTasksCountInThePayloadBudget() {
+    group.setSharedPayloadBudget(new Semaphore(200_000));
+
+    sendOnNewConnection(Collections.nCopies(3, createOpen(4096)));
+    cluster.runForMillis(100);
+
+    assertThat(cluster.requests).hasSize(1);
+  }
+
+  @Test
+  void smallRequestsCountWithTheirOverhead() {
+    group.setSharedPayloadBudget(new Semaphore(0));
+
+    for (int connection = 0; connection < 2; connection++) {
+      sendOnNewConnection(Collections.nCopies(20_000, new Query.Describe("s")));
+    }
+    cluster.runForMillis(100);
+
+    assertThat(cluster.requests.size()).as("8 MiB of reserve").isEqualTo(32_768);
+  }
+
+  @Test
+  void concurrentTasksBeyondTheLimitAreNotRetained() {
+    sendOnNewConnection(List.of(createOpen(20_000)));
+    cluster.runForMillis(100);
+
+    assertThat(String.join("", sentFrames)).contains("concurrentTasks", "4097");
+    assertThat(cluster.requests).isEmpty();
+  }
+
+  private static AttemptId createLongAttemptId(int index) {
+    return new AttemptId("s".repeat(1000), "p", new Epoch(0, 1, 1), "writer-" + index);
+  }
+
+  private static Command.Open createOpen(int taskCount) {
+    return new Command.Open(
+        new AttemptId("s", "p", new Epoch(0, taskCount, 1), "w"),
+        1,
+        LongStream.range(0, taskCount).boxed().toList(),
+        0,
+        "application/json",
+        "");
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return byteCount -> {
+      boolean fits = accountBytes + byteCount <= ACCOUNT_LIMIT_BYTES;
+      accountBytes += fits ? byteCount : 0;
+      return fits;
+    };
   }
 
   @Override

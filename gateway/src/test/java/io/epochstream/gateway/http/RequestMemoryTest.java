@@ -1,0 +1,391 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.primitives.Bytes;
+import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.netty.ConnectionBudget;
+import io.epochstream.runtime.netty.ReceiveBudget;
+import io.epochstream.shard.overload.SaturationMonitor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the bounds on what HTTP connections, requests and responses retain. */
+class RequestMemoryTest {
+  private static final int POOL_BYTES = 1 << 20;
+  private static final int OUTPUT_BYTES = 1 << 20;
+  private static final Epoch EPOCH = new Epoch(0, 1, 1);
+  private static final Response.Refused NO_LEADER =
+      new Response.Refused(ErrorCode.UNAVAILABLE, "no leader");
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final HttpGateway gateway =
+      new HttpGateway(
+          cluster,
+          new FlushScheduler(cluster),
+          new SaturationMonitor(List.of(), 0),
+          cluster,
+          cluster,
+          HttpSettings.withLimits(Limits.DEFAULT).withMaxOutputBytes(OUTPUT_BYTES));
+  private final ConnectionBudget budget = new ConnectionBudget(POOL_BYTES, POOL_BYTES, () -> 0);
+  private final List<EmbeddedChannel> sockets = new ArrayList<>();
+
+  @AfterEach
+  void checkThatDisconnectsReleaseAllOutput() {
+    sockets.forEach(EmbeddedChannel::finishAndReleaseAll);
+    cluster.runUntilIdle();
+    assertThat(gateway.getOutputBudget().getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Transfer-Encoding: chunked\r\n\r\n0\r\n"})
+  void numberOfHeaderAndTrailerFieldsIsLimited(String prefix) {
+    String start = "POST /missing HTTP/1.1\r\n" + prefix;
+
+    assertThat(sendText(openSocket(), start + "a:b\r\n".repeat(255) + "\r\n"))
+        .startsWith("HTTP/1.1 404");
+    assertThat(sendText(openSocket(), start + "a:b\r\n".repeat(257) + "a"))
+        .startsWith("HTTP/1.1 413")
+        .contains("256 header and trailer fields");
+  }
+
+  @Test
+  void numberOfParametersIsLimited() {
+    assertThat(
+            sendText(openSocket(), "GET /v1/stream/s?" + "a&".repeat(2000) + " HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 413")
+        .contains("2001 parameters");
+  }
+
+  /** The decoder retains the line itself, or a buffer of its size. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " HTTP/1.1\r\nHost: a\r\n", " HTTP/1.1\r\n\r\n"})
+  void longRequestLinesOfManyConnectionsAreBounded(String suffix) {
+    for (int i = 0; i < 100; i++) {
+      sendText(openSocket(), "GET /" + "x".repeat(50_000) + suffix);
+    }
+
+    assertThat(countOpenSockets()).isLessThanOrEqualTo(POOL_BYTES / 50_000);
+    assertThat(sendText(openSocket(), "GET /missing HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void incompleteRequestLineDelaysNoBody() {
+    gateway.setReceiveBudget(new ReceiveBudget(256 << 10));
+    sendText(openSocket(), "GET /" + "x".repeat(20_000));
+    EmbeddedChannel upload = openSocket();
+
+    sendText(upload, "POST / HTTP/1.1\r\nContent-Length: 100000\r\n\r\n" + "x".repeat(20_000));
+
+    assertThat(upload.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void uploadsThatWaitForAReservationAreBounded() {
+    gateway.setReceiveBudget(new ReceiveBudget(1 << 20));
+    String start = "POST / HTTP/1.1\r\nContent-Length: 1048576\r\n\r\n" + "x".repeat(60_000);
+
+    List<String> responses =
+        Stream.generate(() -> sendText(openSocket(), start)).limit(50).toList();
+
+    assertThat(responses.subList(0, 10)).allMatch(String::isEmpty);
+    assertThat(responses.subList(20, 50)).allMatch(response -> response.startsWith("HTTP/1.1 429"));
+  }
+
+  @Test
+  void pipelinedRequestsAreDecodedOneAtATimeAndAllAnswered() {
+    EmbeddedChannel socket = openSocket();
+    List<HttpRequest> decodedRequests = new ArrayList<>();
+    socket
+        .pipeline()
+        .addAfter(
+            socket.pipeline().context(HttpResponseEncoder.class).name(),
+            null,
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object message) {
+                if (message instanceof HttpRequest request) {
+                  decodedRequests.add(request);
+                }
+                context.fireChannelRead(message);
+              }
+            });
+
+    sendText(socket, "HEAD /v1/stream/s HTTP/1.1\r\n\r\nGET /a HTTP/1.1\r\n\r\n".repeat(500));
+    assertThat(decodedRequests.size()).isEqualTo(2);
+
+    for (int i = 0; i < 500; i++) {
+      cluster.sendResponse(NO_LEADER);
+      assertThat(readText(socket)).containsSubsequence("HTTP/1.1 503", "HTTP/1.1 404");
+    }
+    assertThat(socket.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void cursorsOfEventStreamsAreBounded() {
+    String streams =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "stream=" + index)
+            .collect(Collectors.joining("&"));
+    String response = "";
+    for (int i = 0; i < 10; i++) {
+      response = sendText(openSocket(), "GET /v1/events?" + streams + " HTTP/1.1\r\n\r\n");
+    }
+
+    assertThat(response).startsWith("HTTP/1.1 429").contains("memory");
+  }
+
+  @Test
+  void stateOfAReaderForUndecidedAttemptsIsBounded() {
+    EmbeddedChannel socket = openSocket();
+    sendText(socket, "GET /v1/events?stream=s&view=provisional HTTP/1.1\r\n\r\n");
+    var subscriber = cluster.subscribers.get(0);
+    subscriber.onChange(new StreamChange.Snapshot(createTextStream("s", 0), List.of()));
+    cluster.sendResponse(new Response.Described(createTextStream("s", 0)));
+    readText(socket);
+    RecordBatch records = RecordBatch.ofStrings("a");
+    for (int i = 0; i < 10_000; i++) {
+      subscriber.onChange(new StreamChange.Staged("withdrawn" + i, EPOCH, 0, records));
+      if (i >= 100) {
+        subscriber.onChange(new StreamChange.Withdrawn("withdrawn" + (i - 100), EPOCH));
+      }
+      assertThat(readText(socket)).doesNotContain("failure");
+    }
+
+    String lastText = "";
+    for (int i = 0; i < 10_000 && !lastText.contains("failure"); i++) {
+      subscriber.onChange(new StreamChange.Staged("open" + i, EPOCH, 0, records));
+      lastText = readText(socket);
+    }
+
+    assertThat(lastText).contains("event: failure", "OVERLOADED");
+  }
+
+  @Test
+  void batchIsChargedByItsOperations() {
+    String body = "{\"operations\":[{}" + ",{}".repeat(4000) + "]}";
+
+    assertThat(sendText(openSocket(), createPost("/v1/attempts/batch", body)))
+        .startsWith("HTTP/1.1 429");
+  }
+
+  @Test
+  void uploadsOfDisconnectedClientsCountUntilTheClusterAnswers() {
+    String upload = createPost("/v1/stream/s", '"' + "x".repeat(100_000) + '"');
+    for (int i = 0; i < 20; i++) {
+      EmbeddedChannel socket = openSocket();
+      sendText(socket, upload);
+      socket.close();
+    }
+    assertThat(cluster.callbacks).hasSize(2);
+    assertThat(sendText(openSocket(), upload)).startsWith("HTTP/1.1 429").contains("disconnected");
+    assertThat(sendText(openSocket(), createPost("/v1/stream/s", "1"))).isEmpty();
+
+    cluster.sendResponse(NO_LEADER);
+
+    assertThat(sendText(openSocket(), upload)).isEmpty();
+    assertThat(cluster.callbacks).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST", "PUT"})
+  void grantIsCheckedBeforeTheBodyIsParsed(String method) {
+    gateway.setAccessPolicy((exchange, access) -> new Response.Refused(ErrorCode.FORBIDDEN, "no"));
+
+    assertThat(sendText(openSocket(), createPost("/v1/stream/s", "{").replace("POST", method)))
+        .startsWith("HTTP/1.1 403");
+  }
+
+  @Test
+  void parserSharesNoFieldNameBetweenRequests() throws IOException {
+    assertThat(parseFieldName()).isEqualTo("name").isNotSameAs(parseFieldName());
+  }
+
+  private static String parseFieldName() throws IOException {
+    try (JsonParser parser = JsonBody.FACTORY.createParser("{\"name\":1}".getBytes(UTF_8))) {
+      parser.nextToken();
+      return parser.nextFieldName();
+    }
+  }
+
+  @Test
+  void recordMayHaveALongKey() {
+    String record = "{\"" + "k".repeat(60_000) + "\":1}";
+
+    assertThat(sendText(openSocket(), createPost("/v1/stream/s", record))).isEmpty();
+    assertThat(cluster.requests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/stream/s?offset=-1&live=sse", "/v1/events?stream=s"})
+  void stalledReadersShareAnExpandedEncoding(String target) {
+    for (int i = 0; i < 50; i++) {
+      openStalledTail(target, "s");
+    }
+
+    // The record ends inside a character, so each reader aligns it separately.
+    commitText(0, "\n\u0001".repeat(8000).getBytes(UTF_8), (byte) 0xC3);
+
+    assertThat(countOpenSockets()).isEqualTo(50);
+    assertThat(gateway.getOutputBudget().getUsedBytes()).isBetween(1L, (long) OUTPUT_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/stream/%s?offset=-1&live=sse", "/v1/events?stream=%s"})
+  void expandedEncodingsOfDifferentStreamsAreBounded(String target) {
+    for (int i = 0; i < 50; i++) {
+      openStalledTail(target.formatted("s" + i), "s" + i);
+    }
+
+    for (int i = 49; i >= 0; i--) {
+      commitText(i, (i + "\n\u0001".repeat(8000)).getBytes(UTF_8), (byte) 'a');
+    }
+
+    assertThat(gateway.getOutputBudget().getUsedBytes()).isLessThan(OUTPUT_BYTES * 3 / 2);
+    assertThat(countOpenSockets()).isBetween(10L, 40L);
+  }
+
+  @Test
+  void expandedResponsesOfStalledClientsAreBounded() {
+    String request =
+        createPost("/v1/attempts/batch", "{\"operations\":[{}" + ",{}".repeat(999) + "]}");
+    for (int i = 0; i < 50; i++) {
+      sendText(stallOutput(openSocket()), request);
+    }
+    assertThat(gateway.getOutputBudget().getUsedBytes()).isLessThan(OUTPUT_BYTES * 3 / 2);
+    assertThat(sendText(openSocket(), request)).startsWith("HTTP/1.1 503");
+
+    cluster.advanceTime(Duration.ofSeconds(1));
+    sendText(openSocket(), request);
+    cluster.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(sendText(openSocket(), request)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void textTailSkipsEmptyRecordsInFewReads() {
+    List<byte[]> records = new ArrayList<>(Collections.nCopies(5000, new byte[0]));
+    records.set(100, new byte[] {'a', (byte) 0xC3});
+    StreamInfo stream = createTextStream("s", records.size());
+    EmbeddedChannel socket = openSocket();
+    sendText(socket, "GET /v1/stream/s?offset=now&live=sse HTTP/1.1\r\n\r\n");
+    cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
+    cluster.sendResponse(new Response.Described(stream));
+    while (!cluster.callbacks.isEmpty()) {
+      int offset = (int) ((Query.Read) cluster.requests.get(cluster.requests.size() - 1)).offset();
+      var page = RecordBatch.of(records.subList(offset, Math.min(offset + 700, records.size())));
+      cluster.sendResponse(
+          new Response.Records(stream, List.of(new CommittedRecords(offset, "p", EPOCH, page))));
+    }
+    cluster.runUntilIdle();
+
+    RecordBatch lastByte = RecordBatch.of(List.of(new byte[] {(byte) 0xA9}));
+    cluster.subscribers.get(0).onChange(new StreamChange.Committed("p", EPOCH, 5000, 1, lastByte));
+
+    assertThat(readText(socket)).contains("data:\u00e9\n");
+    assertThat(cluster.requests.size()).isLessThan(50);
+  }
+
+  private void openStalledTail(String target, String name) {
+    EmbeddedChannel socket = openSocket();
+    sendText(socket, "GET " + target + " HTTP/1.1\r\n\r\n");
+    StreamInfo stream = createTextStream(name, 0);
+    cluster
+        .subscribers
+        .get(cluster.subscribers.size() - 1)
+        .onChange(new StreamChange.Snapshot(stream, List.of()));
+    cluster.sendResponse(new Response.Described(stream));
+    assertThat(readText(socket)).startsWith("HTTP/1.1 200");
+    stallOutput(socket);
+  }
+
+  private void commitText(int subscriberIndex, byte[] text, byte lastByte) {
+    RecordBatch records = RecordBatch.of(List.of(Bytes.concat(text, new byte[] {lastByte})));
+    cluster
+        .subscribers
+        .get(subscriberIndex)
+        .onChange(new StreamChange.Committed("p", EPOCH, 0, 1, records));
+    cluster.runUntilIdle();
+  }
+
+  private static StreamInfo createTextStream(String name, long nextOffset) {
+    return new StreamInfo(
+        name, 1, "text/plain", 0, nextOffset, false, null, Expiry.NEVER, "", 0, 0);
+  }
+
+  private static String createPost(String path, String body) {
+    return "POST %s HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(path, body.length(), body);
+  }
+
+  private EmbeddedChannel openSocket() {
+    EmbeddedChannel socket = new EmbeddedChannel();
+    socket.freezeTime();
+    sockets.add(socket);
+    budget.addChannel(socket);
+    gateway.installHandlers(socket.pipeline());
+    return socket;
+  }
+
+  private static EmbeddedChannel stallOutput(EmbeddedChannel socket) {
+    socket
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    return socket;
+  }
+
+  private long countOpenSockets() {
+    cluster.runUntilIdle();
+    sockets.forEach(EmbeddedChannel::runPendingTasks);
+    return sockets.stream().filter(EmbeddedChannel::isOpen).count();
+  }
+
+  private String sendText(EmbeddedChannel socket, String text) {
+    socket.writeInbound(Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+    return readText(socket);
+  }
+
+  private String readText(EmbeddedChannel socket) {
+    cluster.runUntilIdle();
+    StringBuilder text = new StringBuilder();
+    for (ByteBuf bytes = socket.readOutbound(); bytes != null; bytes = socket.readOutbound()) {
+      text.append(bytes.toString(UTF_8));
+      bytes.release();
+    }
+    return text.toString();
+  }
+}

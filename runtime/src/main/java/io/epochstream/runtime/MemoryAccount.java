@@ -1,0 +1,35 @@
+package io.epochstream.runtime;
+
+/**
+ * The memory that one accepted connection retains, as a share of a node-wide budget. All calls are
+ * on the connection's loop. Closing the connection releases the whole share.
+ */
+public interface MemoryAccount {
+  /** The {@code detail} of the {@code OVERLOADED} refusal that follows a failed charge. */
+  String EXHAUSTED_DETAIL = "the node's memory for the state of its connections is full";
+
+  /** For outgoing and in-process connections, and those of other nodes. */
+  MemoryAccount UNLIMITED = byteCount -> true;
+
+  /**
+   * Charges {@code byteCount}, or returns false and charges nothing. A negative {@code byteCount}
+   * releases memory, and always succeeds.
+   */
+  boolean tryAddBytes(long byteCount);
+
+  default void releaseBytes(long byteCount) {
+    boolean unused = tryAddBytes(-byteCount);
+  }
+
+  default boolean isAuthenticated() {
+    return true;
+  }
+
+  /**
+   * Records whether the connection's latest credential was valid. Returns false, without a change,
+   * if the pool of that kind of connection has no capacity for this account.
+   */
+  default boolean trySetAuthenticated(boolean authenticated) {
+    return true;
+  }
+}

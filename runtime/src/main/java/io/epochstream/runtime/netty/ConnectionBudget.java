@@ -1,0 +1,302 @@
+package io.epochstream.runtime.netty;
+
+import io.epochstream.runtime.MemoryAccount;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the memory that the accepted connections of one port retain. Thread-safe.
+ *
+ * <p>Connections without a valid credential have their own pool, so they cannot displace the
+ * others. A full pool closes a connection that holds much more than the one that asks. The pool of
+ * unauthenticated connections otherwise closes its oldest, because refusing the newest would keep
+ * every client out. See journal/connection-memory.md.
+ */
+public final class ConnectionBudget {
+  /** Charges are rounded down to this size, so that an ordinary connection takes no lock. */
+  static final int GRANULARITY_BYTES = 4 << 10;
+
+  /** Above this size, an unauthenticated connection is closed before older ones. */
+  private static final int MAX_HANDSHAKE_BYTES = 64 << 10;
+
+  /** For this long, an unauthenticated connection keeps its socket and its connection permit. */
+  private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final AttributeKey<Account> ACCOUNT =
+      AttributeKey.valueOf(ConnectionBudget.class, "account");
+
+  private final Pool authenticatedPool;
+  private final Pool unauthenticatedPool;
+  private final LongSupplier nanoClock;
+
+  // Oldest first.
+  private final Set<Account> unauthenticatedAccounts = new LinkedHashSet<>();
+  private final Set<Account> unauthenticatedPermitHolders = new LinkedHashSet<>();
+
+  private long nextAccountId;
+
+  public ConnectionBudget(
+      long maxAuthenticatedBytes, long maxUnauthenticatedBytes, LongSupplier nanoClock) {
+    authenticatedPool = new Pool(maxAuthenticatedBytes);
+    unauthenticatedPool = new Pool(maxUnauthenticatedBytes);
+    this.nanoClock = nanoClock;
+  }
+
+  static ConnectionBudget createForHeap() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new ConnectionBudget(heapBytes / 8, heapBytes / 16, System::nanoTime);
+  }
+
+  /** Starts to account for {@code channel}, as an unauthenticated connection. */
+  public synchronized void addChannel(Channel channel) {
+    Account account = new Account(channel, nextAccountId++);
+    channel.attr(ACCOUNT).set(account);
+    channel.closeFuture().addListener(closed -> account.close());
+    if (!account.tryMoveTo(unauthenticatedPool)) {
+      account.evict("the memory for connections without a token is full");
+    }
+  }
+
+  public static MemoryAccount getAccount(Channel channel) {
+    Account account = findAccount(channel);
+    return account == null ? MemoryAccount.UNLIMITED : account;
+  }
+
+  /** Records that {@code channel} counts toward the limit on connections. */
+  public static void addPermitHolder(Channel channel) {
+    Account account = findAccount(channel);
+    if (account != null) {
+      account.markPermitHolder();
+    }
+  }
+
+  /**
+   * Closes the oldest unauthenticated permit holder on the port of {@code newChannel}. Returns
+   * false if none has exceeded the grace period.
+   */
+  public static boolean tryEvictPermitHolder(Channel newChannel) {
+    Account account = findAccount(newChannel);
+    return account != null && account.tryEvictOtherPermitHolder();
+  }
+
+  /** Closes the oldest unauthenticated connection, if it has exceeded the grace period. */
+  void evictUnauthenticatedSocket() {
+    boolean unused = tryEvictOldest(unauthenticatedAccounts);
+  }
+
+  /** Ends the accounting for a channel of another node. */
+  static void removeChannel(Channel channel) {
+    Account account = channel.attr(ACCOUNT).getAndSet(null);
+    if (account != null) {
+      account.close();
+    }
+  }
+
+  /** Defers an eviction while {@code channel} changes its loop, when no thread may close it. */
+  static void setMigrating(Channel channel, boolean migrating) {
+    Account account = findAccount(channel);
+    if (account != null) {
+      account.migrating = migrating;
+      account.closeIfEvicted();
+    }
+  }
+
+  private static @Nullable Account findAccount(Channel channel) {
+    return channel.attr(ACCOUNT).get();
+  }
+
+  private synchronized boolean tryEvictOldest(Set<Account> accounts) {
+    Account oldest = accounts.isEmpty() ? null : accounts.iterator().next();
+    if (oldest == null || nanoClock.getAsLong() - oldest.poolEntryNanos < GRACE_PERIOD_NANOS) {
+      return false;
+    }
+    oldest.evict("it has sent no valid token, and the node is at its limit on connections");
+    return true;
+  }
+
+  private static final class Pool {
+    final long limitBytes;
+
+    /** The accounts with a charge. */
+    final TreeSet<Account> accountsBySize =
+        new TreeSet<>(
+            Comparator.<Account>comparingLong(account -> account.chargedBytes)
+                .thenComparingLong(account -> account.id));
+
+    long usedBytes;
+
+    Pool(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
+  }
+
+  private final class Account implements MemoryAccount {
+    private final Channel channel;
+    private final long id;
+    private volatile boolean migrating;
+    private volatile boolean evicted;
+
+    // Written only on the channel's loop.
+    private long retainedBytes;
+    private Pool pool = authenticatedPool;
+
+    // Guarded by the budget's lock.
+    private long chargedBytes;
+    private long poolEntryNanos;
+    private boolean holdsPermit;
+    private boolean closed;
+
+    Account(Channel channel, long id) {
+      this.channel = channel;
+      this.id = id;
+    }
+
+    @Override
+    public boolean tryAddBytes(long byteCount) {
+      long totalBytes = retainedBytes + byteCount;
+      if (totalBytes / GRANULARITY_BYTES != retainedBytes / GRANULARITY_BYTES) {
+        synchronized (ConnectionBudget.this) {
+          long chargeBytes = computeCharge(pool, totalBytes);
+          if (byteCount > 0 && (closed || !tryFreeCapacity(pool, chargeBytes, chargedBytes))) {
+            return false;
+          }
+          setCharge(closed ? 0 : chargeBytes);
+        }
+      }
+      retainedBytes = totalBytes;
+      return true;
+    }
+
+    @Override
+    public boolean isAuthenticated() {
+      return pool == authenticatedPool;
+    }
+
+    @Override
+    public boolean trySetAuthenticated(boolean authenticated) {
+      return authenticated == isAuthenticated()
+          || tryMoveTo(authenticated ? authenticatedPool : unauthenticatedPool);
+    }
+
+    private boolean tryMoveTo(Pool target) {
+      synchronized (ConnectionBudget.this) {
+        long chargeBytes = computeCharge(target, retainedBytes);
+        if (closed || !tryFreeCapacity(target, chargeBytes, 0)) {
+          return false;
+        }
+        removeFromPool();
+        pool = target;
+        poolEntryNanos = nanoClock.getAsLong();
+        setCharge(chargeBytes);
+        if (target == unauthenticatedPool) {
+          unauthenticatedAccounts.add(this);
+          if (holdsPermit) {
+            unauthenticatedPermitHolders.add(this);
+          }
+        }
+        return true;
+      }
+    }
+
+    /** An unauthenticated connection also pays for its socket, which bounds their number. */
+    private long computeCharge(Pool target, long totalBytes) {
+      long unitCount = totalBytes / GRANULARITY_BYTES + (target == unauthenticatedPool ? 1 : 0);
+      return unitCount * GRANULARITY_BYTES;
+    }
+
+    /** Evicts other accounts until this one's charge in {@code target} can grow. */
+    private boolean tryFreeCapacity(Pool target, long chargeBytes, long previousChargeBytes) {
+      if (chargeBytes > target.limitBytes) {
+        return false;
+      }
+      while (target.usedBytes - previousChargeBytes + chargeBytes > target.limitBytes) {
+        Account victim = target.accountsBySize.last();
+        if (target == authenticatedPool) {
+          // The factor keeps connections of similar size from evicting each other in turn.
+          victim = victim.chargedBytes > 2 * chargeBytes ? victim : this;
+        } else if (chargeBytes > Math.max(MAX_HANDSHAKE_BYTES, victim.chargedBytes)) {
+          victim = this;
+        } else if (victim.chargedBytes <= MAX_HANDSHAKE_BYTES) {
+          victim = unauthenticatedAccounts.iterator().next();
+        }
+        if (victim == this) {
+          return false;
+        }
+        victim.evict(
+            "it holds %d bytes, and the %d bytes for connections %s a token are in use"
+                .formatted(
+                    victim.chargedBytes,
+                    target.limitBytes,
+                    target == authenticatedPool ? "with" : "without"));
+      }
+      return true;
+    }
+
+    private void setCharge(long byteCount) {
+      if (chargedBytes > 0) {
+        pool.accountsBySize.remove(this);
+      }
+      pool.usedBytes += byteCount - chargedBytes;
+      chargedBytes = byteCount;
+      if (byteCount > 0) {
+        pool.accountsBySize.add(this);
+      }
+    }
+
+    private void removeFromPool() {
+      setCharge(0);
+      unauthenticatedAccounts.remove(this);
+      unauthenticatedPermitHolders.remove(this);
+    }
+
+    void markPermitHolder() {
+      synchronized (ConnectionBudget.this) {
+        holdsPermit = true;
+        if (!closed && !isAuthenticated()) {
+          unauthenticatedPermitHolders.add(this);
+        }
+      }
+    }
+
+    boolean tryEvictOtherPermitHolder() {
+      return tryEvictOldest(unauthenticatedPermitHolders);
+    }
+
+    void close() {
+      synchronized (ConnectionBudget.this) {
+        closed = true;
+        removeFromPool();
+      }
+    }
+
+    void evict(String reason) {
+      close();
+      evicted = true;
+      try {
+        channel
+            .eventLoop()
+            .execute(
+                () -> {
+                  ConnectionLog.logFailure(channel.remoteAddress(), reason);
+                  closeIfEvicted();
+                });
+      } catch (RejectedExecutionException e) {
+        // The loop has terminated, and has closed the channel.
+      }
+    }
+
+    void closeIfEvicted() {
+      if (evicted && !migrating) {
+        channel.close();
+      }
+    }
+  }
+}

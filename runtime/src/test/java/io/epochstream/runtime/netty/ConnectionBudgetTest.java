@@ -1,0 +1,141 @@
+package io.epochstream.runtime.netty;
+
+import static io.epochstream.runtime.netty.ConnectionBudget.getAccount;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ConnectionBudgetTest {
+  private static final int POOL_BYTES = 400 << 10;
+  private static final int MAX_SILENT_COUNT = POOL_BYTES / ConnectionBudget.GRANULARITY_BYTES;
+
+  private long nowNanos;
+  private final ConnectionBudget budget =
+      new ConnectionBudget(POOL_BYTES, POOL_BYTES, () -> nowNanos);
+
+  @Test
+  void silentConnectionsDisplaceOnlyOlderSilentOnes() {
+    EmbeddedChannel authenticated = openChannel(true, 100_000);
+    List<EmbeddedChannel> silent =
+        Stream.generate(() -> openChannel(false, 0)).limit(MAX_SILENT_COUNT + 7).toList();
+
+    assertThat(silent.subList(0, 7)).noneMatch(ConnectionBudgetTest::isOpen);
+    assertThat(silent.subList(7, silent.size())).allMatch(ConnectionBudgetTest::isOpen);
+    assertThat(isOpen(authenticated)).isTrue();
+  }
+
+  @Test
+  void largeUnauthenticatedConnectionDisplacesNoHandshake() {
+    EmbeddedChannel handshake = openChannel(false, 0);
+    EmbeddedChannel large = openChannel(false, POOL_BYTES - (16 << 10));
+
+    assertThat(getAccount(large).tryAddBytes(12 << 10)).isFalse();
+    openChannel(false, 20 << 10);
+
+    assertThat(isOpen(large)).isFalse();
+    assertThat(isOpen(handshake)).isTrue();
+  }
+
+  @Test
+  void fullPoolRefusesItsLargestHolderAndEvictsItForASmallOne() {
+    EmbeddedChannel large = openChannel(true, POOL_BYTES);
+    assertThat(getAccount(large).tryAddBytes(4096)).isFalse();
+    assertThat(getAccount(openChannel(true, 0)).tryAddBytes(POOL_BYTES / 2)).isFalse();
+    assertThat(isOpen(large)).isTrue();
+
+    openChannel(true, 20_000);
+
+    assertThat(isOpen(large)).isFalse();
+  }
+
+  @Test
+  void releaseAndCloseReturnTheMemory() {
+    EmbeddedChannel first = openChannel(true, POOL_BYTES);
+    getAccount(first).releaseBytes(POOL_BYTES);
+    openChannel(true, POOL_BYTES).close();
+
+    assertThat(getAccount(first).tryAddBytes(POOL_BYTES)).isTrue();
+  }
+
+  @Test
+  void permitHolderIsEvictedOnlyWithoutATokenAndAfterTheGracePeriod() {
+    EmbeddedChannel authenticated = openChannel(true, 0);
+    EmbeddedChannel silent = openChannel(false, 0);
+    EmbeddedChannel holder = openChannel(false, 0);
+    List.of(authenticated, holder).forEach(ConnectionBudget::addPermitHolder);
+    EmbeddedChannel newest = openChannel(false, 0);
+    assertThat(ConnectionBudget.tryEvictPermitHolder(newest)).isFalse();
+
+    nowNanos += TimeUnit.SECONDS.toNanos(1);
+
+    assertThat(ConnectionBudget.tryEvictPermitHolder(newest)).isTrue();
+    assertThat(ConnectionBudget.tryEvictPermitHolder(newest)).isFalse();
+    assertThat(List.of(authenticated, silent, holder, newest))
+        .filteredOn(channel -> !isOpen(channel))
+        .containsExactly(holder);
+  }
+
+  @Test
+  void evictionWaitsForTheEndOfAMigration() {
+    EmbeddedChannel migrating = openChannel(true, POOL_BYTES);
+    ConnectionBudget.setMigrating(migrating, true);
+    openChannel(true, 20_000);
+    assertThat(isOpen(migrating)).isTrue();
+
+    ConnectionBudget.setMigrating(migrating, false);
+
+    assertThat(isOpen(migrating)).isFalse();
+  }
+
+  @Test
+  void incompleteFramesWithoutATokenAreBoundedAndReserveNothing() {
+    ReceiveBudget receiveBudget = new ReceiveBudget(64 << 10);
+    List<EmbeddedChannel> channels =
+        Stream.generate(() -> openChannel(false, 0)).limit(50).toList();
+    for (EmbeddedChannel channel : channels.subList(0, 49)) {
+      startFrame(channel, receiveBudget);
+    }
+    assertThat(channels).filteredOn(ConnectionBudgetTest::isOpen).hasSizeLessThan(15);
+
+    EmbeddedChannel authenticated = openChannel(true, 0);
+    startFrame(authenticated, receiveBudget);
+
+    assertThat(authenticated.config().isAutoRead()).isTrue();
+  }
+
+  private static void startFrame(EmbeddedChannel channel, ReceiveBudget receiveBudget) {
+    if (isOpen(channel)) {
+      channel
+          .pipeline()
+          .addLast(
+              new FrameDecoder(receiveBudget, frame -> {}),
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                  context.close();
+                }
+              });
+      channel.writeInbound(Unpooled.buffer().writeInt(30_000).writeZero(100));
+    }
+  }
+
+  private EmbeddedChannel openChannel(boolean authenticated, int retainedBytes) {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    budget.addChannel(channel);
+    assertThat(getAccount(channel).trySetAuthenticated(authenticated)).isTrue();
+    assertThat(getAccount(channel).tryAddBytes(retainedBytes)).isTrue();
+    return channel;
+  }
+
+  private static boolean isOpen(EmbeddedChannel channel) {
+    channel.runPendingTasks();
+    return channel.isOpen();
+  }
+}
