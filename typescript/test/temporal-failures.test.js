@@ -1,10 +1,11 @@
 // Kills and pauses real worker processes. The namespace `resolved` also has a real `epochstream resolver`.
+import { Context } from "@temporalio/activity";
 import { test } from "vitest";
 import { write } from "../dist/temporal/index.js";
 import { HistoryReader } from "../src/temporal/history-reader.js";
 import { getListedOutcome } from "../src/temporal/outcome-reader.js";
 import { stageRecords } from "./support/streams.js";
-import { createFixture, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
+import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
 
 /** Long enough for a loaded worker to reach its fault, since the retry waits for this timeout. */
 const FAULTY_ACTIVITY_TIMEOUT = "8s";
@@ -45,6 +46,24 @@ test.concurrent(
     fixture.expect(await fixture.listAttemptStates()).toEqual(["prepared"]);
     await handle.signal("resume");
     await reader.expectTranscript("faulty", "successor", "end:completed");
+  },
+);
+
+test.concurrent(
+  "a completion by id from another activity withdraws a killed worker's attempt",
+  async (context) => {
+    const { expect, scripts, testId, startWorkflow, startFaultyWorker } = await createFixture(context);
+    const worker = startFaultyWorker("kill before completion");
+    scripts.completeById = async () => {
+      await worker.exited;
+      await Context.current().client.activity.complete({ workflowId: testId, activityId: "faulty" }, null);
+    };
+    const { handle, reader } = await startWorkflow([
+      ["parallel", [["activity", "faulty", { taskQueue: testId, activityId: "faulty" }]], ["completeById"]],
+      ["activity", "successor", { retry: { maximumAttempts: 1 } }],
+    ]);
+    expect(await getRootFailure(handle)).toBeUndefined();
+    await reader.expectTranscript("successor", "end:completed");
   },
 );
 

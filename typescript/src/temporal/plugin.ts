@@ -116,7 +116,10 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
       interceptors: {
         ...options.interceptors,
         activity: [
-          (context) => ({ inbound: new ActivityOutput(context, streams, delivery) }),
+          (context) => {
+            removeIdentitySuffix(context.client);
+            return { inbound: new ActivityOutput(context, streams, delivery) };
+          },
           ...(options.interceptors?.activity ?? []),
         ],
       },
@@ -138,6 +141,16 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
     } finally {
       await state.delivery.drainTasks();
     }
+  }
+}
+
+/**
+ * The SDK gives activities a client with the worker's identity. Its completions carry no stamp, so with the
+ * suffix they would look like ones whose stamp a proxy has removed.
+ */
+function removeIdentitySuffix({ activity: { options } }: Client): void {
+  if (options.identity.endsWith(IDENTITY_SUFFIX)) {
+    options.identity = options.identity.slice(0, -IDENTITY_SUFFIX.length);
   }
 }
 
