@@ -3,6 +3,8 @@ import { activityInfo, CompleteAsyncError, heartbeat, sleep } from "@temporalio/
 import { test } from "vitest";
 import { getWriter, write } from "../dist/temporal/index.js";
 import { decodeHeader, encodeHeader } from "../src/temporal/header.js";
+import { HistoryReader } from "../src/temporal/history-reader.js";
+import { PendingActivityReader } from "../src/temporal/pending-activity-reader.js";
 import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
 import { bundleWorkflows, WORKFLOWS_PATH } from "./support/temporal-server.js";
 
@@ -297,3 +299,38 @@ test("the header has the specified text, and version 2 is still read", ({ expect
   expect(decodeHeader({ data: Buffer.from(`02${integers.join("")}`, "hex") })).toEqual(position);
   expect(() => decodeHeader({ data: Buffer.from('"4:1:"') })).toThrow("expected version 2 or 3");
 });
+
+test.concurrent(
+  "a run writes after more abandoned activities than the limit on concurrent tasks",
+  async (context) => {
+    const { expect, scripts, startWorkflow, createLatch, temporalClient, testId } =
+      await createFixture(context);
+    const resumed = createLatch();
+    scripts.pending = () => resumed.then(() => write("pending"));
+    scripts.closed = () => {};
+    const { handle, reader } = await startWorkflow(
+      [
+        ["abandonActivities", "pending", 1, true],
+        ["abandonActivities", "closed", 10, true],
+        ["abandonActivities", "closed", 4096, false],
+        ["activity", "activity", SINGLE_ATTEMPT],
+        ["waitForSignal"],
+      ],
+      { workflowTaskTimeout: "1m" },
+    );
+    expect(
+      await Promise.race([getRootFailure(handle), reader.waitForCommit("activity").then(() => "committed")]),
+    ).toBe("committed");
+
+    const pendingActivities = new PendingActivityReader(
+      new HistoryReader(() => temporalClient.workflowService),
+    );
+    const run = { namespace: "default", workflowId: testId, runId: handle.firstExecutionRunId };
+    const tasks = Array.from({ length: 5000 }, (_, index) => (index + 1) * 2 ** 27);
+    await expect.poll(() => pendingActivities.removeClosedActivities(run, tasks)).toEqual([2 ** 27]);
+    resumed.release();
+    await expect.poll(() => pendingActivities.removeClosedActivities(run, tasks)).toEqual([]);
+    await handle.signal("resume");
+    await reader.expectTranscript("activity", "pending", "end:completed");
+  },
+);

@@ -58,12 +58,12 @@ export async function getOutcome(
   return "unknown";
 }
 
-function getScheduledTask(event: HistoryEvent): number | undefined {
+export function getScheduledTask(event: HistoryEvent): number | undefined {
   const header = event.activityTaskScheduledEventAttributes?.header?.fields?.[HEADER_NAME];
   return header && decodeHeader(header).task;
 }
 
-function getClosedActivity(event: HistoryEvent) {
+export function getClosedActivity(event: HistoryEvent) {
   return (
     event.activityTaskCompletedEventAttributes ??
     event.activityTaskFailedEventAttributes ??

@@ -8,6 +8,7 @@ import { DEFAULT_PRODUCER } from "../stream-admin.js";
 import { decodeHeader } from "./header.js";
 import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
 import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
+import { PendingActivityReader } from "./pending-activity-reader.js";
 import type { Run } from "./reference.js";
 import { StreamLocator } from "./stream-locator.js";
 
@@ -30,12 +31,14 @@ export class WorkflowStreams {
   readonly #locator: StreamLocator;
   readonly #client: EpochStreamClient;
   readonly #history: HistoryReader;
+  readonly #pendingActivities: PendingActivityReader;
   readonly #separateChildStreams: boolean;
 
   constructor(client: EpochStreamClient, history: HistoryReader, options: NamingOptions) {
     this.#locator = new StreamLocator(client, history, options.streamPrefix ?? "");
     this.#client = client;
     this.#history = history;
+    this.#pendingActivities = new PendingActivityReader(history);
     this.#separateChildStreams = options.separateChildStreams ?? false;
   }
 
@@ -59,7 +62,7 @@ export class WorkflowStreams {
       stream: await this.#locator.locateStream(owner, startedAtMs),
       producer: header ? chainProducer : `${ACTIVITY_PRODUCER_PREFIX}${run.runId}/${task}`,
       epoch: [runNumber, task, attemptNumber],
-      concurrentTasks,
+      concurrentTasks: await this.#pendingActivities.removeClosedActivities(run, concurrentTasks),
       startedAtMs,
       timeoutMs: activity.startToCloseTimeoutMs,
       reference: await this.#history.getReference(run),

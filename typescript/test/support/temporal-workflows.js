@@ -31,6 +31,19 @@ export async function runSteps(steps) {
       scope.cancel();
       await result;
     },
+    /** Unless `isScheduled`, the cancellation removes the commands before they are sent. */
+    async abandonActivities(name, activityCount, isScheduled) {
+      const scope = new workflow.CancellationScope();
+      const options = { cancellationType: "ABANDON", retry: { maximumAttempts: 1 } };
+      const results = scope.run(() =>
+        Promise.allSettled(Array.from({ length: activityCount }, () => operations.activity(name, options))),
+      );
+      if (isScheduled) {
+        await workflow.sleep(1);
+      }
+      scope.cancel();
+      await results;
+    },
     fail: () => Promise.reject(workflow.ApplicationFailure.retryable("injected failure")),
     write,
   };

@@ -108,19 +108,7 @@ record OutcomeReader(HistoryReader history) {
             EVENT_TYPE_WORKFLOW_TASK_FAILED,
             EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT ->
             taskClosed |= isWorkflowTask && event.getEventId() > startedEventId;
-        case EVENT_TYPE_ACTIVITY_TASK_COMPLETED ->
-            closedActivities.add(
-                event.getActivityTaskCompletedEventAttributes().getScheduledEventId());
-        case EVENT_TYPE_ACTIVITY_TASK_FAILED ->
-            closedActivities.add(
-                event.getActivityTaskFailedEventAttributes().getScheduledEventId());
-        case EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT ->
-            closedActivities.add(
-                event.getActivityTaskTimedOutEventAttributes().getScheduledEventId());
-        case EVENT_TYPE_ACTIVITY_TASK_CANCELED ->
-            closedActivities.add(
-                event.getActivityTaskCanceledEventAttributes().getScheduledEventId());
-        default -> {}
+        default -> closedActivities.add(getClosedActivityEventId(event));
       }
       if (isWorkflowTask ? event.getEventId() <= startedEventId : isScheduleOf(event, attempt)) {
         if (!isWorkflowTask && unstampedActivities.contains(event.getEventId())) {
@@ -137,6 +125,21 @@ record OutcomeReader(HistoryReader history) {
     }
     // The history is incomplete, so the stamp may be in the missing part.
     return new HistoryResult(Outcome.UNKNOWN, "");
+  }
+
+  /** Returns the id of the Scheduled event of the activity that {@code event} closes, or 0. */
+  static long getClosedActivityEventId(HistoryEvent event) {
+    return switch (event.getEventType()) {
+      case EVENT_TYPE_ACTIVITY_TASK_COMPLETED ->
+          event.getActivityTaskCompletedEventAttributes().getScheduledEventId();
+      case EVENT_TYPE_ACTIVITY_TASK_FAILED ->
+          event.getActivityTaskFailedEventAttributes().getScheduledEventId();
+      case EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT ->
+          event.getActivityTaskTimedOutEventAttributes().getScheduledEventId();
+      case EVENT_TYPE_ACTIVITY_TASK_CANCELED ->
+          event.getActivityTaskCanceledEventAttributes().getScheduledEventId();
+      default -> 0;
+    };
   }
 
   private static boolean isUnnumberedActivity(AttemptId attempt) {

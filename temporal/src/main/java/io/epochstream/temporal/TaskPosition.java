@@ -98,7 +98,11 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
         concurrentActivities.asRanges().stream()
             .map(range -> range.lowerEndpoint() + "-" + range.upperEndpoint())
             .collect(Collectors.joining(","));
-    return HeaderValues.encodeValue(TEXT_VERSION + ":" + (task >> EVENT_ID_BITS) + ":" + ranges);
+    return HeaderValues.encodeValue(TEXT_VERSION + ":" + getActivityNumber() + ":" + ranges);
+  }
+
+  long getActivityNumber() {
+    return task >> EVENT_ID_BITS;
   }
 
   List<Long> listConcurrentTasks() {

@@ -45,6 +45,7 @@ final class WorkflowStreams implements AutoCloseable {
   private final HistoryReader history;
   private final TemporalOutcomeSource outcomes;
   private final StreamLocator locator;
+  private final PendingActivityReader pendingActivities;
   private final boolean separateChildStreams;
 
   /** The resolver repeats the work that this executor discards. */
@@ -71,6 +72,7 @@ final class WorkflowStreams implements AutoCloseable {
     this.history = history;
     this.outcomes = outcomes;
     this.locator = new StreamLocator(client, history, streamNamer);
+    this.pendingActivities = new PendingActivityReader(history);
     this.separateChildStreams = separateChildStreams;
   }
 
@@ -140,7 +142,8 @@ final class WorkflowStreams implements AutoCloseable {
                 new Epoch(info.runNumber(), position.task(), attemptNumber),
                 startedAtMs)
             .producer(producer != null ? producer : chainProducer)
-            .concurrentTasks(position.listConcurrentTasks())
+            .concurrentTasks(
+                pendingActivities.removeClosedActivities(run, position).listConcurrentTasks())
             .timeout(timeout)
             .reference(history.getReference(run).toText())
             .build());

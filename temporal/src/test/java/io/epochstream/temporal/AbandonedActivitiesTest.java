@@ -1,0 +1,132 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.OwnershipTestBase.poll;
+import static io.epochstream.temporal.TestWorker.runActivity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.server.node.EmbeddedCluster;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.activity.ActivityCancellationType;
+import io.temporal.activity.ActivityOptions;
+import io.temporal.client.WorkflowStub;
+import io.temporal.workflow.Async;
+import io.temporal.workflow.CancellationScope;
+import io.temporal.workflow.Promise;
+import io.temporal.workflow.Workflow;
+import io.temporal.workflow.WorkflowLocal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The SDK never reports the end of an activity that was canceled with the type ABANDON. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class AbandonedActivitiesTest extends TemporalTestBase {
+  private static final int MAX_CONCURRENT_TASKS = 2100;
+
+  /** Each cancellation uses one of the SDK's 600 workflow threads. */
+  private static final int BATCH_SIZE = 300;
+
+  private EmbeddedCluster cluster;
+  private final WorkflowLocal<Boolean> signaled = WorkflowLocal.withCachedInitial(() -> false);
+
+  @BeforeEach
+  void connectToClusterWithLowerLimit(@TempDir Path directory) throws IOException {
+    cluster = EmbeddedCluster.start(directory, 1, "--max-concurrent-tasks=" + MAX_CONCURRENT_TASKS);
+    String url = cluster.getUrls().get(0).toString();
+    client.close();
+    client = EpochStreamClient.builder().url(url).build();
+    replaceWorker(EpochStreamPlugin.builder(url).resolverOptions(TestWorker.IDLE_RESOLVER));
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  @Timeout(300)
+  void runWritesAfterMoreAbandonedActivitiesThanTheLimitOnConcurrentTasks() throws Exception {
+    CountDownLatch abandoned = new CountDownLatch(1);
+    CountDownLatch written = new CountDownLatch(1);
+    CountDownLatch resumed = new CountDownLatch(1);
+    worker.addScript("signal", () -> signaled.set(true));
+    worker.addScript("activity", () -> EpochStream.write("activity"));
+    worker.addScript(
+        "pending",
+        () -> {
+          Uninterruptibles.awaitUninterruptibly(resumed, Duration.ofMinutes(4));
+          EpochStream.write("pending");
+        });
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              abandonActivities(1, ActivityOptions.newBuilder());
+              for (int count = 0; count < MAX_CONCURRENT_TASKS; count += BATCH_SIZE) {
+                abandonActivities(
+                    BATCH_SIZE,
+                    ActivityOptions.newBuilder()
+                        .setTaskQueue("without workers")
+                        .setScheduleToStartTimeout(Duration.ofMillis(1)));
+                Workflow.sleep(1);
+              }
+              abandoned.countDown();
+              EpochStream.write("workflow");
+              runActivity("activity");
+              written.countDown();
+              Workflow.await(signaled::get);
+            });
+
+    abandoned.await();
+    assertThat(written.await(60, TimeUnit.SECONDS)).as("both writing tasks complete").isTrue();
+    var reader =
+        new PendingActivityReader(new HistoryReader(worker.getClient()::getWorkflowServiceStubs));
+    var run = new RunReference("default", workflow.getExecution());
+    var position = new TaskPosition(0, ImmutableRangeSet.of(Range.closedOpen(1L, 5000L)));
+    Callable<List<Long>> listPendingTasks =
+        () -> reader.removeClosedActivities(run, position).listConcurrentTasks();
+    poll().until(listPendingTasks, List.of(TaskPosition.getActivityTask(1))::equals);
+    resumed.countDown();
+    poll().until(listPendingTasks, List::isEmpty);
+    waitForCommit("pending");
+    workflow.signal("runInSignal", "signal");
+    assertThat(readStream()).containsExactly("workflow", "activity", "pending", "end:completed");
+  }
+
+  private static void abandonActivities(int activityCount, ActivityOptions.Builder options) {
+    var activity =
+        Workflow.newActivityStub(
+            TestWorker.ScriptedActivity.class,
+            options
+                .setStartToCloseTimeout(Duration.ofMinutes(5))
+                .setCancellationType(ActivityCancellationType.ABANDON)
+                .build());
+    List<Promise<Void>> results = new ArrayList<>();
+    CancellationScope scope =
+        Workflow.newCancellationScope(
+            () -> {
+              for (int index = 0; index < activityCount; index++) {
+                results.add(Async.procedure(activity::runScript, "pending"));
+              }
+            });
+    scope.run();
+    scope.cancel();
+    results.forEach(Promise::getFailure);
+  }
+}
