@@ -1,5 +1,6 @@
 package io.epochstream.temporal;
 
+import static io.epochstream.temporal.OwnershipTestBase.poll;
 import static io.epochstream.temporal.TestInterceptors.rewriteRequests;
 import static io.epochstream.temporal.TestWorker.getActivityAttempt;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
 import io.temporal.activity.ActivityOptions;
@@ -78,7 +80,7 @@ class PreparedFailuresTest extends TemporalTestBase {
 
   @Test
   void activityAtThePreparedAttemptLimitFailsUntilAnAttemptIsAborted(@TempDir Path dataDirectory)
-      throws IOException {
+      throws Exception {
     int limit = 4;
     int finalAttempt = limit + 3;
     try (EmbeddedCluster cluster =
@@ -106,7 +108,10 @@ class PreparedFailuresTest extends TemporalTestBase {
           });
 
       startActivityWorkflow(finalAttempt);
-      awaitLatch(finalAttemptStarted);
+      poll().until(() -> finalAttemptStarted.getCount() == 0 || completionCount.get() > limit);
+      KnownIssues.expectFailure(
+          "An activity needs an operator after 512 worker deaths",
+          () -> assertThat(completionCount).hasValueGreaterThan(limit));
       List<AttemptInfo> attempts = listPreparedAttempts();
       assertThat(attempts).hasSize(limit);
       client.getAdmin().abortAttempt(attempts.get(0).id(), attempts.get(0).startedAtMs()).join();

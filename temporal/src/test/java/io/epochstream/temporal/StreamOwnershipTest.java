@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -185,6 +186,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
   /** Only Temporal's list reveals the end, and the list lacks the first run id. */
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void listEndsALaterExecutionWhoseWorkerDidNotCloseItsStream() throws InterruptedException {
     String name = startSecondExecutionWithoutTheFirstStream(0);
     // A worker that names streams differently completes the run, and finds no stream to close.
@@ -212,6 +214,29 @@ class StreamOwnershipTest extends OwnershipTestBase {
     KnownIssues.expectFailure(
         "A run whose stream is deleted gets the stream of a later reset",
         () -> assertThat(failure).isInstanceOf(FencedException.class));
+  }
+
+  /** The test sends the two requests of a resolver, with a reset between them. */
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void closeThatRacesWithAResetEndsTheStreamOfTheResetRun() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    endRun("terminated");
+    var source =
+        new TemporalResolverSource(
+            client, worker.getClient().getWorkflowServiceStubs(), "default", streamNamer);
+    String reference = findStream(baseName).orElseThrow().reference();
+    String reason = source.getEndReason(baseName, reference).orElseThrow();
+    String nameBeforeClose = worker.getStreamName(resetCurrentRun());
+
+    client.getAdmin().closeStream(baseName, 0, reason).join();
+    String nameAfterClose = worker.getStreamName(currentRun);
+
+    KnownIssues.expectFailure(
+        "A reset that races with the close splits a run's output",
+        () -> assertThat(nameAfterClose).isEqualTo(nameBeforeClose));
   }
 
   /**

@@ -14,6 +14,7 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.client.WorkflowStub;
 import io.temporal.client.WorkflowUpdateException;
 import io.temporal.worker.WorkerFactory;
+import io.temporal.workflow.Async;
 import io.temporal.workflow.ChildWorkflowOptions;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
@@ -127,6 +128,35 @@ class WorkflowOutputTest extends TemporalTestBase {
         });
 
     assertThat(readStream()).containsExactly("start", "finally", "end:completed");
+  }
+
+  /** The SDK destroys the other thread, whose {@code finally} block belongs to no task. */
+  @Test
+  void onlyTheThreadThatEndsARunWritesInItsFinallyBlock() {
+    Runnable startBlockedThread =
+        () -> {
+          Async.procedure(
+              () -> {
+                try {
+                  Workflow.await(() -> false);
+                } finally {
+                  EpochStream.write("other thread");
+                }
+              });
+          Workflow.sleep(1);
+        };
+    worker.addScript("second run", startBlockedThread);
+    startWorkflow(
+        () -> {
+          startBlockedThread.run();
+          try {
+            Workflow.continueAsNew("second run");
+          } finally {
+            EpochStream.write("main thread");
+          }
+        });
+
+    assertThat(readStream()).containsExactly("main thread", "end:completed");
   }
 
   @Test
