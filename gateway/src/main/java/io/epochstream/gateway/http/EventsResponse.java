@@ -146,8 +146,7 @@ final class EventsResponse {
     if (readyCount < cursors.size()) {
       // An EventSource stops for good at any status but 200, so it gets a transient failure as an
       // event.
-      if (!refusal.code().isRetryable()
-          || !"text/event-stream".equals(exchange.getRequest().getHeader("Accept"))) {
+      if (!refusal.code().isRetryable() || !exchange.acceptsEventStream()) {
         exchange.sendRefusal(refusal);
         return;
       }

@@ -2,8 +2,10 @@ package io.epochstream.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -454,10 +456,17 @@ public final class HttpExchange {
     abortHandler.accept(refusal);
   }
 
+  /** Returns whether the {@code Accept} header lists {@code text/event-stream}. */
+  boolean acceptsEventStream() {
+    return request.getHead().headers().getAll(HttpHeaderNames.ACCEPT).stream()
+        .flatMap(Splitter.on(',')::splitToStream)
+        .anyMatch(type -> ContentKind.getMediaType(type).equals("text/event-stream"));
+  }
+
   private void abortBeforeResponse(Response.Refused refusal) {
     if (refusal.code().isRetryable()
         && request.getRawPath().equals("/v1/events")
-        && "text/event-stream".equals(request.getHeader("Accept"))) {
+        && acceptsEventStream()) {
       // An EventSource reconnects only after status 200.
       getResponseHeaders().set(HttpHeaderNames.CACHE_CONTROL, "no-store");
       sendBytes(200, "text/event-stream", "retry: 1000\n".getBytes(UTF_8));

@@ -61,6 +61,16 @@ final class StreamSseResponse implements TailListener {
                 exchange, stream, getCursor().getPosition().offset(), this::sendHeaders));
   }
 
+  @Override
+  public void onCreated(StreamInfo stream) {
+    kind = ContentKind.of(stream.contentType());
+    if (kind == ContentKind.BINARY) {
+      // The headers did not announce base64, so the client must reconnect from its position.
+      writeControlEvent();
+      writer.finish();
+    }
+  }
+
   private void sendHeaders() {
     if (kind == ContentKind.BINARY) {
       exchange.getResponseHeaders().set("Stream-SSE-Data-Encoding", "base64");
@@ -77,6 +87,15 @@ final class StreamSseResponse implements TailListener {
     } else if (event instanceof TailEvent.CaughtUp && upToDateSent) {
       return;
     }
+    writeControlEvent();
+    if (getCursor().isAtEnd()) {
+      writer.finish();
+    } else {
+      writer.requestFlush(FlushPriority.URGENT);
+    }
+  }
+
+  private void writeControlEvent() {
     TailPosition position = getCursor().getPosition();
     boolean ended = getCursor().isAtEnd();
     upToDateSent = getCursor().isAtTail();
@@ -85,11 +104,6 @@ final class StreamSseResponse implements TailListener {
             + TextValues.formatOffset(position.incarnation(), position.offset())
             + (ended ? "\",\"streamClosed\":true" : "\",\"streamCursor\":\"" + cacheCursor + "\"")
             + (upToDateSent ? ",\"upToDate\":true}\n\n" : "}\n\n"));
-    if (ended) {
-      writer.finish();
-    } else {
-      writer.requestFlush(FlushPriority.URGENT);
-    }
   }
 
   @Override

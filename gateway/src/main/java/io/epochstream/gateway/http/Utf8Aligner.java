@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import com.google.common.primitives.Bytes;
 import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -42,12 +43,17 @@ final class Utf8Aligner {
    * Reads the start of a character that is split at {@code offset}, and then runs {@code onReady}.
    */
   void seekToOffset(HttpExchange exchange, StreamInfo stream, long offset, Runnable onReady) {
-    readPrecedingRecords(exchange, stream, offset, 1, onReady);
+    readPrecedingRecords(exchange, stream, offset, offset, 1, onReady);
   }
 
   /** Doubles {@code recordCount} with each read, because any number of records may be empty. */
   private void readPrecedingRecords(
-      HttpExchange exchange, StreamInfo stream, long offset, int recordCount, Runnable onReady) {
+      HttpExchange exchange,
+      StreamInfo stream,
+      long readerOffset,
+      long offset,
+      int recordCount,
+      Runnable onReady) {
     if (ContentKind.of(stream.contentType()) != ContentKind.TEXT
         || offset <= stream.firstOffset()
         || incomplete.length >= MAX_INCOMPLETE_BYTES
@@ -60,12 +66,23 @@ final class Utf8Aligner {
     exchange.forwardRequest(
         new Query.Read(
             stream.name(), stream.incarnation(), offset - count, count == 1 ? 1 : MAX_PAGE_BYTES),
-        Response.Records.class,
-        page -> {
+        response -> {
+          if (response instanceof Response.Refused refusal) {
+            StreamInfo trimmed = refusal.stream();
+            if (refusal.code() == ErrorCode.OFFSET_TRIMMED
+                && trimmed != null
+                && trimmed.firstOffset() <= readerOffset) {
+              readPrecedingRecords(exchange, trimmed, readerOffset, offset, 1, onReady);
+            } else {
+              exchange.abort(refusal);
+            }
+            return;
+          }
+          Response.Records page = (Response.Records) response;
           List<byte[]> records = new ArrayList<>();
           page.ranges().forEach(range -> records.addAll(range.records().toList()));
           if (count > 1 && records.size() < count) {
-            readPrecedingRecords(exchange, stream, offset, count / 2, onReady);
+            readPrecedingRecords(exchange, stream, readerOffset, offset, count / 2, onReady);
             return;
           }
           byte[] text =
@@ -75,7 +92,12 @@ final class Utf8Aligner {
               Arrays.copyOfRange(
                   text, Math.max(0, text.length - MAX_INCOMPLETE_BYTES), text.length);
           readPrecedingRecords(
-              exchange, stream, offset - count, Math.min(2 * count, MAX_PAGE_BYTES / 2), onReady);
+              exchange,
+              stream,
+              readerOffset,
+              offset - count,
+              Math.min(2 * count, MAX_PAGE_BYTES / 2),
+              onReady);
         });
   }
 

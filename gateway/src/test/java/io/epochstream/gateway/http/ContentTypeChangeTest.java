@@ -10,11 +10,14 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reader starts on a stream that an abort has created, before an open sets its content type. */
 class ContentTypeChangeTest extends HttpConnectionFixture {
+  private static final String SSE_REQUEST = "GET /v1/stream/s?offset=now&live=sse HTTP/1.1\r\n\r\n";
+
   /** As raw JSON, this record would end the array and replace the event's offset. */
   private static final String RECORD = "1],\"offset\":[7";
 
@@ -32,6 +35,23 @@ class ContentTypeChangeTest extends HttpConnectionFixture {
 
     assertThat(configureAndCommit(contentType, descriptionArrivesFirst))
         .contains("\"records\":" + expectedRecords + "}\n");
+  }
+
+  @Test
+  void sseSendsText() {
+    sendText(SSE_REQUEST);
+
+    assertThat(configureAndCommit("text/plain", true)).contains("data:" + RECORD + "\n");
+  }
+
+  @Test
+  void sseEndsBeforeBinaryDataThatItsHeadersDidNotAnnounce() {
+    sendText(SSE_REQUEST);
+
+    assertThat(configureAndCommit("image/png", true))
+        .contains("\"streamNextOffset\":\"" + TextValues.formatOffset(1, 0))
+        .doesNotContain("event: data")
+        .endsWith("0\r\n\r\n");
   }
 
   private String configureAndCommit(String contentType, boolean descriptionArrivesFirst) {

@@ -123,7 +123,7 @@ class TailFailureTest extends HttpConnectionFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"text/event-stream, 200", "*/*, 503"})
+  @CsvSource({"text/event-stream, 200", "'*/*;q=0.1, Text/Event-Stream;q=1', 200", "*/*, 503"})
   void eventSourceGetsNoStatusThatStopsItsReconnects(String accept, int expectedStatus) {
     sendText("GET /v1/events?stream=s HTTP/1.1\r\nAccept: " + accept + "\r\n\r\n");
     cluster.sendResponse(NO_LEADER);
