@@ -42,6 +42,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   /** A client that leaves this much unread is disconnected. It then resends and resubscribes. */
   static final long MAX_PENDING_OUTPUT_BYTES = 64L << 20;
 
+  /** Fits a frame, and with the backlog that may precede it also the limit on unread output. */
+  private static final long MAX_SNAPSHOT_BYTES = 55L << 20;
+
   private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
   private static final long HELLO_TIMEOUT_MS = 30_000;
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
@@ -292,10 +295,11 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (closed) {
       return;
     }
-    if (change instanceof StreamChange.Snapshot snapshot
-        && !output.hasCapacityFor(ResponseSize.estimateBytes(snapshot))) {
+    Response.Refused refusal =
+        change instanceof StreamChange.Snapshot snapshot ? findSnapshotRefusal(snapshot) : null;
+    if (refusal != null) {
       onUnsubscribe(subscriptionId);
-      endSubscription(subscriptionId, ResponseSize.BUFFERS_FULL);
+      endSubscription(subscriptionId, refusal);
       return;
     }
     // Provisional records wait for a part of the linger, whatever the client's own requests accept.
@@ -306,6 +310,19 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
                 DelayBudget.computePushDelayMs(group.advisor.getBaseAdvice().lingerMs()))
             : output.getUrgentEncoder();
     encoder.writeChange(subscriptionId, change);
+  }
+
+  private Response.@Nullable Refused findSnapshotRefusal(StreamChange.Snapshot snapshot) {
+    long encodedBytes = ResponseSize.getEncodedAttemptBytes(snapshot);
+    if (encodedBytes > MAX_SNAPSHOT_BYTES) {
+      return new Response.Refused(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the list of the stream's %d undecided attempts has %d bytes, the limit is %d; read the committed view"
+              .formatted(snapshot.attempts().size(), encodedBytes, MAX_SNAPSHOT_BYTES));
+    }
+    return output.hasCapacityFor(ResponseSize.estimateBytes(snapshot))
+        ? null
+        : ResponseSize.BUFFERS_FULL;
   }
 
   private void endSubscription(long subscriptionId, Response cause) {

@@ -1,5 +1,7 @@
 package io.epochstream.protocol.wire;
 
+import static io.epochstream.protocol.Fields.getVarLongSize;
+
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.CommittedRecords;
@@ -7,6 +9,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 
 /** Estimates the memory that the records and lists of a response take, decoded or encoded. */
@@ -44,6 +47,19 @@ public final class ResponseSize {
     return snapshot.attempts().stream()
         .mapToLong(attempt -> ITEM_OVERHEAD_BYTES + attempt.producer().length())
         .sum();
+  }
+
+  /** Returns the encoded size of the attempts of {@code snapshot}. */
+  public static long getEncodedAttemptBytes(StreamChange.Snapshot snapshot) {
+    long sizeBytes = 0;
+    for (StreamChange.StagedAttempt attempt : snapshot.attempts()) {
+      int producerBytes = ByteBufUtil.utf8Bytes(attempt.producer());
+      sizeBytes += getVarLongSize(producerBytes) + producerBytes;
+      sizeBytes += getVarLongSize(attempt.epoch().run()) + getVarLongSize(attempt.epoch().task());
+      sizeBytes +=
+          getVarLongSize(attempt.epoch().attempt()) + getVarLongSize(attempt.recordCount());
+    }
+    return sizeBytes;
   }
 
   private static long estimateContentBytes(Response response) {

@@ -102,6 +102,22 @@ class SessionGuardTest implements Connection {
   }
 
   @Test
+  void snapshotAboveTheFrameLimitEndsOnlyItsSubscription() {
+    receiveFrame(HELLO + SUBSCRIBE);
+    var attempt = new StreamChange.StagedAttempt("p".repeat(1024), new Epoch(0, 1, 1), 1);
+    sentFrames.clear();
+
+    node.subscribers
+        .get(0)
+        .onChange(new StreamChange.Snapshot(null, Collections.nCopies(65_536, attempt)));
+    cluster.runForMillis(10);
+
+    assertThat(node.subscribers).isEmpty();
+    assertThat(sentFrames).singleElement().asString().contains("65536 undecided attempts");
+    assertThat(closed).isFalse();
+  }
+
+  @Test
   void recordsBeyondThePayloadBudgetAreRefusedAndPermitsAreReleased() {
     Semaphore budget = new Semaphore(30_000);
     Command large =
