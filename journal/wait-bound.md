@@ -13,8 +13,8 @@ its workflows finished within 15 s of the last fault.
 The first definition of that quorum was too wide in two ways:
 
 - It knew only committed suspensions and memberships. A replica acts on both as soon as they are in its log.
-- It counted a client that reaches two followers but not their working leader. That client waits for as long as the link is cut, 3.0 s in
-  seed 2001384. A fix needs followers that relay every kind of request, which is not built. The check excludes the case.
+- It counted a client that reaches two followers but not their working leader. That client waited for as long as the link was cut, 3.0 s in
+  seed 2001384. The check excluded the case until [followers served such a client](unreachable-leader.md).
 
 ## The longest waits
 

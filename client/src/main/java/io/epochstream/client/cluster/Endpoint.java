@@ -8,12 +8,21 @@ import org.jspecify.annotations.Nullable;
 /** A node's address, with its current connection or the backoff before the next one. */
 final class Endpoint {
   private static final long MIN_REPORTED_SILENCE_MS = 500;
+  private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final HostAndPort address;
   private @Nullable NodeConnection connection;
   private int failureCount;
   private long reconnectAtNanos;
   private String lastFailure = "";
+
+  /** Whether no connection has completed its handshake since {@link #connectingSinceNanos}. */
+  private boolean connecting;
+
+  private long connectingSinceNanos;
+
+  /** Whether the node refused the latest handshake that it answered. */
+  private boolean rejecting;
 
   Endpoint(HostAndPort address) {
     this.address = address;
@@ -27,8 +36,38 @@ final class Endpoint {
     return connection;
   }
 
-  void setConnection(NodeConnection connection) {
+  void setConnection(NodeConnection connection, long nowNanos) {
     this.connection = connection;
+    if (!connecting) {
+      connecting = true;
+      connectingSinceNanos = nowNanos;
+    }
+  }
+
+  void recordWelcome() {
+    connecting = false;
+    rejecting = false;
+    resetBackoff();
+  }
+
+  void recordRejection() {
+    rejecting = true;
+  }
+
+  boolean isRejecting() {
+    return rejecting;
+  }
+
+  /** Returns whether the node has a ready connection, on which no ping is overdue. */
+  boolean isResponsive() {
+    return connection != null && connection.isReady() && !connection.isStalled();
+  }
+
+  /** Like the negation of {@link #isResponsive}, but allows the time that a handshake needs. */
+  boolean isUnreachable(long nowNanos) {
+    return connecting
+        ? nowNanos - connectingSinceNanos >= UNREACHABLE_AFTER_NANOS
+        : connection != null && connection.isStalled();
   }
 
   boolean mayConnect(long nowNanos) {

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 final class LivenessMonitor {
   static final int CLOSE_UNUSED_AFTER_TICKS = 1200;
   private static final int PING_AFTER_TICKS = 20;
+  private static final int STALLED_AFTER_TICKS = 30;
   private static final int CLOSE_AFTER_TICKS = 80;
 
   // See verifyPath.
@@ -28,6 +29,11 @@ final class LivenessMonitor {
   private boolean silenceProbed;
   private int unusedTicks;
 
+  /** The ticks with unanswered messages since the last reply. A push does not reset it. */
+  private int unansweredTicks;
+
+  private boolean stalled;
+
   /** The requests and pings that were sent and have no reply yet, including abandoned ones. */
   private int unansweredCount;
 
@@ -47,6 +53,10 @@ final class LivenessMonitor {
 
   long getSilenceNanos() {
     return silentTicks * RoutingChannel.TICK_NANOS;
+  }
+
+  boolean isStalled() {
+    return stalled;
   }
 
   void markUsed() {
@@ -105,8 +115,14 @@ final class LivenessMonitor {
 
   private void countSilentTick(int largestInFlightBytes, long maxPingDelayNanos) {
     silentTicks++;
+    unansweredTicks += unansweredCount > 0 ? 1 : 0;
+    stalled |=
+        Math.max(silentTicks, unansweredTicks)
+            >= STALLED_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK;
     if (!silenceProbed
-        && (silentTicks >= PING_AFTER_TICKS || getSilenceNanos() >= maxPingDelayNanos)) {
+        && (silentTicks >= PING_AFTER_TICKS
+            || unansweredTicks == PING_AFTER_TICKS
+            || getSilenceNanos() >= maxPingDelayNanos)) {
       silenceProbed = true;
       connection.sendPing();
     } else if (silentTicks > CLOSE_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK) {
@@ -117,5 +133,7 @@ final class LivenessMonitor {
   private void markVerified() {
     verifiedNanos = loop.nanoTime();
     replacementTicks = 0;
+    unansweredTicks = 0;
+    stalled = false;
   }
 }

@@ -91,6 +91,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return liveness.getSilenceNanos();
   }
 
+  /** Returns whether the node has not answered for so long that a ping is overdue. */
+  boolean isStalled() {
+    return liveness.isStalled();
+  }
+
   /** Explains, for a log line, what {@code request} waits for on this connection. */
   String describeWait(PendingRequest request) {
     return "%s %s, which has %d unanswered requests of %d bytes"
@@ -192,7 +197,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         RequestPipeline pipeline = request.pipeline;
         liveness.expectReply();
         if (!encoder.writeRequest(
-            request.id, request.buildRequest(), pipeline.getRoutingHash(), pipeline.isRelayed())) {
+            request.id,
+            request.buildRequest(),
+            pipeline.getRoutingHash(),
+            pipeline.needsForwarding())) {
           refuseOversizedRequest(request.id);
           continue;
         }
@@ -300,7 +308,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onWelcome(String clusterId) {
     if (topology.acceptWelcome(clusterId)) {
       handshakeComplete = true;
-      endpoint.resetBackoff();
+      endpoint.recordWelcome();
     } else {
       close("member of another cluster, " + clusterId);
     }
@@ -310,7 +318,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onReject(Response.Refused refusal) {
     close(refusal.detail());
     if (loop.nanoTime() - helloNanos <= MAX_HELLO_AGE_NANOS) {
-      topology.onReject(refusal);
+      topology.onReject(refusal, endpoint);
     }
   }
 

@@ -42,6 +42,9 @@ final class RequestPipeline {
   /** Whether {@link #target} is the relay and not the leader. */
   private boolean relayed;
 
+  /** Whether {@link #target} is a follower, whose responses count as the unreachable leader's. */
+  private boolean viaFollower;
+
   private boolean resendNeeded;
 
   /** Whether {@link #resendNeeded} is set for a request that must not overtake its predecessor. */
@@ -71,6 +74,11 @@ final class RequestPipeline {
 
   boolean isRelayed() {
     return relayed;
+  }
+
+  /** Returns whether the target is to forward the requests to the leader. */
+  boolean needsForwarding() {
+    return relayed || viaFollower;
   }
 
   boolean isAwaitingPacer() {
@@ -149,6 +157,7 @@ final class RequestPipeline {
     NodeConnection relay = mayRelay(first) ? tracker.relays.findRelay() : null;
     if (relay == null) {
       target = tracker.topology.findLeaderConnection(hash);
+      viaFollower = tracker.topology.usesFollower(hash);
     } else {
       target = relay;
       relayed = true;
@@ -246,8 +255,10 @@ final class RequestPipeline {
       return;
     }
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
-    if (leader != target) {
+    boolean isFollower = tracker.topology.usesFollower(hash);
+    if (leader != target || isFollower != viaFollower) {
       target = leader;
+      viaFollower = isFollower;
       resendNeeded = true;
       resendScheduler.stopPacing();
       resendScheduler.cancelBackoff();

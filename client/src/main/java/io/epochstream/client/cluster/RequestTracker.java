@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Admits requests, assigns them to pipelines, and runs their callbacks. */
@@ -25,7 +26,7 @@ final class RequestTracker implements RequestQueue.Listener {
   final Topology topology;
   final ChannelOptions options;
 
-  /** See {@link RoutingChannel#createForNode}. */
+  /** See {@link RoutingChannel#createForGateway}. */
   final boolean ownedByNode;
 
   final RelaySelector relays;
@@ -133,8 +134,12 @@ final class RequestTracker implements RequestQueue.Listener {
     return hasLateRequest;
   }
 
-  void failRequests(Response.Refused refusal) {
-    List.copyOf(pipelines.values()).forEach(pipeline -> pipeline.failRequests(refusal));
+  void failRequests(LongPredicate hashFilter, Response.Refused refusal) {
+    for (RequestPipeline pipeline : List.copyOf(pipelines.values())) {
+      if (hashFilter.test(pipeline.getRoutingHash())) {
+        pipeline.failRequests(refusal);
+      }
+    }
     runCallbacks();
   }
 }

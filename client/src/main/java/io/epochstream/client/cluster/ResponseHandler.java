@@ -36,7 +36,7 @@ final class ResponseHandler {
     } else if (requiredIncarnation != IncarnationCommand.ANY) {
       rebindRequest(request, requiredIncarnation);
     } else if (response instanceof Response.Refused refusal) {
-      onRefusal(request, refusal);
+      onRefusal(request, refusal, source);
     } else if (request.isAmbiguousCreate(response)) {
       pipeline.failRequest(request, AMBIGUOUS_CREATE);
     } else {
@@ -78,8 +78,9 @@ final class ResponseHandler {
     }
   }
 
-  private void onRefusal(PendingRequest request, Response.Refused refusal) {
+  private void onRefusal(PendingRequest request, Response.Refused refusal, NodeConnection source) {
     if (refusal.code() == ErrorCode.UNAVAILABLE) {
+      tracker.topology.onUnavailable(request.pipeline.getRoutingHash(), source);
       retryRequest(request, /* maybeApplied= */ true);
     } else if (refusal.code() == ErrorCode.OVERLOADED
         && tracker.loop.nanoTime() - request.startNanos

@@ -7,6 +7,7 @@ import io.epochstream.protocol.ShardRoute;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that one channel has received, which need not cover the hash space. */
@@ -29,6 +31,12 @@ final class RouteCache {
 
     /** The latest replica to report that it knows no leader, until it names one. */
     @Nullable Endpoint leaderlessReplica;
+
+    /** All replicas whose latest report names no leader. */
+    final Set<Endpoint> leaderlessReplicas = new ObjectArraySet<>();
+
+    /** The follower that serves the shard's work while {@link #leader} is unreachable. */
+    @Nullable Endpoint relayingFollower;
 
     long nextRouteCheckTick;
 

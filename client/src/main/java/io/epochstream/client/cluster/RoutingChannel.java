@@ -16,6 +16,7 @@ import io.epochstream.runtime.Network;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,17 +49,24 @@ public final class RoutingChannel implements ClusterChannel {
   /** May be called on any thread. Nothing connects before the first request or subscription. */
   public RoutingChannel(
       EventLoop loop, Network network, List<HostAndPort> seeds, ChannelOptions options) {
-    this(loop, network, seeds, options, /* ownedByNode= */ false);
+    this(loop, network, seeds, options, ChannelRole.CLIENT);
   }
 
   /**
-   * Creates the channel through which the node at {@code ownAddress} forwards its clients'
-   * requests. Those clients order their own commands, so plain appends do not wait for each other.
+   * Creates the channel for the HTTP clients of the node at {@code ownAddress}. Those clients order
+   * their own commands, so plain appends do not wait for each other.
    */
   @InternalApi
-  public static RoutingChannel createForNode(
+  public static RoutingChannel createForGateway(
       EventLoop loop, Network network, HostAndPort ownAddress, ChannelOptions options) {
-    return new RoutingChannel(loop, network, List.of(ownAddress), options, /* ownedByNode= */ true);
+    return new RoutingChannel(loop, network, List.of(ownAddress), options, ChannelRole.GATEWAY);
+  }
+
+  /** Like {@link #createForGateway}, for relayed requests. It never sends through a follower. */
+  @InternalApi
+  public static RoutingChannel createForRelay(
+      EventLoop loop, Network network, HostAndPort ownAddress, ChannelOptions options) {
+    return new RoutingChannel(loop, network, List.of(ownAddress), options, ChannelRole.RELAY);
   }
 
   private RoutingChannel(
@@ -66,12 +74,12 @@ public final class RoutingChannel implements ClusterChannel {
       Network network,
       List<HostAndPort> seeds,
       ChannelOptions options,
-      boolean ownedByNode) {
+      ChannelRole role) {
     checkArgument(!seeds.isEmpty(), "seeds must contain at least one address");
     this.loop = loop;
     this.topology =
-        new Topology(loop, network, List.copyOf(seeds), options, new TopologyListener());
-    this.requests = new RequestTracker(loop, topology, options, ownedByNode);
+        new Topology(loop, network, List.copyOf(seeds), options, role, new TopologyListener());
+    this.requests = new RequestTracker(loop, topology, options, role != ChannelRole.CLIENT);
     this.subscriptions = new SubscriptionTracker(loop, topology, options);
   }
 
@@ -122,12 +130,12 @@ public final class RoutingChannel implements ClusterChannel {
     if (tickTimer != null) {
       tickTimer.cancel();
     }
-    loop.execute(() -> failOutstandingWork(CLOSED));
+    loop.execute(() -> failOutstandingWork(hash -> true, CLOSED));
   }
 
-  private void failOutstandingWork(Response.Refused refusal) {
-    requests.failRequests(refusal);
-    subscriptions.failSubscriptions(refusal);
+  private void failOutstandingWork(LongPredicate hashFilter, Response.Refused refusal) {
+    requests.failRequests(hashFilter, refusal);
+    subscriptions.failSubscriptions(hashFilter, refusal);
   }
 
   private void scheduleTick() {
@@ -178,8 +186,8 @@ public final class RoutingChannel implements ClusterChannel {
     }
 
     @Override
-    public void onRejected(Response.Refused refusal) {
-      failOutstandingWork(refusal);
+    public void onRejected(LongPredicate hashFilter, Response.Refused refusal) {
+      failOutstandingWork(hashFilter, refusal);
     }
   }
 }

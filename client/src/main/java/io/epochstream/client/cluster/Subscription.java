@@ -44,6 +44,10 @@ final class Subscription implements Cancellable {
     this.earlierWaitNanos = waitNanos;
   }
 
+  long getRoutingHash() {
+    return hash;
+  }
+
   /** Subscribes at the current leader, unless already subscribed there. Runs no callback. */
   void updateRoute() {
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);

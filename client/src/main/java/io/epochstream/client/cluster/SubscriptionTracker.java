@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /**
  * The subscriptions of one channel. A tick visits only those that await a snapshot, or whose
@@ -90,7 +91,11 @@ final class SubscriptionTracker {
     }
   }
 
-  void failSubscriptions(Response.Refused refusal) {
-    List.copyOf(subscriptions).forEach(subscription -> subscription.failSubscription(refusal));
+  void failSubscriptions(LongPredicate hashFilter, Response.Refused refusal) {
+    for (Subscription subscription : List.copyOf(subscriptions)) {
+      if (hashFilter.test(subscription.getRoutingHash())) {
+        subscription.failSubscription(refusal);
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.epochstream.client.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.RouteCache.CachedShard;
 import io.epochstream.protocol.ErrorCode;
@@ -16,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * leader from the replicas that elected it, and never has to decide that the old one is dead. It
  * connects to a shard's other replicas as soon as a request is late, and stays connected to them
  * while it has subscriptions.
+ *
+ * <p>If only this channel cannot reach a leader, no election follows. A follower that still has
+ * that leader then relays the shard's requests and serves its subscriptions.
  */
 final class Topology {
   /** After this long without progress, the routing table itself may be out of date. */
@@ -43,18 +49,22 @@ final class Topology {
   /** An idle channel keeps this many connections, which cover the replicas of a small cluster. */
   private static final int MAX_IDLE_CONNECTIONS = 5;
 
+  /** This many rejections represent a list of nodes of any length. */
+  private static final int MAX_REQUIRED_REJECTIONS = 3;
+
   interface Listener {
     /** {@link #findLeaderConnection} may now give another result. Must not call back inline. */
     void onRoutesChanged();
 
-    /** The cluster refused the handshake, so resending is pointless. */
-    void onRejected(Response.Refused refusal);
+    /** Handshakes were refused, so resending is pointless for the hashes in {@code hashFilter}. */
+    void onRejected(LongPredicate hashFilter, Response.Refused refusal);
   }
 
   private final EventLoop loop;
   private final Network network;
   private final List<HostAndPort> seeds;
   private final ChannelOptions options;
+  private final ChannelRole role;
   private final Listener listener;
   private final RouteCache routes = new RouteCache();
   private final List<NodeConnection> connections = new ArrayList<>();
@@ -80,7 +90,9 @@ final class Topology {
       Network network,
       List<HostAndPort> seeds,
       ChannelOptions options,
+      ChannelRole role,
       Listener listener) {
+    this.role = role;
     this.loop = loop;
     this.network = network;
     this.seeds = seeds;
@@ -89,8 +101,8 @@ final class Topology {
   }
 
   /**
-   * Returns a ready connection to the presumed leader for {@code hash}. Otherwise starts to find
-   * one and returns null.
+   * Returns a ready connection to the presumed leader for {@code hash}, or to the follower that
+   * {@linkplain #usesFollower replaces it}. Otherwise starts to find one and returns null.
    */
   @Nullable NodeConnection findLeaderConnection(long hash) {
     if (closed) {
@@ -106,11 +118,71 @@ final class Topology {
       return null;
     }
     NodeConnection connection = shard.leader == null ? null : openConnection(shard.leader);
+    if (shard.relayingFollower != null) {
+      updateFollower(shard);
+    }
+    if (shard.relayingFollower != null) {
+      awaitedEndpoints.add(requireNonNull(shard.leader));
+      return openConnection(shard.relayingFollower);
+    }
     if (connection == null) {
       shard.replicas.forEach(this::openConnection);
       return null;
     }
     return connection.isReady() ? connection : null;
+  }
+
+  /** Returns whether the last result of {@link #findLeaderConnection} is a follower. */
+  boolean usesFollower(long hash) {
+    CachedShard shard = routes.findShardByHash(hash);
+    return shard != null && shard.relayingFollower != null;
+  }
+
+  /** Moves on to the next follower, if {@code source} is one that did not serve {@code hash}. */
+  void onUnavailable(long hash, NodeConnection source) {
+    CachedShard shard = routes.findShardByHash(hash);
+    if (shard != null && shard.relayingFollower == source.getEndpoint()) {
+      setFollower(shard, findNextFollower(shard));
+    }
+  }
+
+  private void updateFollower(CachedShard shard) {
+    Endpoint leader = shard.leader;
+    Endpoint follower = shard.relayingFollower;
+    if (leader == null || leader.isResponsive() || role == ChannelRole.RELAY) {
+      setFollower(shard, null);
+    } else if (follower == null
+        ? leader.isUnreachable(loop.nanoTime())
+        : !mayRelay(shard, follower)) {
+      setFollower(shard, findNextFollower(shard));
+    }
+  }
+
+  private @Nullable Endpoint findNextFollower(CachedShard shard) {
+    int currentIndex =
+        shard.relayingFollower == null ? -1 : shard.replicas.indexOf(shard.relayingFollower);
+    for (int i = 1; i <= shard.replicas.size(); i++) {
+      Endpoint replica = shard.replicas.get((currentIndex + i) % shard.replicas.size());
+      if (mayRelay(shard, replica)) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** A gateway's own node has the same links as the gateway. */
+  private boolean mayRelay(CachedShard shard, Endpoint replica) {
+    return replica != shard.leader
+        && replica.isResponsive()
+        && !shard.leaderlessReplicas.contains(replica)
+        && !(role == ChannelRole.GATEWAY && seeds.contains(replica.getAddress()));
+  }
+
+  private void setFollower(CachedShard shard, @Nullable Endpoint follower) {
+    if (shard.relayingFollower != follower) {
+      shard.relayingFollower = follower;
+      listener.onRoutesChanged();
+    }
   }
 
   /**
@@ -121,6 +193,7 @@ final class Topology {
     if (shard != null) {
       shard.replicas.forEach(this::openConnection);
       awaitedEndpoints.addAll(shard.replicas);
+      updateFollower(shard);
     }
     if (shard == null || !shard.hasUsableLeader()) {
       requestRoutes(hash);
@@ -148,6 +221,7 @@ final class Topology {
       shard.leaderRefused |= shard.leader == source.getEndpoint();
       shard.replicas.forEach(this::openConnection);
     }
+    onUnavailable(hash, source);
     requestRoutes(hash);
   }
 
@@ -168,7 +242,10 @@ final class Topology {
       }
     }
     if (hasSubscriptions) {
-      subscribedShards.forEach(shard -> shard.replicas.forEach(this::openConnection));
+      for (CachedShard shard : subscribedShards) {
+        shard.replicas.forEach(this::openConnection);
+        updateFollower(shard);
+      }
     }
     for (NodeConnection connection : connections) {
       connection.checkLiveness(
@@ -224,14 +301,34 @@ final class Topology {
     return clusterId.equals(nodeClusterId);
   }
 
-  void onReject(Response.Refused refusal) {
-    if (refusal.code().isRetryable()) {
+  /**
+   * One node's rejection proves little: its address may now belong to another cluster, or its keys
+   * or its clock may be wrong. Until enough nodes agree, it is only unreachable.
+   */
+  void onReject(Response.Refused refusal, Endpoint source) {
+    // Once the cluster has accepted this client, an incompatible node is only unreachable too.
+    if (refusal.code().isRetryable()
+        || (clusterId != null && refusal.code() != ErrorCode.UNAUTHENTICATED)) {
       return;
     }
-    // Once the cluster has accepted this client, one incompatible node is only unreachable.
-    if (clusterId == null || refusal.code() == ErrorCode.UNAUTHENTICATED) {
-      listener.onRejected(refusal);
+    source.recordRejection();
+    listener.onRejected(hash -> isRejected(hash, source), refusal);
+  }
+
+  private boolean isRejected(long hash, Endpoint source) {
+    if (clusterId == null) {
+      List<Endpoint> seedEndpoints = seeds.stream().map(routes::getEndpoint).toList();
+      return countRejections(seedEndpoints) >= MAX_REQUIRED_REJECTIONS
+          || seedEndpoints.stream().allMatch(seed -> seed.isRejecting() || seed.hasFailed());
     }
+    CachedShard shard = routes.findShardByHash(hash);
+    Collection<Endpoint> members = shard == null ? routes.getNodes() : shard.replicas;
+    return members.contains(source)
+        && countRejections(members) >= Math.min(members.size() / 2 + 1, MAX_REQUIRED_REJECTIONS);
+  }
+
+  private static long countRejections(Collection<Endpoint> endpoints) {
+    return endpoints.stream().filter(Endpoint::isRejecting).count();
   }
 
   void onRoutingTable(RoutingTable update) {
@@ -249,8 +346,10 @@ final class Topology {
     if (leader == null) {
       // The known leader stays: an isolated replica's high term must not hide it.
       shard.leaderlessReplica = source;
+      shard.leaderlessReplicas.add(source);
       return;
     }
+    shard.leaderlessReplicas.remove(source);
     // A gateway's own node finds the unchanged leader again when its partition ends.
     boolean regained = source == shard.leaderlessReplica;
     if (regained) {
@@ -267,6 +366,9 @@ final class Topology {
     // shard that an operator recovered from an old replica may continue at a lower term.
     if (report.term() > shard.term
         || (leader == source && (report.term() == shard.term || !shard.hasUsableLeader()))) {
+      if (shard.leader != leader) {
+        shard.relayingFollower = null;
+      }
       shard.leader = leader;
       shard.term = report.term();
       shard.leaderRefused = false;
@@ -358,7 +460,7 @@ final class Topology {
     } else if (!closed && endpoint.mayConnect(loop.nanoTime())) {
       Hello hello = new Hello(options.token().get(), (int) options.linger().toMillis());
       NodeConnection connection = new NodeConnection(loop, network, this, endpoint, hello);
-      endpoint.setConnection(connection);
+      endpoint.setConnection(connection, loop.nanoTime());
       connections.add(connection);
     }
     return endpoint.getConnection();

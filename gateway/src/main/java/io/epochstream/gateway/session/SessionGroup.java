@@ -202,7 +202,7 @@ public final class SessionGroup {
    * accepted.
    */
   public void enableRelay(Network network, HostAndPort ownAddress) {
-    relayChannel = RoutingChannel.createForNode(ioLoop, network, ownAddress, RELAY_OPTIONS);
+    relayChannel = RoutingChannel.createForRelay(ioLoop, network, ownAddress, RELAY_OPTIONS);
   }
 
   private void followDirectory() {

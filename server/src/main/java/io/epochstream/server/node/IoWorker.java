@@ -63,7 +63,8 @@ final class IoWorker implements AutoCloseable {
     HostAndPort ownAddress = options.getAdvertisedAddress();
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);
-    channel = RoutingChannel.createForNode(loop, network, ownAddress, HttpGateway.CHANNEL_OPTIONS);
+    channel =
+        RoutingChannel.createForGateway(loop, network, ownAddress, HttpGateway.CHANNEL_OPTIONS);
     gateway =
         new HttpGateway(
             loop,

@@ -81,7 +81,6 @@ class ServerCommandTest {
     "--max-name-bytes, 0",
     "--max-record-bytes, 0",
     "--max-request-bytes, 0",
-    "--max-request-bytes, 16383",
     "--max-staged-bytes, 0",
     "--max-concurrent-tasks, 0",
     "--max-prepared-attempts, 0",
@@ -96,6 +95,12 @@ class ServerCommandTest {
   void namesTheOptionOfAnInvalidValue(String option, String value) {
     assertThatThrownBy(() -> startNode(option + "=" + value))
         .hasMessageStartingWith(option + " is " + value + ", but must be ");
+  }
+
+  @Test
+  void refusesRequestLimitBelowMergedAppendSize() {
+    assertThatThrownBy(() -> startNode("--max-request-bytes=16383"))
+        .hasMessageStartingWith("--max-request-bytes is 16383, but must be at least 16384");
   }
 
   @ParameterizedTest

@@ -37,8 +37,7 @@ final class QuorumObserver {
           && status.role() != GroupStatus.Role.RECOVERING
           && node.getProcess().isHealthy()
           && node.getStorage().disk().getFreeBytes() > 0
-          && cluster.network.isIntact(clientHost, node.getHost())
-          && !hasLeaderOutOfReach(node, status.leaderId(), clientHost)) {
+          && cluster.network.isIntact(clientHost, node.getHost())) {
         healthyIds.add(voterId);
         // A promotion enlarges the quorum before any map has it.
         voterCount =
@@ -60,15 +59,5 @@ final class QuorumObserver {
                 node.getReplication().isActiveVoter(shardId, voterId)
                     && cluster.network.isIntact(
                         node.getHost(), cluster.getNode(voterId).getHost()));
-  }
-
-  /** A client sends to the leader directly, so no other voter can bridge a fault of that link. */
-  private boolean hasLeaderOutOfReach(SimulatedNode voter, int leaderId, String clientHost) {
-    if (leaderId == 0) {
-      return false;
-    }
-    String leaderHost = cluster.getNode(leaderId).getHost();
-    return cluster.network.isIntact(voter.getHost(), leaderHost)
-        && !cluster.network.isIntact(clientHost, leaderHost);
   }
 }

@@ -255,7 +255,7 @@ final class SimulatedNode {
           Network ioNetwork = cluster.network.createEndpoint(process, ioLoop);
           sessions.enableRelay(ioNetwork, info.address());
           var leaderChannel =
-              RoutingChannel.createForNode(
+              RoutingChannel.createForGateway(
                   ioLoop, ioNetwork, info.address(), HttpGateway.CHANNEL_OPTIONS);
           gateway =
               new GatewayChannel.Gateway(

@@ -218,6 +218,10 @@ final class ScriptedCluster {
     final SimulatedProcess process;
     final SessionGroup sessions;
     final List<Subscriber> subscribers = new ArrayList<>();
+
+    /** Overrides the cluster's {@code authenticator}. */
+    @Nullable Function<String, Permissions> nodeAuthenticator;
+
     private final int id;
     private final List<Listener> listeners = new ArrayList<>();
     private final LoadMeter load;
@@ -238,10 +242,12 @@ final class ScriptedCluster {
           process,
           Service.CLIENT,
           ioLoop,
-          connection ->
-              authenticator == null
-                  ? sessions.acceptConnection(connection)
-                  : sessions.acceptConnection(connection, authenticator));
+          connection -> {
+            var effective = nodeAuthenticator == null ? authenticator : nodeAuthenticator;
+            return effective == null
+                ? sessions.acceptConnection(connection)
+                : sessions.acceptConnection(connection, effective);
+          });
     }
 
     void setLeader(ShardLeader update) {

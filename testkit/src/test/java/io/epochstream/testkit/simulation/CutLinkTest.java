@@ -12,6 +12,7 @@ import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,9 @@ class CutLinkTest implements ClusterChannel.Subscriber {
   private final ScriptedClient writer = new ScriptedClient(cluster);
   private final List<Long> committedOffsets = new ArrayList<>();
   private final List<ErrorCode> failures = new ArrayList<>();
+
+  /** Starts after the record that precedes the tail. */
+  private long tailOffset = 1;
 
   @BeforeEach
   void createStream() {
@@ -75,6 +79,7 @@ class CutLinkTest implements ClusterChannel.Subscriber {
       }
     }
     assertThat(failures).isSubsetOf(ErrorCode.UNAVAILABLE);
+    assertThat(hasReplica || failures.isEmpty()).as("a follower serves the tail").isTrue();
   }
 
   @ParameterizedTest
@@ -162,6 +167,12 @@ class CutLinkTest implements ClusterChannel.Subscriber {
   public void onChange(StreamChange change) {
     if (change instanceof StreamChange.Committed committed) {
       committedOffsets.add(committed.offset());
+      tailOffset = committed.offset() + 1;
+    } else if (change instanceof StreamChange.Snapshot snapshot) {
+      // A tail that moves to another replica learns the commits in between from its snapshot.
+      long nextOffset = requireNonNull(snapshot.stream()).nextOffset();
+      LongStream.range(tailOffset, nextOffset).forEach(committedOffsets::add);
+      tailOffset = nextOffset;
     }
   }
 
