@@ -66,8 +66,10 @@ public record PageRead(
       deliverPage(position, records);
     } else {
       Response.Refused refusal = (Response.Refused) response;
-      boolean followsTrim = start.isRelativeToTail() || start.equals(TailPosition.START);
-      if (followsTrim && refusal.code() == ErrorCode.OFFSET_TRIMMED && refusal.stream() != null) {
+      boolean followsStream = start.isRelativeToTail() || start.equals(TailPosition.START);
+      boolean isOutdated =
+          refusal.code() == ErrorCode.OFFSET_TRIMMED || refusal.code() == ErrorCode.STREAM_REPLACED;
+      if (followsStream && isOutdated && refusal.stream() != null) {
         resolveStart(start, refusal.stream());
       } else {
         onRefusal.accept(refusal);
