@@ -27,8 +27,13 @@ record StartThreshold(long acceptedStartMs, long deleteWallClockMs, long deleteS
 
   /** Returns the latest start time that is refused. */
   long toWallClockMs(WallClockEstimate wallClock) {
+    return Math.max(acceptedStartMs, getDeleteTimeMs(wallClock));
+  }
+
+  /** Returns the wall clock time of the delete, plus the clock skew margin. */
+  long getDeleteTimeMs(WallClockEstimate wallClock) {
     long convertedMs = LongMath.saturatedAdd(deleteShardTimeMs, wallClock.getMaxOffsetMs());
-    return Math.max(acceptedStartMs, Math.min(deleteWallClockMs, convertedMs));
+    return Math.min(deleteWallClockMs, convertedMs);
   }
 
   /** Returns a threshold that refuses every attempt that this one or {@code other} refuses. */

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Every deadline is in shard time. The wall clock can postpone a deletion, but never cause one.
  */
 final class StreamLifecycle {
+  /** The logged wall clock can lag, because the leader ignores offset changes of up to 10 ms. */
+  private static final long WALL_CLOCK_TOLERANCE_MS = 10;
+
   private final ShardState shard;
   private final StreamEffects effects;
   private final AttemptTransitions transitions;
@@ -92,6 +95,35 @@ final class StreamLifecycle {
             + " ms after the nodes' wall clock "
             + getMaxWallClockMs()
             + "; check the clock that stamped the attempt");
+  }
+
+  /**
+   * Refuses an unopened attempt whose start time is in the future, if the clock error that this
+   * proves could hide a start before the name's delete.
+   */
+  @Nullable Refused checkStartAfterDelete(AttemptId id, long startedAtMs, StreamState stream) {
+    StreamHeader header = stream.header;
+    boolean wasDeleted = stream.exists() ? header.replacesTombstone : header.startThreshold.isSet();
+    if (!wasDeleted) {
+      return null;
+    }
+    long aheadMs = LongMath.saturatedSubtract(startedAtMs, getMaxWallClockMs());
+    long deleteTimeMs = header.startThreshold.getDeleteTimeMs(shard.getWallClock());
+    if (aheadMs - WALL_CLOCK_TOLERANCE_MS <= shard.getSettings().clockSkewMarginMs()
+        || startedAtMs - deleteTimeMs > shard.getSettings().maxFutureStartMs()
+        || startedAtMs <= getStartThresholdMs(stream)
+        || stream.isClosed()
+        || !stream.producers.get(id.producer()).getFences().isAboveFence(id.epoch())) {
+      return null;
+    }
+    return Refusals.refuseAttempt(
+        ErrorCode.INVALID_REQUEST,
+        id,
+        "may belong to a deleted stream: startedAtMs "
+            + startedAtMs
+            + " is "
+            + aheadMs
+            + " ms after the nodes' wall clock; synchronize the clocks");
   }
 
   /**

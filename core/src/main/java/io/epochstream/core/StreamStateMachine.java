@@ -74,6 +74,21 @@ public final class StreamStateMachine {
   }
 
   /**
+   * Like {@link #execute}, for a command that is not yet in the log. Its additional check does not
+   * apply to logged commands, which an earlier release may have accepted.
+   */
+  public Response executeNewCommand(Command command, StreamState stream, long nowMs) {
+    shard.advanceTime(nowMs);
+    Response refusal = null;
+    if (command instanceof Command.Open open) {
+      refusal = lifecycle.checkStartAfterDelete(open.attempt(), open.startedAtMs(), stream);
+    } else if (command instanceof Command.Abort abort) {
+      refusal = lifecycle.checkStartAfterDelete(abort.attempt(), abort.startedAtMs(), stream);
+    }
+    return refusal != null ? refusal : execute(command, stream, nowMs);
+  }
+
+  /**
    * Stages {@code recordCount} records of {@code sizeBytes} in an attempt that {@code stream}
    * returned earlier, without a lookup by name. Returns false, and changes no stream, unless {@link
    * #execute} would stage all of them. The caller has the records, so {@link

@@ -329,7 +329,8 @@ final class Leader {
     Response response =
         invalid != null
             ? invalid
-            : requireNonNull(machine).execute(command, speculative, proposer.getOperationTimeMs());
+            : requireNonNull(machine)
+                .executeNewCommand(command, speculative, proposer.getOperationTimeMs());
     Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);

@@ -1,0 +1,85 @@
+package io.epochstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.testsupport.KnownIssues;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A zombie that starts before a delete and opens after it, while its start time is ahead. */
+class DeletedNameClockTest {
+  private static final long CLOCK_ERROR_MS = TimeUnit.MINUTES.toMillis(10);
+
+  private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
+  private final TestAttempt first = new TestAttempt("chat", 1, 1);
+  private final TestAttempt zombie = new TestAttempt("chat", 2, 1);
+
+  @BeforeEach
+  void createStream() {
+    shard.execute(first.writeAll("a"));
+    shard.runFor(10_000);
+  }
+
+  @Test
+  void zombieWithClockAheadCannotCreateDeletedStream() {
+    long startedAtMs = shard.nowMs + CLOCK_ERROR_MS;
+    deleteStream();
+
+    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(shard.getErrorCode(new Command.Abort(zombie.id(), startedAtMs)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void zombieWithClockAheadCannotFenceNextIncarnation() {
+    long startedAtMs = shard.nowMs + CLOCK_ERROR_MS;
+    deleteStream();
+    shard.execute(first.open(shard.nowMs, 0));
+
+    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    shard.execute(first.prepare(0), first.commit());
+  }
+
+  @Test
+  void zombieIsRefusedAfterRestartWithClocksBehind() {
+    long startedAtMs = shard.nowMs + CLOCK_ERROR_MS;
+    // The clocks do not count the downtime, during which the zombie starts.
+    shard.crashNode(1);
+    shard.crashNode(0);
+    shard.runUntilIdle();
+    deleteStream();
+
+    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void clockAheadIsAcceptedUnlessStartMayPrecedeDelete() {
+    deleteStream();
+    shard.execute(new TestAttempt("other", 1, 1).open(shard.nowMs + CLOCK_ERROR_MS, 0));
+    shard.runFor(TimeUnit.HOURS.toMillis(1) - CLOCK_ERROR_MS);
+    shard.execute(first.open(shard.nowMs + CLOCK_ERROR_MS, 0));
+  }
+
+  @Test
+  void zombieThatIsDelayedByItsClockErrorIsRefused() throws Exception {
+    long startedAtMs = shard.nowMs + CLOCK_ERROR_MS;
+    deleteStream();
+    shard.runFor(CLOCK_ERROR_MS);
+    ErrorCode code = shard.getErrorCode(zombie.open(startedAtMs, 0));
+
+    KnownIssues.expectFailure(
+        "A delayed zombie with a wrong clock enters a deleted name",
+        () -> assertThat(code).isNotNull());
+  }
+
+  private void deleteStream() {
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(5_000);
+  }
+}
