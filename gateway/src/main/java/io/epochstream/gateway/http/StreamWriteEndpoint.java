@@ -143,8 +143,13 @@ final class StreamWriteEndpoint {
   }
 
   private static void setTail(HttpExchange exchange, StreamInfo stream) {
-    StreamHeaders.setPosition(
-        exchange.getResponseHeaders(), stream, stream.nextOffset(), stream.closed());
+    HttpHeaders headers = exchange.getResponseHeaders();
+    if (stream.closed() && !stream.hasEnded()) {
+      // Clients would take an offset as final, but a prepared attempt may still commit.
+      headers.set(StreamHeaders.CLOSED, "true");
+    } else {
+      StreamHeaders.setPosition(headers, stream, stream.nextOffset(), stream.closed());
+    }
   }
 
   private static String getLocation(HttpExchange exchange) {
