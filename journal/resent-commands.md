@@ -11,9 +11,10 @@ refused append behind later ones, and returned the refusal of a second copy as t
 **Fix.** A command waits for its predecessor's result unless the leader checks their order (`PendingRequest.mayFollow`). A node's own channels
 still pipeline plain appends, whose callers are independent. After an unanswered copy, a refusal that does not rule out an effect becomes
 `UNAVAILABLE`, and so does a create that finds its stream. A refused open, append or prepare keeps its code: it fails the attempt, whose
-records never commit. An incarnation lookup cannot take effect, so it is always resent.
+records never commit. An incarnation lookup cannot take effect, so it is always resent. The TypeScript client sends no plain appends, but
+likewise reported a 401, a 403 or a deleted stream as the definite result of an unanswered write.
 
 **Cost.** One client's plain appends without a producer take one round trip each per stream. A create, delete or closing series of appends
 that a failover interrupts can now fail with `UNAVAILABLE`.
 
-**Tests.** `ResendSafetyTest`. The simulation had one plain command outstanding at a time; `PipelinedAppendWorkload` now runs in a quarter of the seeds.
+**Tests.** `ResendSafetyTest`, `resent-writes.test.js`. The simulation had one plain command outstanding at a time; `PipelinedAppendWorkload` now runs in a quarter of the seeds.

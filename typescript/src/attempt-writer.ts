@@ -195,7 +195,13 @@ export class AttemptWriter<T = unknown> {
   }
 
   #sendOperation<Reply>(operation: string, fields: object): Promise<Reply> {
-    return this.#pool.postJson(`/v1/attempts/${operation}`, JSON.stringify({ ...this.id, ...fields }));
+    // A delete erases the evidence of an outcome that an unanswered copy delivered.
+    const ambiguousCodes = ["commit", "abort"].includes(operation) ? ["STREAM_NOT_FOUND", "NOT_OPEN"] : [];
+    return this.#pool.postJson(
+      `/v1/attempts/${operation}`,
+      JSON.stringify({ ...this.id, ...fields }),
+      ambiguousCodes,
+    );
   }
 }
 

@@ -1,5 +1,5 @@
 import { type BackendResult, convertFailure } from "./backend.js";
-import { type EpochStreamError, readResponseError } from "./error.js";
+import { createUnavailableError, EpochStreamError, hasCode, readResponseError } from "./error.js";
 import { getUtf8Length } from "./json.js";
 import { RequestTimer } from "./timeout.js";
 import { TokenCache } from "./token-cache.js";
@@ -117,18 +117,17 @@ export class NodePool {
     delete target.slowerUrl;
   }
 
-  /** Sends an idempotent write, and resends it after transient failures for `writeTimeoutMs`. */
-  postJson<Reply>(path: string, body: string): Promise<Reply> {
-    return this.#requestJson("POST", path, body);
+  /**
+   * Sends an idempotent write, and resends it after transient failures for `writeTimeoutMs`. After an
+   * unanswered copy, a 401, a 403 or one of `ambiguousCodes` becomes `UNAVAILABLE`.
+   */
+  async postJson<Reply>(path: string, body: string, ambiguousCodes: string[] = []): Promise<Reply> {
+    return JSON.parse((await this.sendRequest("POST", path, body, {}, ambiguousCodes)).text) as Reply;
   }
 
   /** Sends a query, with the same resends as `postJson`. */
-  getJson<Reply>(path: string): Promise<Reply> {
-    return this.#requestJson("GET", path);
-  }
-
-  async #requestJson<Reply>(method: string, path: string, body?: string): Promise<Reply> {
-    return JSON.parse((await this.sendRequest(method, path, body)).text) as Reply;
+  async getJson<Reply>(path: string): Promise<Reply> {
+    return JSON.parse((await this.sendRequest("GET", path)).text) as Reply;
   }
 
   /** Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response. */
@@ -137,11 +136,13 @@ export class NodePool {
     path: string,
     body?: string,
     extraHeaders: Record<string, string> = {},
+    ambiguousCodes: string[] = [],
   ): Promise<{ headers: Headers; text: string }> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
     const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
     const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
+    let maybeApplied = false;
     for (let failureCount = 0; ; failureCount++) {
       const growth = TIMEOUT_GROWTH ** failureCount;
       const timeoutMs = Math.min(firstTimeoutMs * growth, MAX_REQUEST_TIMEOUT_MS);
@@ -162,13 +163,19 @@ export class NodePool {
         this.handleSuccess(target);
         return { headers: response.headers, text };
       } catch (cause) {
-        error = this.handleFailure(target, cause, error);
+        try {
+          error = this.handleFailure(target, cause, error);
+        } catch (refusal) {
+          const isAmbiguous = isAccessRefusal(refusal) || hasCode(refusal, ...ambiguousCodes);
+          throw maybeApplied && isAmbiguous ? createUnknownResultError(refusal) : refusal;
+        }
+        maybeApplied ||= method !== "GET" && target !== undefined && !isDefiniteRefusal(error);
       } finally {
         timer.stop();
       }
       // A process that was frozen past the deadline, as serverless ones are, still gets one resend.
       if (failureCount > 0 && performance.now() >= deadlineMs) {
-        throw error;
+        throw maybeApplied && isDefiniteRefusal(error) ? createUnknownResultError(error) : error;
       }
       await waitForBackoff(failureCount);
     }
@@ -187,6 +194,19 @@ async function readText({ body }: Response, onProgress: () => void): Promise<str
       return text;
     }
   }
+}
+
+function isAccessRefusal(error: unknown): boolean {
+  return error instanceof EpochStreamError && [401, 403].includes(error.problem.status);
+}
+
+/** Returns whether a failure that allows a resend proves that its own copy had no effect. */
+function isDefiniteRefusal(error: EpochStreamError): boolean {
+  return isAccessRefusal(error) || hasCode(error, "OVERLOADED", "STORAGE_FULL");
+}
+
+function createUnknownResultError(refusal: unknown): EpochStreamError {
+  return createUnavailableError(`the result is unknown after ${String(refusal)}`, refusal);
 }
 
 function isNodeResponse({ status, headers }: Response): boolean {
