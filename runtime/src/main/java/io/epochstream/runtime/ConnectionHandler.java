@@ -7,6 +7,9 @@ public interface ConnectionHandler {
   /** Handles one frame, which is valid only during the call. An exception closes the connection. */
   void onFrame(ByteBuf frame);
 
+  /** Reports that more bytes of a frame have arrived, and that it is still incomplete. */
+  default void onFrameProgress() {}
+
   /** Called exactly once, after a failure to connect or a close from either side. */
   void onClose();
 }

@@ -27,6 +27,7 @@ final class LivenessMonitor {
   private int silentTicks;
 
   private boolean silenceProbed;
+  private boolean receivingFrame;
   private int unusedTicks;
 
   /** The ticks with unanswered messages since the last reply. A push does not reset it. */
@@ -71,7 +72,19 @@ final class LivenessMonitor {
     unansweredCount--;
   }
 
+  /** No reply can overtake the frame, so its bytes are the only evidence that the path works. */
+  void onFrameProgress() {
+    receivingFrame = true;
+    silentTicks = 0;
+    markVerified();
+  }
+
+  boolean isReceivingFrame() {
+    return receivingFrame;
+  }
+
   void onFrameReceived() {
+    receivingFrame = false;
     silentTicks = 0;
     silenceProbed = false;
     unansweredCountBeforeFrame = unansweredCount;
@@ -107,7 +120,9 @@ final class LivenessMonitor {
    * not lose its clients.
    */
   void verifyPath() {
-    if (replacementTicks == 0 && loop.nanoTime() - verifiedNanos > STALE_AFTER_NANOS) {
+    if (replacementTicks == 0
+        && !receivingFrame
+        && loop.nanoTime() - verifiedNanos > STALE_AFTER_NANOS) {
       connection.sendPing();
       replacementTicks = REPLACE_STALE_AFTER_TICKS;
     }
@@ -117,8 +132,9 @@ final class LivenessMonitor {
     silentTicks++;
     unansweredTicks += unansweredCount > 0 ? 1 : 0;
     stalled |=
-        Math.max(silentTicks, unansweredTicks)
-            >= STALLED_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK;
+        !receivingFrame
+            && Math.max(silentTicks, unansweredTicks)
+                >= STALLED_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK;
     if (!silenceProbed
         && (silentTicks >= PING_AFTER_TICKS
             || unansweredTicks == PING_AFTER_TICKS

@@ -277,6 +277,16 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   @Override
+  public void onFrameProgress() {
+    liveness.onFrameProgress();
+  }
+
+  /** Returns whether a frame that spans several reads is arriving. */
+  boolean isReceivingFrame() {
+    return liveness.isReceivingFrame();
+  }
+
+  @Override
   public void onPong() {
     liveness.onReply();
   }

@@ -7,6 +7,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -132,6 +133,17 @@ final class PendingRequest {
 
   String describeRequest() {
     return LogLabels.describeRequest(request);
+  }
+
+  /**
+   * Returns whether this is a read whose page may be arriving now. After a timeout, its repetition
+   * would wait behind that page and time out too.
+   */
+  boolean mayBeReceivingPage() {
+    return (request instanceof Query.Read || request instanceof Query.ReadStaged)
+        && sent
+        && connection != null
+        && connection.isReceivingFrame();
   }
 
   boolean isOpen() {

@@ -107,7 +107,9 @@ final class RequestTimeouts {
     }
     for (PendingRequest request : requests) {
       request.deferTimeouts(pipeline.getProgressNanos());
-      if (request.finalResponse == null && nowNanos - request.deadlineNanos >= 0) {
+      if (request.finalResponse == null
+          && nowNanos - request.deadlineNanos >= 0
+          && !request.mayBeReceivingPage()) {
         failUnanswered(request);
       }
     }

@@ -101,6 +101,10 @@ final class Subscription implements Cancellable {
   void checkProgress(long nowNanos) {
     long waitNanos = nowNanos - waitingSinceNanos;
     reportWait(nowNanos, waitNanos - earlierWaitNanos);
+    if (connection != null && connection.isReceivingFrame()) {
+      // The snapshot is in that frame or behind it. The silence timeout bounds a stalled transfer.
+      return;
+    }
     if (waitNanos >= tracker.snapshotTimeoutNanos
         || (waitNanos >= tracker.timeoutNanos
             && !tracker.topology.hasResponsiveLeader(hash, tracker.timeoutNanos / 2))) {

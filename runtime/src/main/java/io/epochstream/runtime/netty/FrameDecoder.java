@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectReadHandler.Reader {
   private final @Nullable ReceiveBudget budget;
   private final Consumer<ByteBuf> frameConsumer;
+  private final Runnable progressListener;
   private volatile int maxFrameBytes = FramedConnection.MAX_FRAME_BYTES;
 
   /** The current frame's length, of which {@link #lengthByteCount} bytes have arrived. */
@@ -35,8 +36,14 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
   /** The size of {@link #partialFrame}, unless a granted reservation covers it. */
   private int chargedBytes;
 
-  /** A frame is valid only during the call to {@code frameConsumer}. */
-  FrameDecoder(@Nullable ReceiveBudget budget, Consumer<ByteBuf> frameConsumer) {
+  /**
+   * A frame is valid only during the call to {@code frameConsumer}.
+   *
+   * @param progressListener runs after each read that continues a frame without completing it
+   */
+  FrameDecoder(
+      @Nullable ReceiveBudget budget, Consumer<ByteBuf> frameConsumer, Runnable progressListener) {
+    this.progressListener = progressListener;
     this.budget = budget;
     this.frameConsumer = frameConsumer;
   }
@@ -61,6 +68,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
   @Override
   public void readInput(ByteBuf input) {
     try {
+      if (partialFrame != null && input.readableBytes() < partialFrame.maxWritableBytes()) {
+        progressListener.run();
+      }
       while (input.isReadable() && readLength(input)) {
         if (partialFrame == null && input.readableBytes() >= frameBytes) {
           deliverContainedFrame(input);

@@ -52,7 +52,7 @@ public final class FramedConnection implements Connection {
       @Nullable ReceiveBudget budget,
       MemoryAccount memoryAccount) {
     this.memoryAccount = memoryAccount;
-    this.decoder = new FrameDecoder(budget, this::deliverFrame);
+    this.decoder = new FrameDecoder(budget, this::deliverFrame, this::reportProgress);
     this.loop = loop;
     this.handler = handler;
   }
@@ -187,6 +187,12 @@ public final class FramedConnection implements Connection {
   private void deliverFrame(ByteBuf frame) {
     if (!closed) {
       requireNonNull(handler).onFrame(frame);
+    }
+  }
+
+  private void reportProgress() {
+    if (!closed) {
+      requireNonNull(handler).onFrameProgress();
     }
   }
 

@@ -115,7 +115,7 @@ class ConnectionBudgetTest {
       channel
           .pipeline()
           .addLast(
-              new FrameDecoder(receiveBudget, frame -> {}),
+              new FrameDecoder(receiveBudget, frame -> {}, () -> {}),
               new ChannelInboundHandlerAdapter() {
                 @Override
                 public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {

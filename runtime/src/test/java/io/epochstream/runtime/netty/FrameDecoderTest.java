@@ -19,6 +19,18 @@ class FrameDecoderTest {
 
   private final ReceiveBudget budget = new ReceiveBudget(2 * MEBIBYTE);
   private final List<byte[]> frames = new ArrayList<>();
+  private int progressCount;
+
+  @Test
+  void reportsEachReadThatLeavesAFrameIncomplete() {
+    EmbeddedChannel channel = createChannel();
+    channel.writeInbound(Unpooled.buffer().writeInt(400).writeZero(100));
+    for (int i = 0; i < 3; i++) {
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[100]));
+    }
+    assertThat(progressCount).isEqualTo(2);
+    assertThat(frames).hasSize(1);
+  }
 
   @Test
   void reassemblesFramesAcrossArbitraryReads() {
@@ -84,7 +96,8 @@ class FrameDecoderTest {
   private EmbeddedChannel createChannel() {
     EmbeddedChannel channel =
         new EmbeddedChannel(
-            new FrameDecoder(budget, frame -> frames.add(ByteBufUtil.getBytes(frame))));
+            new FrameDecoder(
+                budget, frame -> frames.add(ByteBufUtil.getBytes(frame)), () -> progressCount++));
     channel.freezeTime();
     return channel;
   }

@@ -117,6 +117,13 @@ final class FaultInjectingNetwork implements Network {
     }
 
     @Override
+    public void onFrameProgress() {
+      if (established && !closeRequested && !faults.get().blockedSources().contains(address)) {
+        handler.onFrameProgress();
+      }
+    }
+
+    @Override
     public void onClose() {
       enqueueDelivery(inbound, this::notifyClosed);
     }
