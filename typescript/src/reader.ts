@@ -50,6 +50,7 @@ export async function* readEvents<T>(
   let failureCount = 0;
   let failedUrl: string | undefined;
   for (;;) {
+    let isParsing = false;
     signal?.throwIfAborted();
     let target: Target | undefined;
     try {
@@ -83,7 +84,9 @@ export async function* readEvents<T>(
           failureCount = 0;
         }
         if (fields.data !== undefined) {
+          isParsing = true;
           const data = parseJson(fields.data, options.parseNumber) as object;
+          isParsing = false;
           const event = { ...data, type: fields.event, id: fields.id } as StreamEvent<T>;
           yield event;
           if (event.type === "end" && openStreams.delete(event.stream) && openStreams.size === 0) {
@@ -97,6 +100,10 @@ export async function* readEvents<T>(
       }
     } catch (cause) {
       signal?.throwIfAborted();
+      // A resume would skip the event, and a resend would fail again.
+      if (isParsing) {
+        throw cause;
+      }
       error = pool.handleFailure(target, cause, error);
       failedUrl = error.problem.status === 401 ? undefined : target?.url;
       options.onRetry?.(error);

@@ -126,3 +126,13 @@ test("a reader refuses a name that its URL would change into another stream's na
   await commitRecords(client, "text/\ufffd", [0, 1, 1], ["other stream"], { close: true });
   await expect(startReader(client, "text/\ud800").finished).rejects.toThrow("unpaired surrogate");
 });
+
+test("a failure of parseNumber ends the read, and skips no record", async () => {
+  const client = new EpochStreamClient({ urls: writerUrl });
+  await commitRecords(client, "text/unparsed", [0, 1, 1], [2n ** 60n], { close: true });
+  const failure = new RangeError("unsupported number");
+  const parseNumber = () => {
+    throw failure;
+  };
+  await expect(startReader(client, "text/unparsed", { parseNumber }).finished).rejects.toBe(failure);
+});
