@@ -120,9 +120,7 @@ name; the test fails if an SDK upgrade changes it.
 | The lock survives a collection, although nothing refers to its `FileLock` | A second process was refused after `GC.run` |
 | No thread that holds a channel is interrupted, which would close it | The server interrupts no thread |
 
-Two gaps remain, and each can at worst leave one replica with an old, empty or corrupt disk, which the
-[recovery rule](recovery-rule.md) covers. Without direct I/O, a failed sync can leave a readable block that no later sync writes.
-And the data directory's own entry is synced only if the node creates it.
+Two gaps remained, which [a later change](fsync-gaps.md) closed.
 
 ## Sockets
 

@@ -60,15 +60,32 @@ public interface Disk {
 
   long getFreeBytes();
 
-  /** Returns the contents of a small file, or null if it does not exist. */
+  /**
+   * Returns the contents of a small file, or null if it does not exist. Unreadable blocks are
+   * zeros, so the caller must validate the contents.
+   */
   default byte @Nullable [] readFile(String name) {
     if (!listFiles().contains(name)) {
       return null;
     }
-    try (DiskFile file = openFile(name)) {
+    try (DiskFile file = new ZeroFillingFile(openFile(name))) {
       byte[] contents = new byte[Math.toIntExact(file.getSize())];
       file.read(0, ByteBuffer.wrap(contents));
       return contents;
+    }
+  }
+
+  /** Durably copies a file's contents to {@code target}, with zeros for its unreadable blocks. */
+  default void copyFile(String name, Disk target) {
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
+    try (DiskFile input = new ZeroFillingFile(openFile(name));
+        DiskFile output = target.createFile(name)) {
+      long size = input.getSize();
+      for (long offset = 0; offset < size; offset += buffer.capacity()) {
+        input.read(offset, buffer.clear().limit((int) Math.min(buffer.capacity(), size - offset)));
+        output.write(offset, buffer.flip());
+      }
+      output.sync();
     }
   }
 

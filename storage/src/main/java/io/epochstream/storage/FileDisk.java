@@ -10,7 +10,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** A {@link Disk} in a directory of the local file system. */
 public final class FileDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+  private static final int MAX_READ_FAILURES = 2;
 
   private final Path directory;
   private volatile boolean directIoSupported;
@@ -43,6 +46,27 @@ public final class FileDisk implements Disk {
       runIo("create directory", directory, () -> Files.createDirectories(directory));
       forceDirectory(parent);
     }
+  }
+
+  /**
+   * Makes the directory's own entry and those of its parents durable, which whoever created them
+   * may not have done. It skips a parent that this process may not open.
+   */
+  public void syncParents() {
+    runIo(
+        "sync the parents of",
+        directory,
+        () -> {
+          Path realDirectory = directory.toRealPath();
+          FileStore fileStore = Files.getFileStore(realDirectory);
+          for (Path parent = realDirectory.getParent();
+              parent != null && Files.getFileStore(parent).equals(fileStore);
+              parent = parent.getParent()) {
+            if (Files.isReadable(parent)) {
+              forceDirectory(parent);
+            }
+          }
+        });
   }
 
   @Override
@@ -182,16 +206,29 @@ public final class FileDisk implements Disk {
           () -> {
             while (target.hasRemaining()) {
               long position = bufferOffset + target.position();
-              int length =
-                  isDirect
-                      ? DirectIo.readBytes(channel, target, position)
-                      : channel.read(target, position);
-              if (length < 0) {
+              if (readWithRetry(target, position) < 0) {
                 throw new EOFException(
                     "file ends before offset " + (bufferOffset + target.limit()));
               }
             }
           });
+    }
+
+    private int readWithRetry(ByteBuffer target, long position) throws ClosedChannelException {
+      for (int failureCount = 1; ; failureCount++) {
+        try {
+          return isDirect
+              ? DirectIo.readBytes(channel, target, position)
+              : channel.read(target, position);
+        } catch (ClosedChannelException e) {
+          throw e;
+        } catch (IOException e) {
+          if (failureCount == MAX_READ_FAILURES) {
+            throw new UnreadableFileException(
+                "cannot read " + path + " at offset " + position + ": " + e, e);
+          }
+        }
+      }
     }
 
     @Override

@@ -2,9 +2,11 @@ package io.epochstream.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 
 /**
@@ -12,10 +14,14 @@ import org.rocksdb.RocksDB;
  * database or an interrupted write, and delete the tables that the manifest no longer names.
  */
 final class ManifestCheck {
-  /** Holds the name of a manifest, a space, and a size at which that manifest was durable. */
+  /**
+   * Holds the name of a manifest, a space, a size at which that manifest was durable, and a
+   * checksum.
+   */
   private static final String FILE_NAME = "manifest.end";
 
   private static final String MANIFEST_PREFIX = "MANIFEST-";
+  private static final String CHECKSUM_PREFIX = " crc32c=";
 
   private ManifestCheck() {}
 
@@ -31,11 +37,7 @@ final class ManifestCheck {
       throw new CorruptStorageException(
           "store " + directory + " lacks its CURRENT or MANIFEST file");
     }
-    String end = readText(disk, FILE_NAME);
-    Long expectedBytes =
-        end.startsWith(manifestName + " ")
-            ? Longs.tryParse(end.substring(manifestName.length() + 1))
-            : null;
+    Long expectedBytes = parseSize(readText(disk, FILE_NAME), manifestName);
     try (DiskFile manifest = disk.openFile(manifestName)) {
       if (expectedBytes != null && manifest.getSize() < expectedBytes) {
         throw new CorruptStorageException(
@@ -51,9 +53,25 @@ final class ManifestCheck {
       String name = Path.of(file).getFileName().toString();
       if (name.startsWith(MANIFEST_PREFIX)) {
         new FileDisk(directory)
-            .replaceFile(FILE_NAME, (name + " " + liveFiles.manifestFileSize).getBytes(UTF_8));
+            .replaceFile(
+                FILE_NAME, appendChecksum(name + " " + liveFiles.manifestFileSize).getBytes(UTF_8));
       }
     }
+  }
+
+  /** Returns null unless {@code text} is intact and describes {@code manifestName}. */
+  private static @Nullable Long parseSize(String text, String manifestName) {
+    // Releases up to 0.2.0 wrote no checksum.
+    int checksumIndex = text.indexOf(CHECKSUM_PREFIX);
+    String fields = checksumIndex < 0 ? text : text.substring(0, checksumIndex);
+    boolean isIntact = checksumIndex < 0 || text.equals(appendChecksum(fields));
+    return isIntact && fields.startsWith(manifestName + " ")
+        ? Longs.tryParse(fields.substring(manifestName.length() + 1))
+        : null;
+  }
+
+  private static String appendChecksum(String fields) {
+    return fields + CHECKSUM_PREFIX + Hashing.crc32c().hashString(fields, UTF_8);
   }
 
   private static String readText(Disk disk, String name) {

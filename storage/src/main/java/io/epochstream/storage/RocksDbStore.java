@@ -83,7 +83,10 @@ public final class RocksDbStore implements KeyValueStore {
    * @throws CorruptStorageException if the store is damaged
    */
   public static RocksDbStore open(Path directory, Settings settings) {
-    CorruptionMarker.checkAbsent(new FileDisk(directory));
+    FileDisk disk = new FileDisk(directory);
+    disk.syncParents();
+    CorruptionMarker.checkAbsent(disk);
+    ReadFailureMarker.checkMarkedFiles(disk);
     ManifestCheck.checkManifest(directory);
     NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
@@ -91,7 +94,9 @@ public final class RocksDbStore implements KeyValueStore {
       return new RocksDbStore(directory, options);
     } catch (RocksDBException e) {
       options.close();
-      throw translateException(directory, e);
+      RuntimeException failure = translateException(directory, e);
+      ReadFailureMarker.checkMarkedFiles(disk);
+      throw failure;
     }
   }
 
@@ -232,8 +237,11 @@ public final class RocksDbStore implements KeyValueStore {
   private static RuntimeException translateException(Path directory, RocksDBException cause) {
     Status status = cause.getStatus();
     if (status == null || status.getCode() != Status.Code.Corruption) {
-      return new UncheckedIOException(
-          "store " + directory + " failed: " + cause.getMessage(), new IOException(cause));
+      return ReadFailureMarker.recordFailure(
+          new FileDisk(directory),
+          ReadFailureMarker.INDEX_FILES,
+          new UncheckedIOException(
+              "store " + directory + " failed: " + cause.getMessage(), new IOException(cause)));
     }
     String message = "store " + directory + " is corrupt: " + cause.getMessage();
     return CorruptionMarker.recordCorruption(

@@ -4,18 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.storage.fakes.MemoryDisk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskTest {
+  @Test
+  void storeSyncsTheEntryOfADirectoryThatItDidNotCreate(@TempDir Path parent) throws IOException {
+    Path directory = Files.createDirectories(parent.toRealPath().resolve("data/store"));
+    Path events = parent.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT).close();
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> event.getString("path"))
+        .contains(directory.getParent().toString(), parent.toRealPath().toString());
+  }
+
   abstract static class Contract {
     abstract Disk createDisk();
 

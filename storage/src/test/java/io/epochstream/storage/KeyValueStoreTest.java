@@ -3,6 +3,7 @@ package io.epochstream.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
@@ -225,6 +226,24 @@ class KeyValueStoreTest {
 
       assertThatThrownBy(this::openStore).isInstanceOf(CorruptStorageException.class);
       assertThat(listTableFiles()).isNotEmpty().isEqualTo(tableFiles);
+    }
+
+    @Test
+    void noFlippedBitInTheManifestEndFailsAnIntactStore() {
+      try (KeyValueStore store = openStore()) {
+        writeBothTables(store, "a", "");
+        store.flush();
+      }
+      Disk disk = new FileDisk(directory);
+      byte[] contents = disk.readFile("manifest.end");
+      for (int bitIndex = 0; bitIndex < contents.length * Byte.SIZE; bitIndex++) {
+        byte[] damaged = contents.clone();
+        damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+        try (DiskFile file = disk.openFile("manifest.end")) {
+          file.write(0, ByteBuffer.wrap(damaged));
+        }
+        assertThatCode(() -> ManifestCheck.checkManifest(directory)).doesNotThrowAnyException();
+      }
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -41,7 +42,9 @@ final class DataDirectory implements AutoCloseable {
   private DataDirectory(String option, Path path) throws IOException {
     checkWritableDirectory(option, path);
     this.path = path;
-    disk = new FileDisk(path);
+    FileDisk fileDisk = new FileDisk(path);
+    fileDisk.syncParents();
+    disk = fileDisk;
     lock = DirectoryLock.acquire(option, path);
     try {
       getQuarantine().completeEntries();
@@ -66,14 +69,22 @@ final class DataDirectory implements AutoCloseable {
 
   private static void moveFiles(List<String> names, Path source, Path target) throws IOException {
     Disk targetDisk = new FileDisk(target);
+    Disk sourceDisk = new FileDisk(source);
     for (String name : names) {
-      Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+      try {
+        Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+      } catch (AtomicMoveNotSupportedException e) {
+        // The library's own copy to another file system would fail at an unreadable sector.
+        sourceDisk.copyFile(name, targetDisk);
+        targetDisk.syncDirectory();
+        sourceDisk.deleteFile(name);
+      }
       try (DiskFile file = targetDisk.openFile(name)) {
         file.sync();
       }
     }
     targetDisk.syncDirectory();
-    new FileDisk(source).syncDirectory();
+    sourceDisk.syncDirectory();
   }
 
   NodeIdentity readIdentity() {

@@ -122,9 +122,10 @@ public final class DirectorySalvage {
     Path sourceStore = sourceDirectory.resolve(DataDirectory.STORE_NAME);
     Path outputStore = outputDirectory.resolve(DataDirectory.STORE_NAME);
     Disk disk = new FileDisk(outputStore);
-    for (String name : new FileDisk(sourceStore).listFiles()) {
+    Disk sourceDisk = new FileDisk(sourceStore);
+    for (String name : sourceDisk.listFiles()) {
       if (!name.equals(CorruptionMarker.FILE_NAME)) {
-        Files.copy(sourceStore.resolve(name), outputStore.resolve(name));
+        sourceDisk.copyFile(name, disk);
       }
     }
     StorageOwner owner = readOwner(identity, sourceDirectory);

@@ -73,6 +73,11 @@ public final class MemoryDisk implements Disk {
     markDirectoryDurable();
   }
 
+  /** Makes each read of the byte at {@code offset} fail, or no read if it is negative. */
+  public synchronized void setUnreadableOffset(String name, long offset) {
+    requireFile(name, files.get(name)).setUnreadableOffset(offset);
+  }
+
   /** Runs {@code listener} before each sync. If it throws, the sync has no effect. */
   public void setSyncListener(Runnable listener) {
     syncListener = listener;

@@ -1,7 +1,9 @@
 package io.epochstream.storage.fakes;
 
 import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.UnreadableFileException;
 import java.io.EOFException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ final class MemoryFile implements DiskFile {
   private byte[] contents;
 
   private int size;
+  private long unreadableOffset = -1;
 
   /** Replaced {@code oldBytes} at {@code offset} with {@code newBytes}, and changed the size. */
   private record Change(int offset, byte[] oldBytes, byte[] newBytes, int oldSize, int newSize) {}
@@ -42,6 +45,10 @@ final class MemoryFile implements DiskFile {
     if (endOffset > size) {
       throw new UncheckedIOException(new EOFException("file ends before offset " + endOffset));
     }
+    if (offset <= unreadableOffset && unreadableOffset < endOffset) {
+      throw new UnreadableFileException(
+          "cannot read offset " + unreadableOffset, new IOException("Input/output error"));
+    }
     target.put(contents, (int) offset, target.remaining());
   }
 
@@ -57,6 +64,10 @@ final class MemoryFile implements DiskFile {
     if (newSize < size) {
       applyChange((int) newSize, new byte[size - (int) newSize], (int) newSize);
     }
+  }
+
+  synchronized void setUnreadableOffset(long offset) {
+    unreadableOffset = offset;
   }
 
   private void applyChange(int offset, byte[] bytes, int newSize) {

@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.Mutation;
+import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -67,6 +68,15 @@ final class BlockCodec implements AutoCloseable {
     return output.writerIndex() - start;
   }
 
+  static boolean hasRow(ByteBuffer rows, RowLocation location, byte[] key) {
+    int offset = location.offset();
+    return offset + location.sizeBytes() <= rows.limit()
+        && rows.getInt(offset) == key.length
+        && rows.getInt(offset + Integer.BYTES)
+            == location.sizeBytes() - ROW_HEADER_BYTES - key.length
+        && rows.slice(offset + ROW_HEADER_BYTES, key.length).equals(ByteBuffer.wrap(key));
+  }
+
   static byte[] readValue(ByteBuffer rows, RowLocation location) {
     byte[] value = new byte[rows.getInt(location.offset() + Integer.BYTES)];
     rows.get(location.offset() + location.sizeBytes() - value.length, value);
@@ -112,6 +122,18 @@ final class BlockCodec implements AutoCloseable {
     int end = (int) Disk.alignUp(start + HEADER_BYTES + Long.BYTES, alignmentBytes);
     output.writeZero(end - start - Long.BYTES).writeLong(ownerStamp);
     setHeader(output, start, 0);
+  }
+
+  /** Returns the stamp of the padding block that ends at {@code endIndex}. */
+  static long getStamp(ByteBuffer blocks, int endIndex) {
+    long stamp = blocks.getLong(endIndex - Long.BYTES);
+    // Release 0.1.0 wrote no stamp. If its padding has 1 to 3 bytes, these bytes include that size.
+    for (int bodyBytes = 1; bodyBytes < Integer.BYTES; bodyBytes++) {
+      if (stamp == (long) bodyBytes << (Byte.SIZE * (Integer.BYTES + bodyBytes))) {
+        return StorageOwner.NO_STAMP;
+      }
+    }
+    return stamp;
   }
 
   /** Returns the size that the unverified header at {@code index} states. */

@@ -8,6 +8,8 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FifoByteCache;
 import io.epochstream.storage.Mutation;
+import io.epochstream.storage.ReadFailureMarker;
+import io.epochstream.storage.UnreadableFileException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -73,24 +75,34 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** The caller must hold a pin that it took before it read {@code location} from the index. */
-  byte[] readValue(RowLocation location) {
+  byte[] readValue(byte[] key, RowLocation location) {
     BlockAddress address = location.block();
     long cacheKey = ((long) address.segmentId() << Integer.SIZE) | address.offset();
     synchronized (decodedBlocks) {
       ByteBuffer cachedRows = decodedBlocks.findValue(cacheKey);
       if (cachedRows != null) {
-        return BlockCodec.readValue(cachedRows, location);
+        return readRow(cachedRows, key, location);
       }
     }
 
     boolean direct = address.segmentId() == activeSegmentId;
-    ByteBuffer rows = decodeBlock(handles.readBlock(address, direct), address);
-    if (!rows.hasRemaining()) {
-      // SegmentRepair has replaced the block with padding.
-      throw reportDamage(address.segmentId(), address.offset());
+    ByteBuffer rows;
+    try {
+      rows = decodeBlock(handles.readBlock(address, direct), address);
+    } catch (UnreadableFileException e) {
+      throw ReadFailureMarker.recordFailure(disk, getFileName(address.segmentId()), e);
     }
+    byte[] value = readRow(rows, key, location);
     synchronized (decodedBlocks) {
       decodedBlocks.putValue(cacheKey, rows);
+    }
+    return value;
+  }
+
+  /** The row is absent after a misdirected write, or if a repair has made the block padding. */
+  private byte[] readRow(ByteBuffer rows, byte[] key, RowLocation location) {
+    if (!BlockCodec.hasRow(rows, location, key)) {
+      throw reportDamage(location.block().segmentId(), location.block().offset());
     }
     return BlockCodec.readValue(rows, location);
   }
@@ -126,6 +138,8 @@ final class SegmentFiles implements AutoCloseable {
         BlockCodec.forEachRow(decodeBlock(block, address), address, visitor);
         offset += blockBytes;
       }
+    } catch (UnreadableFileException e) {
+      throw ReadFailureMarker.recordFailure(disk, getFileName(segment.segmentId()), e);
     }
     return offset;
   }
@@ -189,7 +203,7 @@ final class SegmentFiles implements AutoCloseable {
             + getFileName(segmentId)
             + " is corrupt: the block at offset "
             + offset
-            + " fails its checksum";
+            + " fails its checksum or lacks an indexed row";
     return CorruptionMarker.recordCorruption(disk, new CorruptStorageException(message));
   }
 }

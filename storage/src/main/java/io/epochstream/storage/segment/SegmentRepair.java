@@ -2,6 +2,9 @@ package io.epochstream.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.StorageOwner;
@@ -9,13 +12,17 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * Makes a copy of a store with damaged segment files usable, apart from the rows that they lost.
@@ -35,25 +42,29 @@ public final class SegmentRepair {
     Map<Integer, NavigableSet<Integer>> blockOffsets = new HashMap<>();
     scanRows(
         index,
-        (key, block) ->
+        (key, location) ->
             blockOffsets
-                .computeIfAbsent(block.segmentId(), unused -> new TreeSet<>())
-                .add(block.offset()));
+                .computeIfAbsent(location.block().segmentId(), unused -> new TreeSet<>())
+                .add(location.block().offset()));
     try (BlockCodec codec = new BlockCodec(/* compression= */ false)) {
+      Supplier<Set<Long>> ownStamps =
+          Suppliers.memoize(() -> listOwnStamps(index, disk, owner, codec));
       for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
         String name = SegmentFiles.getFileName(segment.segmentId());
-        byte[] contents =
-            Arrays.copyOf(
-                Objects.requireNonNullElse(disk.readFile(name), new byte[0]), segment.fileBytes());
+        byte[] contents = readSegment(disk, segment);
         NavigableSet<Integer> offsets =
             blockOffsets.getOrDefault(segment.segmentId(), new TreeSet<>());
-        int damageEndOffset = padDamagedBlocks(contents, offsets, codec);
-        if (damageEndOffset < contents.length
-            && !owner.acceptsStamp(
-                ByteBuffer.wrap(contents).getLong(contents.length - Long.BYTES))) {
-          // The last block is intact, so the file belongs to another store.
+        List<Long> stamps = new ArrayList<>();
+        int damageEndOffset = padDamagedBlocks(contents, offsets, codec, stamps);
+        boolean isForeign =
+            damageEndOffset < contents.length
+                ? !hasAcceptedEnd(contents, owner)
+                : !offsets.isEmpty()
+                    && !(ownStamps.get().contains(Iterables.getLast(stamps, StorageOwner.NO_STAMP))
+                        && hasIndexedRows(index, segment, contents, offsets, codec));
+        if (isForeign) {
           Arrays.fill(contents, (byte) 0);
-          damageEndOffset = padDamagedBlocks(contents, offsets, codec);
+          damageEndOffset = padDamagedBlocks(contents, offsets, codec, stamps);
         }
         if (damageEndOffset > 0) {
           disk.replaceFile(name, contents);
@@ -65,7 +76,8 @@ public final class SegmentRepair {
     List<byte[]> lostKeys = new ArrayList<>();
     scanRows(
         index,
-        (key, block) -> {
+        (key, location) -> {
+          BlockAddress block = location.block();
           if (!requireNonNull(blockOffsets.get(block.segmentId())).contains(block.offset())) {
             lostKeys.add(key);
           }
@@ -73,24 +85,87 @@ public final class SegmentRepair {
     return lostKeys;
   }
 
+  private static byte[] readSegment(Disk disk, SegmentUsage segment) {
+    byte[] contents = disk.readFile(SegmentFiles.getFileName(segment.segmentId()));
+    return Arrays.copyOf(Objects.requireNonNullElse(contents, new byte[0]), segment.fileBytes());
+  }
+
+  private static boolean hasAcceptedEnd(byte[] contents, StorageOwner owner) {
+    return owner.acceptsStamp(BlockCodec.getStamp(ByteBuffer.wrap(contents), contents.length));
+  }
+
+  /** Includes the stamps from before a relocation, which precede the owner's in its files. */
+  private static Set<Long> listOwnStamps(
+      KeyValueStore index, Disk disk, StorageOwner owner, BlockCodec codec) {
+    Set<Long> stamps = Sets.newHashSet(StorageOwner.NO_STAMP, owner.stamp(), owner.previousStamp());
+    for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
+      byte[] contents = readSegment(disk, segment);
+      if (BlockCodec.getStamp(ByteBuffer.wrap(contents), contents.length) == owner.stamp()) {
+        padDamagedBlocks(contents, new TreeSet<>(), codec, stamps);
+      }
+    }
+    return stamps;
+  }
+
+  /**
+   * Returns whether the blocks at {@code offsets} have all the rows that the index locates there.
+   */
+  private static boolean hasIndexedRows(
+      KeyValueStore index,
+      SegmentUsage segment,
+      byte[] contents,
+      Set<Integer> offsets,
+      BlockCodec codec) {
+    AtomicBoolean hasRows = new AtomicBoolean(true);
+    scanRows(
+        index,
+        (key, location) -> {
+          BlockAddress block = location.block();
+          if (block.segmentId() == segment.segmentId() && offsets.contains(block.offset())) {
+            ByteBuffer rows =
+                codec.decodeBlock(
+                    ByteBuffer.wrap(contents).slice(block.offset(), block.sizeBytes()));
+            if (rows == null || !BlockCodec.hasRow(rows, location, key)) {
+              hasRows.set(false);
+            }
+          }
+        });
+    return hasRows.get();
+  }
+
   /**
    * Pads from each damaged block up to the next of {@code blockOffsets}, and removes its offset
-   * from them. Returns the end of the last padding, or 0.
+   * from them. Adds the stamps of the intact padding blocks to {@code stamps}. Returns the end of
+   * the last new padding, or 0.
    */
   private static int padDamagedBlocks(
-      byte[] contents, NavigableSet<Integer> blockOffsets, BlockCodec codec) {
+      byte[] contents,
+      NavigableSet<Integer> blockOffsets,
+      BlockCodec codec,
+      Collection<Long> stamps) {
     ByteBuffer blocks = ByteBuffer.wrap(contents);
     int damageEndOffset = 0;
     int offset = 0;
     while (offset < contents.length) {
+      if (contents.length - offset < BlockCodec.HEADER_BYTES) {
+        // Only the blocks of another file can end here.
+        return 0;
+      }
       int blockBytes = BlockCodec.getBlockBytes(blocks, offset);
-      if (blockBytes >= BlockCodec.HEADER_BYTES
-          && blockBytes <= contents.length - offset
-          && codec.decodeBlock(blocks.slice(offset, blockBytes)) != null) {
+      ByteBuffer rows =
+          blockBytes >= BlockCodec.HEADER_BYTES && blockBytes <= contents.length - offset
+              ? codec.decodeBlock(blocks.slice(offset, blockBytes))
+              : null;
+      if (rows != null) {
         offset += blockBytes;
+        if (!rows.hasRemaining()) {
+          stamps.add(BlockCodec.getStamp(blocks, offset));
+        }
       } else {
         blockOffsets.remove(offset);
-        damageEndOffset = Objects.requireNonNullElse(blockOffsets.higher(offset), contents.length);
+        damageEndOffset =
+            Objects.requireNonNullElse(
+                blockOffsets.ceiling(offset + BlockCodec.HEADER_BYTES), contents.length);
         BlockCodec.setHeader(
             Unpooled.wrappedBuffer(contents).writerIndex(damageEndOffset), offset, 0);
         offset = damageEndOffset;
@@ -99,13 +174,13 @@ public final class SegmentRepair {
     return damageEndOffset;
   }
 
-  private static void scanRows(KeyValueStore index, BiConsumer<byte[], BlockAddress> visitor) {
+  private static void scanRows(KeyValueStore index, BiConsumer<byte[], RowLocation> visitor) {
     IndexSpace.LOCATIONS.scan(
         index,
         START_KEY,
         END_KEY,
         (key, location) -> {
-          visitor.accept(key, RowLocation.decode(location).block());
+          visitor.accept(key, RowLocation.decode(location));
           return true;
         });
   }

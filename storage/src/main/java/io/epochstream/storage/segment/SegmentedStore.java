@@ -7,6 +7,7 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
+import io.epochstream.storage.ReadFailureMarker;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ public final class SegmentedStore implements KeyValueStore {
   private SegmentedStore(
       KeyValueStore index, Disk disk, StorageOwner owner, SegmentSettings settings) {
     CorruptionMarker.checkAbsent(disk);
+    ReadFailureMarker.checkMarkedFiles(disk);
     this.index = index;
     NavigableMap<Integer, SegmentUsage> segments =
         StoreRecovery.recoverSegments(index, disk, owner);
@@ -201,7 +203,7 @@ public final class SegmentedStore implements KeyValueStore {
         return indexView.get(table, key);
       }
       byte[] location = IndexSpace.LOCATIONS.get(indexView, key);
-      return location == null ? null : files.readValue(RowLocation.decode(location));
+      return location == null ? null : files.readValue(key, RowLocation.decode(location));
     }
 
     @Override
@@ -214,7 +216,8 @@ public final class SegmentedStore implements KeyValueStore {
           indexView,
           fromKey,
           toKey,
-          (key, location) -> visitor.visitRow(key, files.readValue(RowLocation.decode(location))));
+          (key, location) ->
+              visitor.visitRow(key, files.readValue(key, RowLocation.decode(location))));
     }
 
     @Override

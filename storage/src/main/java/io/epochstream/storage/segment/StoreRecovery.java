@@ -8,6 +8,7 @@ import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.Table;
+import io.epochstream.storage.UnreadableFileException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -72,7 +73,9 @@ final class StoreRecovery {
       }
       ByteBuffer stamp = ByteBuffer.allocate(Long.BYTES);
       file.read(segment.fileBytes() - Long.BYTES, stamp);
-      return stamp.getLong(0);
+      return BlockCodec.getStamp(stamp, Long.BYTES);
+    } catch (UnreadableFileException e) {
+      throw createException(segment, "is unreadable: " + e.getMessage());
     }
   }
 

@@ -6,6 +6,7 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ final class LogRecovery {
   private final StorageOwner owner;
   private final List<DiskFile> openFiles = new ArrayList<>();
 
+  /** The offset of the last intact block in its segment. */
+  private long lastBlockOffset;
+
   private LogRecovery(Disk disk, StorageOwner owner) {
     this.disk = disk;
     this.owner = owner;
@@ -61,7 +65,9 @@ final class LogRecovery {
     } catch (RuntimeException e) {
       recovery.openFiles.forEach(DiskFile::close);
       recovery.segments.values().forEach(Segment::closeFiles);
-      throw e;
+      throw e instanceof UnreadableFileException
+          ? new CorruptStorageException("the log is unreadable: " + e.getMessage(), e)
+          : e;
     }
   }
 
@@ -88,6 +94,7 @@ final class LogRecovery {
     for (long end = replayBlock(segment, offset, fileSize);
         end > 0;
         end = replayBlock(segment, offset, fileSize)) {
+      lastBlockOffset = offset;
       offset = end;
     }
     // A recycled file continues after its last block. If a damaged block ends a segment early, the
@@ -109,7 +116,11 @@ final class LogRecovery {
       LOG.info("Removing a torn tail at offset {} of log segment {}", offset, fileName);
     }
     file.truncate(offset);
-    // After a process crash, the last block may be readable but not yet durable.
+    // The last block may be readable but not durable. After a failed sync, its pages are not even
+    // dirty.
+    file.write(
+        lastBlockOffset,
+        segment.readBytes(lastBlockOffset, Math.toIntExact(offset - lastBlockOffset)));
     file.sync();
     segments.values().forEach(stored -> stored.saveOwnerStamp(owner.stamp()));
     if (offset <= MAX_RESUMED_BYTES && offset % disk.getBlockBytes() == 0) {

@@ -3,6 +3,7 @@ package io.epochstream.storage.wal;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.ZeroFillingFile;
 import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,8 @@ public final class ScannedLog implements Closeable {
   /** Throws {@link IllegalStateException} if a segment does not belong to {@code owner}. */
   public ScannedLog(Disk disk, StorageOwner owner) {
     try {
-      Segment.listFileNames(disk).forEach(name -> scanSegment(name, disk.openFile(name), owner));
+      Segment.listFileNames(disk)
+          .forEach(name -> scanSegment(name, new ZeroFillingFile(disk.openFile(name)), owner));
       gapCount += LogEndFile.readPosition(disk, owner) > endPosition ? 1 : 0;
     } catch (RuntimeException e) {
       close();

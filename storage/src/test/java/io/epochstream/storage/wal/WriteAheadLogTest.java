@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
@@ -98,6 +100,55 @@ class WriteAheadLogTest {
     assertThat(all).hasSize(30);
     assertThat(limited).extracting(LogEntry::index).containsExactly(5L);
     log.close();
+  }
+
+  @Test
+  void unreadableSectorIsCorruptionAndCostsTheSalvageOnlyItsRange() {
+    openLog(disk);
+    appendDurably(1, 30);
+    log.close();
+    disk.setUnreadableOffset(Segment.listFileNames(disk).get(1), 100);
+
+    assertThatThrownBy(() -> openLog(disk)).isInstanceOf(CorruptStorageException.class);
+    try (ScannedLog scannedLog = new ScannedLog(disk, OWNER)) {
+      assertThat(scannedLog.getGapCount()).isPositive();
+      assertThat(scannedLog.getGroupIds()).containsExactly(1);
+    }
+  }
+
+  /** Linux keeps the pages of a failed sync readable, but no longer counts them as dirty. */
+  @Test
+  void recoveryMakesTheBlockOfAFailedSyncDurable() {
+    openLog(disk);
+    appendDurably(1, 1);
+    MemoryDisk device = disk.copy();
+    appendDurably(1, 1);
+    MemoryDisk pageCache = disk.copy();
+    Disk cachedDevice =
+        Reflection.newProxy(
+            Disk.class,
+            (proxy, method, arguments) -> {
+              Object result = method.invoke(pageCache, arguments);
+              return result instanceof DiskFile cachedFile
+                  ? mirrorWrites(cachedFile, device.openFile((String) arguments[0]))
+                  : result;
+            });
+
+    openLog(cachedDevice);
+    assertThat(log.getLastIndex(1)).isEqualTo(2);
+    openLog(device);
+    assertThat(log.getLastIndex(1)).isEqualTo(2);
+  }
+
+  private static DiskFile mirrorWrites(DiskFile file, DiskFile mirror) {
+    return Reflection.newProxy(
+        DiskFile.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("write")) {
+            mirror.write((long) arguments[0], ((ByteBuffer) arguments[1]).duplicate());
+          }
+          return method.invoke(file, arguments);
+        });
   }
 
   @Test

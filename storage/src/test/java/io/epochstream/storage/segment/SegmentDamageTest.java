@@ -1,0 +1,155 @@
+package io.epochstream.storage.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.Table;
+import io.epochstream.storage.UnreadableFileException;
+import io.epochstream.storage.fakes.MemoryDisk;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SegmentDamageTest {
+  private static final StorageOwner OWNER = StorageOwner.of("cluster", 1);
+  private static final StorageOwner OTHER_OWNER = StorageOwner.of("other", 1);
+  private static final StorageOwner UNSTAMPED_OWNER =
+      new StorageOwner(StorageOwner.NO_STAMP, StorageOwner.NO_STAMP);
+  private static final String FILE_NAME = SegmentFiles.getFileName(0);
+
+  private final MemoryKeyValueStore index = new MemoryKeyValueStore();
+  private final MemoryDisk disk = new MemoryDisk();
+
+  private static SegmentedStore openStore(
+      MemoryKeyValueStore storeIndex, MemoryDisk storeDisk, StorageOwner owner) {
+    return SegmentedStore.open(
+        storeIndex, storeDisk, owner, new SegmentSettings(35_000, 100, /* compression= */ false));
+  }
+
+  /** Writes one block of 10,000 bytes for each key. */
+  private static SegmentedStore writeRows(SegmentedStore store, String... keys) {
+    for (String key : keys) {
+      store.write(
+          List.of(
+              new Mutation.Put(
+                  Table.CHUNKS, key.getBytes(UTF_8), key.repeat(10_000).getBytes(UTF_8))));
+    }
+    return store;
+  }
+
+  private static byte[] readRow(SegmentedStore store, String key) {
+    return store.get(Table.CHUNKS, key.getBytes(UTF_8));
+  }
+
+  private static byte[] createForeignFile(StorageOwner owner, String... keys) {
+    MemoryDisk foreignDisk = new MemoryDisk();
+    writeRows(openStore(new MemoryKeyValueStore(), foreignDisk, owner), keys);
+    return foreignDisk.readFile(FILE_NAME);
+  }
+
+  private List<String> repairSegments(StorageOwner owner) {
+    return SegmentRepair.repairSegments(index, disk, owner).stream()
+        .map(key -> new String(key, UTF_8))
+        .toList();
+  }
+
+  /** Release 0.1.0 ended a write with a padding block of any size. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 7, 8})
+  void opensUnstampedSegmentWithShortPadding(int bodyBytes) {
+    writeRows(openStore(index, disk, UNSTAMPED_OWNER), "a");
+    SegmentUsage segment = SegmentUsage.readAll(index).get(0);
+    ByteBuf padding = Unpooled.buffer().writeZero(BlockCodec.HEADER_BYTES + bodyBytes);
+    BlockCodec.setHeader(padding, 0, 0);
+    disk.openFile(FILE_NAME).write(segment.fileBytes(), padding.nioBuffer());
+    index.write(List.of(segment.addBytes(padding.readableBytes(), 0, 0).toMutation()));
+    StorageOwner owner = new StorageOwner(OWNER.stamp(), StorageOwner.NO_STAMP);
+
+    assertThat(repairSegments(owner)).isEmpty();
+    assertThat(readRow(openStore(index, disk, owner), "a")).hasSize(10_000);
+  }
+
+  @Test
+  void repairRejectsShorterFileOfAnotherOwner() {
+    writeRows(openStore(index, disk, OWNER), "a", "b");
+    disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a"));
+    assertThat(repairSegments(OWNER)).containsExactly("a", "b");
+  }
+
+  @Test
+  void repairRejectsUnstampedFileWithOtherKeys() {
+    writeRows(openStore(index, disk, OWNER), "a", "b");
+    disk.replaceFile(FILE_NAME, createForeignFile(UNSTAMPED_OWNER, "x"));
+    assertThat(repairSegments(OWNER)).containsExactly("a", "b");
+  }
+
+  @Test
+  void repairKeepsTruncatedFileFromBeforeARelocation() {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a", "b", "c", "d", "e");
+    openStore(index, disk, new StorageOwner(OWNER.stamp(), OTHER_OWNER.stamp()));
+    disk.openFile(FILE_NAME).truncate(25_000);
+    assertThat(repairSegments(OWNER)).containsExactly("c", "d");
+  }
+
+  @Test
+  void readDetectsIntactBlockOfAnotherRow() {
+    SegmentedStore store = writeRows(openStore(index, disk, OWNER), "a", "b");
+    byte[] contents = disk.readFile(FILE_NAME);
+    byte[] secondWrite = Arrays.copyOfRange(contents, contents.length / 2, contents.length);
+    disk.openFile(FILE_NAME).write(0, ByteBuffer.wrap(secondWrite));
+    assertThatThrownBy(() -> readRow(store, "a")).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableSectorIsCorruptionAtTheNextOpen(boolean isFoundByCompaction) {
+    writeRows(openStore(index, disk, OWNER), "a", "b", "c", "d");
+    SegmentedStore store = openStore(index, disk, OWNER);
+    disk.setUnreadableOffset(FILE_NAME, 5_000);
+    store.write(
+        List.of(new Mutation.DeleteRange(Table.CHUNKS, "b".getBytes(UTF_8), "z".getBytes(UTF_8))));
+    Runnable read = isFoundByCompaction ? store::reclaimSpace : () -> readRow(store, "a");
+
+    assertThatThrownBy(read::run).isInstanceOf(UnreadableFileException.class);
+    assertThatThrownBy(() -> openStore(index, disk, OWNER))
+        .isInstanceOf(CorruptStorageException.class)
+        .hasMessageContaining(FILE_NAME);
+  }
+
+  @Test
+  void transientReadErrorIsNoCorruption() {
+    SegmentedStore store = writeRows(openStore(index, disk, OWNER), "a");
+    disk.setUnreadableOffset(FILE_NAME, 5_000);
+    assertThatThrownBy(() -> readRow(store, "a")).isInstanceOf(UnreadableFileException.class);
+    disk.setUnreadableOffset(FILE_NAME, -1);
+
+    assertThat(readRow(openStore(index, disk, OWNER), "a")).hasSize(10_000);
+    assertThat(disk.listFiles()).containsExactly(FILE_NAME);
+  }
+
+  @Test
+  void unreadableStampIsCorruption() {
+    writeRows(openStore(index, disk, OWNER), "a");
+    disk.setUnreadableOffset(FILE_NAME, disk.openFile(FILE_NAME).getSize() - 1);
+    assertThatThrownBy(() -> openStore(index, disk, OWNER))
+        .isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void repairLosesOnlyTheRowOnAnUnreadableSector() {
+    writeRows(openStore(index, disk, OWNER), "a", "b", "c");
+    disk.setUnreadableOffset(FILE_NAME, 15_000);
+    assertThat(repairSegments(OWNER)).containsExactly("b");
+    assertThat(readRow(openStore(index, disk, OWNER), "c")).hasSize(10_000);
+  }
+}
