@@ -12,7 +12,8 @@ a token also reserved 309 KiB of the pool for bodies.
 **Fix.** `ConnectionBudget` gives each accepted socket a `MemoryAccount`, which is charged with estimated sizes. A full pool closes a much
 larger holder or refuses the one that asks, so one caller cannot keep the others out. A request has at most 256 fields and 1,124
 parameters. `RequestDecoder` decodes one request ahead. The binary decoder keeps one task more than the limit, and the payload budget counts
-strings, lists and a minimum per request.
+strings, lists and a minimum per request. Commits and aborts, and subscriptions that wait for the shard loop, had no total either; each
+kind now has 32 MiB per I/O loop.
 
 Waiting for memory, as large bodies do, was rejected: a handle or a tail holds its share indefinitely.
 

@@ -52,8 +52,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   /** The estimated size of a handle's objects and array elements, without the text of its names. */
   private static final int BINDING_BYTES = 256;
 
-  /** The estimated size of a subscription here and in the replica, without its stream's name. */
-  private static final int SUBSCRIPTION_BYTES = 512;
+  private static final Response.Refused SUBSCRIPTION_QUEUE_FULL =
+      new Response.Refused(ErrorCode.OVERLOADED, "the node's queue of new subscriptions is full");
 
   private static final Response.Refused MEMORY_EXHAUSTED =
       new Response.Refused(ErrorCode.OVERLOADED, MemoryAccount.EXHAUSTED_DETAIL);
@@ -230,7 +230,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (refusal == null) {
       refusal = requests.getPermissions().findRefusal(new Query.Describe(stream));
     }
-    int sizeBytes = SUBSCRIPTION_BYTES + Character.BYTES * stream.length();
+    if (refusal == null && group.budget.isSubscriptionQueueFull()) {
+      refusal = SUBSCRIPTION_QUEUE_FULL;
+    }
+    int sizeBytes = ReplicaSubscription.estimateBytes(stream);
     if (refusal == null && !account.tryAddBytes(sizeBytes)) {
       refusal = MEMORY_EXHAUSTED;
     }

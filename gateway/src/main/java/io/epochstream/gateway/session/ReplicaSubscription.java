@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries one stream's changes from the local replica to an I/O loop. */
 abstract class ReplicaSubscription implements Cancellable, ShardService.Subscriber {
+  /** The estimated size of a subscription here and in the replica, without its stream's name. */
+  private static final int OVERHEAD_BYTES = 512;
+
   private final SessionGroup group;
 
   /** Owned by the I/O loop. */
@@ -20,6 +23,10 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
     this.group = group;
   }
 
+  static int estimateBytes(String stream) {
+    return OVERHEAD_BYTES + Character.BYTES * stream.length();
+  }
+
   /** Called on the I/O loop. */
   abstract void deliverChange(StreamChange change);
 
@@ -29,8 +36,10 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   /** Must be called on the I/O loop. */
   final void start(String stream, boolean provisional) {
     long hash = StreamHash.hashName(stream);
+    group.budget.addQueuedSubscriptionBytes(estimateBytes(stream));
     group.toShardLoop.execute(
         () -> {
+          group.budget.addQueuedSubscriptionBytes(-estimateBytes(stream));
           ShardService replica = group.directory.findReplica(hash);
           if (replica == null) {
             onNotLeader();

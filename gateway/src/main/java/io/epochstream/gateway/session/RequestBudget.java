@@ -1,6 +1,7 @@
 package io.epochstream.gateway.session;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the memory of one I/O loop's unanswered requests. A read does not count with its {@code
@@ -15,6 +16,15 @@ final class RequestBudget {
   /** Serves small payloads first: large ones cannot starve them, and no other thread contends. */
   private static final int RESERVE_BYTES = 8 << 20;
 
+  /** Commits and aborts have their own bound, so that other requests cannot get them refused. */
+  private static final long MAX_OUTCOME_BYTES = 32 << 20;
+
+  private static final long MAX_QUEUED_SUBSCRIPTION_BYTES = 32 << 20;
+
+  /** The subscriptions that the shard loop has not yet registered. Cancelling one frees nothing. */
+  private final AtomicLong queuedSubscriptionBytes = new AtomicLong();
+
+  private long outcomeBytes;
   private Semaphore sharedPayloadBytes = new Semaphore(Integer.MAX_VALUE);
   private long costBytes;
 
@@ -50,6 +60,27 @@ final class RequestBudget {
     }
     smallPayloadBytes -= small ? payloadBytes : 0;
     costBytes -= REQUEST_OVERHEAD_BYTES + payloadBytes;
+  }
+
+  boolean tryAcquireOutcomeBytes(int sizeBytes) {
+    if (outcomeBytes >= MAX_OUTCOME_BYTES) {
+      return false;
+    }
+    outcomeBytes += sizeBytes;
+    return true;
+  }
+
+  void releaseOutcomeBytes(int sizeBytes) {
+    outcomeBytes -= sizeBytes;
+  }
+
+  boolean isSubscriptionQueueFull() {
+    return queuedSubscriptionBytes.get() >= MAX_QUEUED_SUBSCRIPTION_BYTES;
+  }
+
+  /** May be called on any thread. A negative {@code sizeBytes} releases memory. */
+  void addQueuedSubscriptionBytes(int sizeBytes) {
+    queuedSubscriptionBytes.addAndGet(sizeBytes);
   }
 
   /** Returns how many of the last {@code payloadBytes} of {@code totalBytes} exceed the reserve. */

@@ -31,6 +31,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
   final long receivedNanos;
   final int costBytes;
   final int payloadBytes;
+  final boolean isOutcome;
   final long endSequence;
   private long routingHash;
   private @Nullable AttemptHandle shardHandle;
@@ -51,6 +52,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
     this.receivedNanos = receivedNanos;
     costBytes = WireProtocol.getCostBytes(request) + RequestBudget.REQUEST_OVERHEAD_BYTES;
     payloadBytes = estimatePayloadBytes(request, minPayloadBytes);
+    isOutcome = request instanceof Command.Commit || request instanceof Command.Abort;
     endSequence =
         request instanceof Command.Append append
             ? append.sequence() + append.records().getRecordCount()
@@ -59,14 +61,12 @@ final class SessionCall implements Consumer<Response>, Runnable {
 
   /**
    * Returns the size of the records or, if that is larger, of the strings and lists. Their sum
-   * could exceed a budget that fits exactly one request. Outcomes are exempt.
+   * could exceed a budget that fits exactly one request.
    */
   private static int estimatePayloadBytes(Request request, int minPayloadBytes) {
-    return request instanceof Command.Commit || request instanceof Command.Abort
-        ? 0
-        : Math.max(
-            Math.max(minPayloadBytes, WireProtocol.getPayloadBytes(request)),
-            Ints.saturatedCast(RequestSize.estimateFieldBytes(request)));
+    return Math.max(
+        Math.max(minPayloadBytes, WireProtocol.getPayloadBytes(request)),
+        Ints.saturatedCast(RequestSize.estimateFieldBytes(request)));
   }
 
   /** Checks an append's records while they are in the CPU's cache, and queues the request. */

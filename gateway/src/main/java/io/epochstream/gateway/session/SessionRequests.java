@@ -75,7 +75,7 @@ final class SessionRequests {
     SessionCall call =
         new SessionCall(group, this, requestId, request, receivedNanos, minPayloadBytes);
     Response.Refused refusal = findRefusal(request, handle);
-    if (refusal == null && !group.budget.tryAcquireBytes(call.payloadBytes)) {
+    if (refusal == null && !tryAcquireBudget(call)) {
       refusal =
           new Response.Refused(
               ErrorCode.OVERLOADED,
@@ -97,6 +97,12 @@ final class SessionRequests {
     }
   }
 
+  private boolean tryAcquireBudget(SessionCall call) {
+    return call.isOutcome
+        ? group.budget.tryAcquireOutcomeBytes(call.payloadBytes)
+        : group.budget.tryAcquireBytes(call.payloadBytes);
+  }
+
   long loadState() {
     return inFlightCount + (output.acceptsDelay() ? 1L : 0L);
   }
@@ -104,7 +110,11 @@ final class SessionRequests {
   void finishCall(SessionCall call, Response response) {
     inFlightCount--;
     inFlightBytes -= call.costBytes;
-    group.budget.releaseBytes(call.payloadBytes);
+    if (call.isOutcome) {
+      group.budget.releaseOutcomeBytes(call.payloadBytes);
+    } else {
+      group.budget.releaseBytes(call.payloadBytes);
+    }
     if (!closed) {
       writeResponse(call, response);
     }
@@ -125,7 +135,7 @@ final class SessionRequests {
         : permissions.findRefusal(request);
   }
 
-  /** Outcomes are exempt from the byte bounds, so that they keep flowing under overload. */
+  /** Outcomes are exempt from these byte bounds, so that they keep flowing under overload. */
   private Response.@Nullable Refused checkCapacity(Request request) {
     if (AttemptRateLimiter.startsWork(request) && !group.tryAdmitAttempt(group.ioLoop.nanoTime())) {
       return AttemptRateLimiter.REFUSAL;

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -268,6 +269,40 @@ class SessionGuardTest implements Connection {
     cluster.runForMillis(100);
 
     assertThat(cluster.requests.size()).as("8 MiB of reserve").isEqualTo(32_768);
+  }
+
+  @Test
+  void outcomesHaveTheirOwnBound() {
+    List<Request> commits =
+        IntStream.range(0, 10_000)
+            .<Request>mapToObj(id -> new Command.Commit(createLongAttemptId(id)))
+            .toList();
+
+    sendOnNewConnection(commits);
+    sendOnNewConnection(commits);
+    cluster.runForMillis(100);
+    assertThat(cluster.requests.size()).isBetween(10_000, (32 << 20) / 2000);
+
+    cluster.requests.clear();
+    sendOnNewConnection(commits);
+    cluster.runForMillis(100);
+    assertThat(cluster.requests.size()).isEqualTo(10_000);
+  }
+
+  @Test
+  void subscriptionsThatWaitForTheShardLoopAreBounded() {
+    receiveFrame(HELLO);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < 20_000; id++) {
+      encoder.writeSubscribe(id, "s".repeat(1000), false);
+      encoder.writeUnsubscribe(id);
+    }
+    encoder.flush();
+    cluster.runForMillis(100);
+    assertThat(sentFrames).anyMatch(frame -> frame.contains("queue of new subscriptions is full"));
+
+    receiveFrame(SUBSCRIBE);
+    assertThat(node.subscribers).hasSize(1);
   }
 
   @Test
