@@ -31,5 +31,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class MachineRing {
   static final int MIN_WINDOW_SIZE = 6;
 
+  /** A zone is required from this fraction of the machines on. */
+  private static final int REQUIRED_ZONE_DIVISOR = 10;
+
   private static final Comparator<Machine> BY_POSITION =
       Comparator.<Machine>comparingInt(machine -> Integer.reverse(machine.ringSlot) >>> 1)
           .thenComparing(machine -> machine.zone)
@@ -33,6 +38,7 @@ final class MachineRing {
   private final Map<String, BitSet> usedSlotsByZone = new HashMap<>();
   private final int windowSize;
   private @Nullable List<Machine> order;
+  private @Nullable Map<String, List<PlacedNode>> nodesByRequiredZone;
 
   MachineRing(int replicationFactor) {
     windowSize = Math.max(MIN_WINDOW_SIZE, replicationFactor + 2);
@@ -69,6 +75,7 @@ final class MachineRing {
       machines.remove(machine);
       getUsedSlots(machine.zone).clear(machine.ringSlot);
     }
+    nodesByRequiredZone = null;
   }
 
   /** Gives {@code machine} the lowest free slot of {@code zone}. */
@@ -85,6 +92,29 @@ final class MachineRing {
   /** Must follow each change of {@link PlacedNode#keepsReplicas}. */
   void invalidateOrder() {
     order = null;
+    nodesByRequiredZone = null;
+  }
+
+  /**
+   * Returns the zones that a shard covers even beyond its window. A smaller zone is omitted,
+   * because its machines could not hold a replica of every shard. So are all zones while some
+   * machine has none.
+   */
+  Map<String, List<PlacedNode>> getNodesByRequiredZone() {
+    if (nodesByRequiredZone == null) {
+      Map<String, List<Machine>> machinesByZone =
+          getOrder().stream().collect(Collectors.groupingBy(machine -> machine.zone));
+      nodesByRequiredZone = new TreeMap<>();
+      for (Map.Entry<String, List<Machine>> zone : machinesByZone.entrySet()) {
+        if (!machinesByZone.containsKey("")
+            && REQUIRED_ZONE_DIVISOR * zone.getValue().size() >= getOrder().size()) {
+          nodesByRequiredZone.put(
+              zone.getKey(),
+              zone.getValue().stream().flatMap(machine -> machine.nodes.stream()).toList());
+        }
+      }
+    }
+    return nodesByRequiredZone;
   }
 
   /** Returns the machines that have a node which keeps replicas, in ring order. */

@@ -54,6 +54,7 @@ public final class Planner {
   private boolean nodesChanged = true;
   private boolean mayHaveSplits;
   private boolean massOutage;
+  private Set<String> requiredZones = Set.of();
   private boolean converged;
 
   /** Takes over the placement of {@code loader}, which must have finished. */
@@ -307,6 +308,11 @@ public final class Planner {
   private void enqueueNeighbors() {
     Set<PlacedNode> affected = new LinkedHashSet<>(unplannedNodes);
     unplannedNodes.forEach(node -> affected.addAll(placement.ring.listNeighbors(node.machine)));
+    if (!unplannedNodes.isEmpty()
+        && !requiredZones.equals(placement.ring.getNodesByRequiredZone().keySet())) {
+      requiredZones = Set.copyOf(placement.ring.getNodesByRequiredZone().keySet());
+      affected.addAll(placement.nodes.values());
+    }
     unplannedNodes.clear();
     for (PlacedNode node : affected) {
       repairer.enqueueShards(node);

@@ -71,6 +71,7 @@ final class Repairer {
     if (shard.isMovable()) {
       restoreWindow(shard);
       spreadOverZones(shard);
+      coverRequiredZones(shard);
     }
     if (!shard.voters.equals(previousVoters)) {
       shard.voters.forEach(loadListener);
@@ -121,7 +122,9 @@ final class Repairer {
     }
     List<PlacedNode> voters =
         largestSubset.size() < shard.voters.size() ? selector.completeVoters(largestSubset) : null;
-    if (voters != null) {
+    if (voters != null
+        && (ReplicaBalancer.countZones(voters) >= ReplicaBalancer.countZones(shard.voters)
+            || selector.countRequiredZones(voters) >= selector.countRequiredZones(shard.voters))) {
       placement.setVoters(shard, voters);
     }
   }
@@ -136,6 +139,21 @@ final class Repairer {
               ? null
               : selector.selectInWindow(
                   others, node -> ReplicaSelector.countZoneConflicts(others, node) < conflictCount);
+      if (target != null) {
+        placement.replaceVoter(shard, voter, target);
+      }
+    }
+  }
+
+  /** Runs after {@link #spreadOverZones}, so no machine within the window adds a zone. */
+  private void coverRequiredZones(PlacedShard shard) {
+    for (int i = shard.voters.size() - 1; i >= 0; i--) {
+      PlacedNode voter = shard.voters.get(i);
+      List<PlacedNode> others = shard.listOtherVoters(voter);
+      PlacedNode target =
+          ReplicaSelector.countZoneConflicts(others, voter) == 0
+              ? null
+              : selector.selectInMissingZone(others);
       if (target != null) {
         placement.replaceVoter(shard, voter, target);
       }

@@ -115,7 +115,7 @@ final class ReplicaBalancer extends Balancer {
         .sum();
   }
 
-  private static long countZones(List<PlacedNode> nodes) {
+  static long countZones(List<PlacedNode> nodes) {
     return nodes.stream().map(node -> node.machine.zone).distinct().count();
   }
 }

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The placement rules: distinct machines always, one ring window if possible, then the most zones
- * and the least load.
+ * The placement rules: distinct machines always, the required zones, one ring window if possible,
+ * then the most zones and the least load.
  */
 final class ReplicaSelector {
   private final Placement placement;
@@ -63,6 +63,25 @@ final class ReplicaSelector {
     return neighbor != null
         ? neighbor
         : selectBest(others, placement.nodesByReplicaLoad.stream().filter(filter));
+  }
+
+  /** Returns the best node in a required zone that none of {@code others} is in, or null. */
+  @Nullable PlacedNode selectInMissingZone(List<PlacedNode> others) {
+    return selectBest(
+        others,
+        placement.ring.getNodesByRequiredZone().entrySet().stream()
+            .filter(
+                zone ->
+                    others.stream().noneMatch(other -> other.machine.zone.equals(zone.getKey())))
+            .flatMap(zone -> zone.getValue().stream()));
+  }
+
+  long countRequiredZones(List<PlacedNode> nodes) {
+    return nodes.stream()
+        .map(node -> node.machine.zone)
+        .filter(placement.ring.getNodesByRequiredZone()::containsKey)
+        .distinct()
+        .count();
   }
 
   /** Extends {@code initialVoters} to the replication factor within one window, or returns null. */

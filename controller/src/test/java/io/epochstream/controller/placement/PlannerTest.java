@@ -9,6 +9,7 @@ import io.epochstream.controller.metadata.NodeRecord.State;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
@@ -75,6 +76,49 @@ final class PlannerTest {
                     .extracting(NodeInfo::zone)
                     .containsExactlyInAnyOrder("new0", "new1", "new2"));
     assertThat(fixture.computeScatterWidth()).isLessThanOrEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 10, 3", "40, 40, 9", "30, 6, 4"})
+  void unequalZonesEachGetOneReplicaOfEveryShard(int firstSize, int secondSize, int thirdSize) {
+    PlannerFixture fixture = createZones(firstSize, secondSize, thirdSize);
+    assertThat(listZoneCounts(fixture)).containsOnly(3L);
+
+    // A new planner examines every node, so the first may still find a balancing move.
+    fixture.planner = fixture.createPlanner();
+    fixture.runForSeconds(30);
+    int copiedReplicaCount = fixture.copiedReplicaCount;
+    fixture.planner = fixture.createPlanner();
+    fixture.runForSeconds(30);
+    assertThat(fixture.copiedReplicaCount).isEqualTo(copiedReplicaCount);
+    assertThat(listZoneCounts(fixture)).containsOnly(3L);
+  }
+
+  @Test
+  void zoneWithUnderATenthOfTheMachinesIsInEveryShard() throws Exception {
+    PlannerFixture fixture = createZones(20, 20, 2);
+
+    KnownIssues.expectFailure(
+        "A very small zone is left out of some shards",
+        () -> assertThat(listZoneCounts(fixture)).containsOnly(3L));
+  }
+
+  private static PlannerFixture createZones(int... machineCounts) {
+    PlannerFixture fixture = new PlannerFixture(IntStream.of(machineCounts).sum(), 1, 1);
+    int nodeId = 1;
+    for (int zone = 0; zone < machineCounts.length; zone++) {
+      for (int i = 0; i < machineCounts[zone]; i++) {
+        fixture.planner.setZone(nodeId++, "new" + zone);
+      }
+    }
+    fixture.runForSeconds(60);
+    return fixture;
+  }
+
+  private static List<Long> listZoneCounts(PlannerFixture fixture) {
+    return fixture.map.getPlans().stream()
+        .map(plan -> fixture.listVoters(plan).stream().map(NodeInfo::zone).distinct().count())
+        .toList();
   }
 
   @Test
