@@ -11,8 +11,8 @@ import java.util.Map;
  * @param followerLag on a leader, the number of entries that each other member has not acknowledged
  * @param awaitedNodeIds while recovering, the members that have not answered. Otherwise the
  *     unreachable voters, if the reachable ones are a majority only with a suspended voter
- * @param lostNodeIds the damaged or empty replicas, if only they may have held a committed entry
- *     and this replica therefore waits for an operator
+ * @param lostNodeIds the damaged, empty or restored replicas, if only they may have held a
+ *     committed entry and this replica therefore waits for an operator
  * @param suspendedNodeIds the voters whose suspension has committed, until their reinstatement has
  *     committed too
  */

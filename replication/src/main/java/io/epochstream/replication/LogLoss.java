@@ -10,11 +10,13 @@ public record LogLoss(Cause cause, LogPosition committed) {
 
   /** Why a node no longer has the log that it once wrote. */
   public enum Cause {
-    /** No loss is known, which is also true of a log that was restored from a backup. */
+    /** No loss is known, which is also true of a volume that was restored from a snapshot. */
     NONE,
     /** The node started with an empty disk. */
     ERASED,
     /** The log is in quarantine, where an operator can salvage it. */
-    DAMAGED
+    DAMAGED,
+    /** The files are copies, which may be a backup or may be current. */
+    COPIED
   }
 }

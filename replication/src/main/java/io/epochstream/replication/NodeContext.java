@@ -43,6 +43,10 @@ record NodeContext(
         .supersedes(log.getConfiguration().generation(), log.getCurrentTerm());
   }
 
+  boolean isCopied(int groupId) {
+    return lostLog.getLoss(groupId).cause() == LogLoss.Cause.COPIED;
+  }
+
   boolean isDiskStalled() {
     return wal.getSyncDelayNanos() > settings.diskStallTimeout().toNanos();
   }

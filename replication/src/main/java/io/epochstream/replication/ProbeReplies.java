@@ -173,14 +173,12 @@ record ProbeReplies(
    */
   List<Integer> listBlockingLossIds(int minVoterCount) {
     ProbeReply best = findBestReply();
-    List<Integer> lostIds =
-        best.membership().getMembers().stream()
-            .filter(nodeId -> getLoss(nodeId).cause() != LogLoss.Cause.NONE)
-            .toList();
+    List<Integer> lostIds = listLostIds(best.membership());
     // A founding node that restarted before it had joined has an empty disk too.
     boolean isNewGroup =
         best.last().equals(LogPosition.ORIGIN)
-            && lostIds.stream().allMatch(nodeId -> getLoss(nodeId).cause() == LogLoss.Cause.ERASED);
+            && lostIds.stream()
+                .noneMatch(nodeId -> getLoss(nodeId).cause() == LogLoss.Cause.DAMAGED);
     if (lostIds.contains(localId)
         && !isNewGroup
         && canCommitAlone(best.membership(), lostIds, minVoterCount)) {
@@ -189,6 +187,26 @@ record ProbeReplies(
     return Stream.concat(Stream.of(localId), repliesByPeer.keySet().stream())
         .filter(nodeId -> !best.last().isAtLeast(getLoss(nodeId).committed()))
         .toList();
+  }
+
+  /**
+   * Copies count only beside both an empty or damaged log and an original one. Otherwise they are
+   * an operator's restore or move, from which the group must continue.
+   */
+  private List<Integer> listLostIds(Membership membership) {
+    List<Integer> memberIds = membership.getMembers().stream().filter(this::hasAnswered).toList();
+    boolean countsCopies =
+        memberIds.stream().anyMatch(this::isEmptyOrDamaged)
+            && memberIds.stream().anyMatch(id -> getLoss(id).cause() == LogLoss.Cause.NONE);
+    return memberIds.stream()
+        .filter(
+            id -> countsCopies ? getLoss(id).cause() != LogLoss.Cause.NONE : isEmptyOrDamaged(id))
+        .toList();
+  }
+
+  private boolean isEmptyOrDamaged(int nodeId) {
+    LogLoss.Cause cause = getLoss(nodeId).cause();
+    return cause == LogLoss.Cause.ERASED || cause == LogLoss.Cause.DAMAGED;
   }
 
   private LogLoss getLoss(int nodeId) {

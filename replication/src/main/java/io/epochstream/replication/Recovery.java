@@ -407,7 +407,7 @@ final class Recovery {
     if (!lossReported && getAwaitedNodeIds().isEmpty()) {
       lossReported = true;
       LOG.error(
-          "Shard {} stays unavailable, because nodes {} have damaged or empty replicas and the others may lack acknowledged writes. Stop the damaged nodes and run 'epochstream cluster salvage', or run 'epochstream cluster recover --accept-data-loss'",
+          "Shard {} stays unavailable, because nodes {} have damaged, empty or restored replicas and the others may lack acknowledged writes. Stop the damaged nodes and run 'epochstream cluster salvage', or run 'epochstream cluster recover --accept-data-loss'",
           log.getGroupId(),
           getLostNodeIds());
     }
@@ -453,6 +453,11 @@ final class Recovery {
           TimeUnit.NANOSECONDS.toMillis(node.loop().nanoTime() - startNanos),
           snapshotBytes,
           TimeUnit.NANOSECONDS.toMillis(snapshotEndNanos - startNanos));
+      if (node.isCopied(log.getGroupId())) {
+        // Until the group has a leader, slower peers must not take this replica for an original.
+        callback.run();
+        return;
+      }
       node.lostLog()
           .recordRecovery(
               log.getGroupId(),

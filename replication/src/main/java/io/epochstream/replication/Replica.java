@@ -302,6 +302,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     if (recovery != null) {
       recovery.runTick();
     } else if (consensus != null) {
+      if (consensus.getLeaderId() != 0 && node.isCopied(log.getGroupId())) {
+        node.lostLog().recordRecovery(log.getGroupId(), () -> {});
+      }
       Leadership leadership = consensus.getLeadership();
       followerPressure =
           leadership == null

@@ -4,6 +4,7 @@ import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
@@ -115,6 +116,20 @@ final class DataDirectory implements AutoCloseable {
         "Moved the log and the store to {}, to recover all replicas from peers: {}",
         entry,
         damage.getMessage());
+  }
+
+  /** Records a possible loss of entries if the files were copied since the last start. Blocks. */
+  void recordCopy(BlockingExecutor executor) throws IOException {
+    if (CopyDetector.isCopy(path)) {
+      LOG.info("The files in {} are copies, so they count as old until they have recovered", path);
+      new LostLogFile(disk, executor).recordCopy();
+    }
+    try {
+      CopyDetector.markOriginal(path);
+    } catch (IOException e) {
+      // The disk may be full. The previous file then stays valid.
+      LOG.warn("Cannot replace {} in {}: {}", CopyDetector.FILE_NAME, path, e.toString());
+    }
   }
 
   Disk getDisk() {

@@ -69,6 +69,11 @@ final class LostLogFile implements LostLog {
     recordLoss(LogLoss.Cause.ERASED);
   }
 
+  /** Records that the log may be old. A loss that the copy already records stays. Blocks. */
+  void recordCopy() {
+    recordLoss(cause == LogLoss.Cause.NONE ? LogLoss.Cause.COPIED : cause);
+  }
+
   /** Records the loss of {@code damagedLog}, with the commits that it still proves. Blocks. */
   void recordDamage(ScannedLog damagedLog) {
     for (int groupId : damagedLog.getGroupIds()) {

@@ -145,6 +145,7 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("read", READ_THREAD_COUNT, shardLoop),
                 createExecutor("bulk-read", BULK_READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
+    dataDirectory.recordCopy(environment.storeFlushExecutor());
     Supplier<ScannedLog> damagedLog =
         Streams.findLast(
                 dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).stream())

@@ -8,6 +8,7 @@ import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.storage.wal.WriteAheadLog;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -43,6 +44,24 @@ class LostLogTest {
 
     nodeA.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
     assertThat(client.readTailOffset()).isOne();
+  }
+
+  /** A simulated disk is restored like a volume, so its node cannot tell that it is a copy. */
+  @Test
+  void emptyDiskAndOldVolumeBesideALaggingReplicaLoseNothing() throws Exception {
+    client.commitRecord(1);
+    cluster.runFor(Duration.ofMillis(100));
+    NodeStorage snapshot = nodeB.getStorage().copy();
+    nodeC.cutPower();
+    client.commitRecord(2);
+    nodeA.replaceStorage(NodeStorage.createEmpty());
+    nodeB.replaceStorage(snapshot);
+    cluster.nodes.forEach(SimulatedNode::start);
+    long tailOffset = client.readTailOffset();
+
+    KnownIssues.expectFailure(
+        "Old disks in a majority can lose writes silently",
+        () -> assertThat(tailOffset).isIn(-1L, 2L));
   }
 
   /** The controller's recovery leaves logs that are not empty. */
