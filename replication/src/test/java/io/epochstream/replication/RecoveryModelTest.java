@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.replication.ModelState.Budget;
 import io.epochstream.replication.RecoveryModel.Defect;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
@@ -52,7 +54,9 @@ class RecoveryModelTest {
   }
 
   /** Takes minutes and several GiB of heap. Run it after a change to the rules. */
+  /** The largest scenario has 24 million states, and needs a heap of 8 GB. */
   @EnabledIfSystemProperty(named = "replication.largeModels", matches = "true")
+  @Timeout(value = 30, unit = TimeUnit.MINUTES)
   @ParameterizedTest
   @CsvSource(
       textBlock =

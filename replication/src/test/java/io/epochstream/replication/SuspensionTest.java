@@ -4,6 +4,7 @@ import static io.epochstream.replication.DigestStateMachine.CHILD_GROUP_ID;
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -201,6 +202,29 @@ class SuspensionTest {
 
     cluster.runMillis(500);
     assertThat(getSuspendedIds(1)).isEmpty();
+  }
+
+  @Test
+  void runningMajorityWithASuspendedVoterElectsALeader() throws Exception {
+    suspendThirdNode();
+    cluster.getNode(1).crash();
+    cluster.network.heal();
+    cluster.runMillis(SUSPENSION_MILLIS);
+
+    KnownIssues.expectFailure(
+        "A suspended node cannot replace a second failed node",
+        () -> assertThat(cluster.findLeader(0)).isPresent());
+  }
+
+  @Test
+  void intactMajorityElectsALeaderAfterAColdStart() throws Exception {
+    cluster.nodes.forEach(TestNode::crash);
+    List.of(1, 2).forEach(cluster::restartNode);
+    cluster.runMillis(SUSPENSION_MILLIS);
+
+    KnownIssues.expectFailure(
+        "A restart waits for a node that failed just before it",
+        () -> assertThat(cluster.findLeader(0)).isPresent());
   }
 
   @Test

@@ -10,8 +10,10 @@ import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -83,6 +85,31 @@ class LostMachineTest {
                 cluster.placement.map.getShards().stream()
                     .noneMatch(shard -> shard.membership().contains(1)));
       }
+    }
+  }
+
+  @Test
+  void forcedRecoveryRebuildsAShardFromOneReplica() throws Exception {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      cluster.runFor(Duration.ofSeconds(1));
+      List.of(2, 3).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
+      List.of("machine4", "machine5").forEach(cluster::addNode);
+      cluster.runFor(Duration.ofSeconds(5));
+      cluster
+          .getNode(1)
+          .runOnReplication(
+              replication ->
+                  replication
+                      .getGroupStatuses()
+                      .forEach(status -> replication.forceRecovery(status.shardId())));
+      cluster.runFor(ControllerSettings.DEFAULTS.planner().repairDelay().multipliedBy(2));
+      long tailOffset = client.readTailOffset();
+
+      KnownIssues.expectFailure(
+          "Rebuilding a shard from a minority needs its nodes' addresses, or a stop of the cluster",
+          () -> assertThat(tailOffset).isOne());
     }
   }
 
