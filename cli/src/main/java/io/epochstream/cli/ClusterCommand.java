@@ -186,7 +186,7 @@ final class ClusterCommand {
         + replica.path("shardId")
         + (lostNodeIds.isEmpty()
             ? " waits for nodes " + replica.path("awaitedNodeIds")
-            : " is damaged or empty on nodes " + lostNodeIds);
+            : " is damaged, empty or restored on nodes " + lostNodeIds);
   }
 
   private static void requestChange(ClientOptions options, String action, List<Integer> nodeIds)

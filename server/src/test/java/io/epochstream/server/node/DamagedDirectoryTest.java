@@ -223,6 +223,8 @@ class DamagedDirectoryTest {
       cluster.stopNode(1);
       flipBit(nodes.get(0).resolve(LOG_FILE), formatRecord("own", 0));
       replacePath(backup, nodes.get(1));
+      // As after the restore of a volume, only the damaged log shows the loss.
+      CopyDetector.markOriginal(nodes.get(1));
       for (int i = 0; i < 3; i++) {
         cluster.startNode(i);
       }
