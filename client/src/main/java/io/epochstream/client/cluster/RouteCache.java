@@ -4,6 +4,8 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardRoute;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -52,7 +54,10 @@ final class RouteCache {
   private final Int2ObjectMap<Endpoint> endpointsByNodeId = new Int2ObjectOpenHashMap<>(4);
   private final Int2ObjectMap<CachedShard> shardsById = new Int2ObjectOpenHashMap<>(0);
 
-  // Parallel lists in ascending order. A shard's start hash never changes.
+  /** The arguments of {@link #distrustRoute} that no route has covered since, by region. */
+  private final Int2LongMap unservedHashes = new Int2LongOpenHashMap(0);
+
+  // Parallel lists in ascending order.
   private final LongArrayList startHashes = new LongArrayList();
   private final List<CachedShard> shards = new ArrayList<>();
 
@@ -66,8 +71,12 @@ final class RouteCache {
     boolean changed = false;
     for (RoutingTable.Entry entry : table.entries()) {
       ShardRoute route = entry.route();
-      CachedShard shard = getOrAddShard(route);
+      CachedShard shard = shardsById.computeIfAbsent(route.id(), unused -> new CachedShard());
+      if (unservedHashes.values().removeIf(route::containsHash) && !isCached(entry, shard)) {
+        forgetOverlappingRoutes(route, shard);
+      }
       if (entry.version() >= shard.version) {
+        changed |= indexShard(route.startHash(), shard);
         List<Endpoint> replicas =
             route.replicaNodeIds().stream().map(this::findNode).filter(Objects::nonNull).toList();
         changed |= shard.endHash != route.endHash() || !shard.replicas.equals(replicas);
@@ -77,6 +86,14 @@ final class RouteCache {
       }
     }
     return changed;
+  }
+
+  /**
+   * Makes the next route for {@code hash} count even if its version is lower. A restore or a forced
+   * recovery can undo a split or a move, and a lagging node's route is soon corrected again.
+   */
+  void distrustRoute(long hash) {
+    unservedHashes.put(RoutingTable.getRegion(hash), hash);
   }
 
   /** Returns the shard whose range contains {@code hash}, or null if none is cached. */
@@ -103,20 +120,33 @@ final class RouteCache {
     return endpointsByAddress.computeIfAbsent(address, Endpoint::new);
   }
 
-  private CachedShard getOrAddShard(ShardRoute route) {
-    CachedShard shard = shardsById.get(route.id());
-    if (shard == null) {
-      shard = new CachedShard();
-      shardsById.put(route.id(), shard);
-      int result = searchStartHash(route.startHash());
-      if (result >= 0) {
-        shards.set(result, shard);
-      } else {
-        startHashes.add(-result - 1, route.startHash());
-        shards.add(-result - 1, shard);
+  private boolean isCached(RoutingTable.Entry entry, CachedShard shard) {
+    ShardRoute route = entry.route();
+    return entry.version() == shard.version
+        && findShardByHash(route.startHash()) == shard
+        && findShardByHash(route.endHash() - 1) == shard;
+  }
+
+  /** The shards keep their leaders, which the replicas report only when they change. */
+  private void forgetOverlappingRoutes(ShardRoute route, CachedShard owner) {
+    for (int i = shards.size() - 1; i >= 0; i--) {
+      if (shards.get(i) == owner || route.containsHash(startHashes.getLong(i))) {
+        startHashes.removeLong(i);
+        shards.remove(i).version = Long.MIN_VALUE;
       }
     }
-    return shard;
+    owner.version = Long.MIN_VALUE;
+  }
+
+  /** Returns whether the shard was not at {@code startHash} before. */
+  private boolean indexShard(long startHash, CachedShard shard) {
+    int result = searchStartHash(startHash);
+    if (result >= 0) {
+      return shards.set(result, shard) != shard;
+    }
+    startHashes.add(-result - 1, startHash);
+    shards.add(-result - 1, shard);
+    return true;
   }
 
   private int searchStartHash(long hash) {

@@ -39,6 +39,9 @@ final class Topology {
   /** After this long without progress, the routing table itself may be out of date. */
   private static final long SEED_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After this long without a leader, the cluster may have gone back to an older route. */
+  private static final long ROUTE_DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int DISCOVERY_INTERVAL_TICKS = 10;
 
   /** Connecting to all seeds at once would flood a large cluster whenever its clients are late. */
@@ -196,6 +199,9 @@ final class Topology {
       updateFollower(shard);
     }
     if (shard == null || !shard.hasUsableLeader()) {
+      if (waitNanos > ROUTE_DISTRUST_NANOS) {
+        routes.distrustRoute(hash);
+      }
       requestRoutes(hash);
     } else if (waitNanos > SEED_FALLBACK_NANOS && tickCount >= shard.nextRouteCheckTick) {
       // The leader is probably just slow, and a request on each tick would add to its load.
