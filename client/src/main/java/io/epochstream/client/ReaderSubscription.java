@@ -123,11 +123,12 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     }
     LOG.warn("A reader resumes after {}: {}", refusal.code(), refusal.detail());
     TailPosition position = requireNonNull(cursor).getPosition();
+    long maxDeletedIncarnation = cursor.getMaxDeletedIncarnation();
     loop.schedule(
         RESUME_DELAY_NANOS,
         () -> {
           if (subscriber != null) {
-            cursor = hub.resumeCursor(stream, view, position, this);
+            cursor = hub.resumeCursor(stream, view, position, maxDeletedIncarnation, this);
             deliverEvents();
           }
         });

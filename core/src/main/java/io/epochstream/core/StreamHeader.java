@@ -31,7 +31,7 @@ final class StreamHeader {
   /** Fences the attempts of earlier incarnations. For an absent stream, it is the tombstone. */
   final StartThreshold startThreshold;
 
-  /** The incarnation whose deletion left this tombstone, or 0 if this is none. */
+  /** The incarnation whose deletion left this tombstone or the one that this replaced, or 0. */
   long deletedIncarnation;
 
   /** Whether the name had a tombstone when this incarnation was created. */

@@ -135,6 +135,7 @@ final class StreamLifecycle {
       StreamHeader header =
           new StreamHeader(shard.allocateIncarnation(), getStartThreshold(stream));
       header.replacesTombstone = stream.header.startThreshold.isSet();
+      header.deletedIncarnation = stream.header.deletedIncarnation;
       stream.header = header;
       stream.producers.reset(header.incarnation, 0, 0);
     }

@@ -35,6 +35,9 @@ final class StreamRowFormat {
       return;
     }
     output.writeBoolean(header.replacesTombstone);
+    if (header.replacesTombstone) {
+      writeVarLong(output, header.deletedIncarnation);
+    }
     output.writeByte(WRITE_MODES.indexOf(header.writeMode));
     writeOptionalString(
         output,
@@ -77,6 +80,9 @@ final class StreamRowFormat {
       return stream;
     }
     header.replacesTombstone = readBoolean(input);
+    if (header.replacesTombstone && version >= RowCodec.PREDECESSOR_VERSION) {
+      header.deletedIncarnation = readVarLong(input);
+    }
     header.writeMode = WRITE_MODES.get(readVarInt(input));
     if (readBoolean(input)) {
       header.setContentType(readString(input));

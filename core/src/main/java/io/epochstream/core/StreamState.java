@@ -142,6 +142,11 @@ public final class StreamState {
     return header.incarnation;
   }
 
+  /** Returns the name's last deleted incarnation, or 0 if none or if its tombstone was purged. */
+  public long getDeletedIncarnation() {
+    return header.deletedIncarnation;
+  }
+
   public long getFirstOffset() {
     return header.firstOffset;
   }

@@ -31,6 +31,19 @@ class StreamLifecycleTest {
   private final TestReplica replica = new TestReplica();
 
   @Test
+  void streamRowKeepsTheIncarnationThatItReplaced() {
+    Command create =
+        new Command.Create(Commands.STREAM, Commands.JSON, Expiry.NEVER, RecordBatch.EMPTY, false);
+    replica.execute(create);
+    long firstIncarnation = replica.stream.getIncarnation();
+    replica.deleteStream();
+    replica.execute(create);
+    replica.restart();
+
+    assertThat(replica.stream.getDeletedIncarnation()).isEqualTo(firstIncarnation);
+  }
+
+  @Test
   void stagedCloseTakesEffectAtCommitAndTheEndMarkerWaitsForPreparedAttempts() {
     replica.writePrepared(CHILD, "child");
     replica.writeUnprepared(withProducer(FIRST, "unprepared"), "withdrawn");

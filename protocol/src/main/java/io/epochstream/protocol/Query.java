@@ -28,6 +28,19 @@ public sealed interface Query extends Request {
   record Describe(String stream) implements StreamQuery {}
 
   /**
+   * Like {@link Describe}, for a reader that waits for the stream's creation. An absent stream is
+   * answered by {@link Response.Absent}.
+   *
+   * @param maxDeletedIncarnation the value of an earlier {@link Response.Absent}, or {@link #ANY}.
+   *     If the name's deleted incarnation is higher, the reader has missed that one, and the query
+   *     is refused with {@code STREAM_NOT_FOUND} or {@code STREAM_REPLACED}
+   */
+  @InternalApi
+  record DescribeAwaited(String stream, long maxDeletedIncarnation) implements StreamQuery {
+    public static final long ANY = Long.MAX_VALUE;
+  }
+
+  /**
    * Reads about {@code maxBytes} of committed records, at least one below the tail. Answered by
    * {@link Response.Records}.
    *

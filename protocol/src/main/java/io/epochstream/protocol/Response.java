@@ -19,6 +19,10 @@ public sealed interface Response {
 
   record Described(StreamInfo stream) implements Response {}
 
+  /** The stream does not exist. {@code deletedIncarnation} is that of its tombstone, or 0. */
+  @InternalApi
+  record Absent(long deletedIncarnation) implements Response {}
+
   /**
    * The result of a create or a plain append.
    *

@@ -42,7 +42,9 @@ final class PendingRequests {
       if (stream != null && stream.blockedRequests != null) {
         return "the stream's rows to be loaded from the store";
       }
-      return request instanceof Command || request instanceof Query.Describe
+      return request instanceof Command
+              || request instanceof Query.Describe
+              || request instanceof Query.DescribeAwaited
           ? "a majority to confirm the leadership"
           : "a read of the store, or a majority to confirm the leadership";
     }

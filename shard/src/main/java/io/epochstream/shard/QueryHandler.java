@@ -132,11 +132,29 @@ final class QueryHandler {
       reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
     } else if (query instanceof Query.ReadStaged read) {
       queueStagedRead(read, () -> readStaged(read, stream, callback));
+    } else if (query instanceof Query.DescribeAwaited awaited) {
+      callback.accept(describeAwaited(awaited, stream.getState()));
     } else {
       Response refusal = checkIncarnation(stream.getState(), 0);
       callback.accept(
           refusal != null ? refusal : new Response.Described(getInfo(stream.getState())));
     }
+  }
+
+  private Response describeAwaited(Query.DescribeAwaited query, StreamState stream) {
+    long deletedIncarnation = stream.getDeletedIncarnation();
+    if (deletedIncarnation <= query.maxDeletedIncarnation()) {
+      return stream.exists()
+          ? new Response.Described(getInfo(stream))
+          : new Response.Absent(deletedIncarnation);
+    }
+    String reason =
+        "had incarnation %d, which was deleted before the reader got it"
+            .formatted(deletedIncarnation);
+    return stream.exists()
+        ? refuseRead(stream, ErrorCode.STREAM_REPLACED, reason)
+        : new Response.Refused(
+            ErrorCode.STREAM_NOT_FOUND, "stream \"%s\" %s".formatted(stream.getName(), reason));
   }
 
   void answerScan(Query.ScanQuery query, Consumer<Response> callback) {

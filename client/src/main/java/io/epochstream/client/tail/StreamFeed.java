@@ -112,10 +112,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   }
 
   /** Describes the stream and restarts its TTL, so no cursor starts before a renewal. */
-  void describeStream(Consumer<Response> callback) {
+  void describeStream(Query query, Consumer<Response> callback) {
     pageScheduler.sendQuery(
         channel,
-        new Query.Describe(stream),
+        query,
         /* expectedBytes= */ 0,
         response -> TtlRenewer.deliverAfterRenewal(channel::send, response, callback));
   }
@@ -245,7 +245,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     if (info != null && !closed) {
       ttlRenewer = TtlRenewer.start(loop, channel, info);
     }
-    getCursors().forEach(cursor -> cursor.onSnapshot(info));
+    getCursors().forEach(TailCursor::onSnapshot);
   }
 
   @Override

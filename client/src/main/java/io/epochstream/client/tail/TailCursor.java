@@ -34,12 +34,14 @@ public final class TailCursor implements Cancellable {
   private final EventLoop loop;
   private final StreamFeed feed;
   private final TailListener listener;
+  private final boolean resumed;
   private final DeliveredState delivered;
   private final PageSizer pageSizer = new PageSizer();
 
   /** The content type that the listener knows. */
   private String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
 
+  private long maxDeletedIncarnation;
   private long initialTailOffset;
   private long describedSnapshotCount;
   private int pendingRequestCount;
@@ -70,11 +72,19 @@ public final class TailCursor implements Cancellable {
   private Iterator<AttemptKey> unscannedAttempts = Collections.emptyIterator();
 
   TailCursor(
-      EventLoop loop, StreamFeed feed, TailPosition start, boolean reset, TailListener listener) {
+      EventLoop loop,
+      StreamFeed feed,
+      TailView view,
+      TailPosition start,
+      boolean resumed,
+      long maxDeletedIncarnation,
+      TailListener listener) {
     this.loop = loop;
     this.feed = feed;
     this.delivered = new DeliveredState(start);
-    this.resetPending = reset;
+    this.resumed = resumed;
+    this.maxDeletedIncarnation = maxDeletedIncarnation;
+    this.resetPending = resumed && view == TailView.PROVISIONAL;
     this.listener = listener;
   }
 
@@ -86,6 +96,14 @@ public final class TailCursor implements Cancellable {
   /** Returns the number of undecided attempts with delivered records. Each takes memory. */
   public int getProvisionalAttemptCount() {
     return delivered.getProvisionalAttemptCount();
+  }
+
+  /**
+   * Completes the position of a cursor that waits for its stream, which must be the next
+   * incarnation after this one. See {@link Query.DescribeAwaited}.
+   */
+  public long getMaxDeletedIncarnation() {
+    return maxDeletedIncarnation;
   }
 
   /** Returns whether every committed record that the hub knows of has been delivered. */
@@ -131,7 +149,11 @@ public final class TailCursor implements Cancellable {
   void describeStream() {
     pendingRequestCount++;
     describedSnapshotCount = feed.getSnapshotCount();
+    boolean mayWait = delivered.getIncarnation() == 0 && delivered.getOffset() <= 0;
     feed.describeStream(
+        mayWait
+            ? new Query.DescribeAwaited(feed.getStream(), maxDeletedIncarnation)
+            : new Query.Describe(feed.getStream()),
         response -> {
           pendingRequestCount--;
           if (!closed) {
@@ -144,22 +166,24 @@ public final class TailCursor implements Cancellable {
     TailPosition position = delivered.getPosition();
     StreamInfo info = null;
     if (response instanceof Response.Refused refusal) {
-      boolean mayWait = position.incarnation() == 0 && position.offset() <= 0;
-      if (refusal.code() != ErrorCode.STREAM_NOT_FOUND || !mayWait) {
-        fail(refusal);
-        return;
-      }
+      fail(refusal);
+      return;
+    } else if (response instanceof Response.Absent absent) {
+      maxDeletedIncarnation = absent.deletedIncarnation();
       delivered.setPosition(TailPosition.START);
     } else {
       info = ((Response.Described) response).stream();
+      if ((started || resumed) && position.equals(TailPosition.START)) {
+        position = new TailPosition(info.incarnation(), 0);
+      }
       // Live events may have moved a started cursor beyond the tail offset in this reply.
-      boolean validated = started && position.incarnation() == info.incarnation();
+      boolean validated = started && delivered.getIncarnation() == info.incarnation();
       Response.Refused refusal = validated ? null : position.findRefusal(info);
       if (refusal != null) {
         fail(refusal);
         return;
       }
-      bindIncarnation(info, started ? position.offset() : position.resolveOffset(info));
+      bindIncarnation(info, position.resolveOffset(info));
     }
     if (!started) {
       started = true;
@@ -198,7 +222,7 @@ public final class TailCursor implements Cancellable {
     }
   }
 
-  void onSnapshot(@Nullable StreamInfo info) {
+  void onSnapshot() {
     outcomesDelivered = false;
     omittedAttempts =
         delivered.listProvisionalAttempts().stream()
@@ -206,9 +230,6 @@ public final class TailCursor implements Cancellable {
             .collect(
                 ImmutableListMultimap.toImmutableListMultimap(
                     AttemptKey::producer, AttemptKey::epoch));
-    if (started && delivered.getIncarnation() == 0 && info != null && pendingRequestCount == 0) {
-      bindIncarnation(info, 0);
-    }
     reportContentType();
     advance();
   }
@@ -304,11 +325,16 @@ public final class TailCursor implements Cancellable {
     if (feed.getSnapshotCount() == 0) {
       return;
     }
-    if (delivered.getIncarnation() != feed.getIncarnation()) {
-      // Either the stream was deleted, or the feed lags and another snapshot will follow.
-      if (describedSnapshotCount != feed.getSnapshotCount()) {
-        describeStream();
-      }
+    // Either the stream was created or deleted, or the feed lags and another snapshot will follow.
+    boolean incarnationsDiffer = delivered.getIncarnation() != feed.getIncarnation();
+    // An incarnation may have existed between two snapshots of an absent stream.
+    boolean mayHaveMissedStream = feed.getIncarnation() == 0 && feed.getSnapshotCount() > 1;
+    if ((incarnationsDiffer || mayHaveMissedStream)
+        && describedSnapshotCount != feed.getSnapshotCount()) {
+      describeStream();
+      return;
+    }
+    if (incarnationsDiffer) {
       return;
     }
     finishPartialCommit();

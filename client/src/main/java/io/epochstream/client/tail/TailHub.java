@@ -2,6 +2,7 @@ package io.epochstream.client.tail;
 
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.InternalApi;
+import io.epochstream.protocol.Query;
 import io.epochstream.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,16 +34,29 @@ public final class TailHub {
   /** Follows {@code stream} from {@code start}, and waits for it if it does not exist yet. */
   public TailCursor openCursor(
       String stream, TailView view, TailPosition start, TailListener listener) {
-    return addCursor(new FeedKey(stream, view), start, false, listener);
+    return addCursor(
+        new FeedKey(stream, view),
+        start,
+        /* resumed= */ false,
+        Query.DescribeAwaited.ANY,
+        listener);
   }
 
   /**
    * Like {@link #openCursor}, for a consumer that may hold provisional records from an earlier
-   * cursor: in the provisional view the first event is a {@link TailEvent.Reset}.
+   * cursor: in the provisional view the first event is a {@link TailEvent.Reset}. {@link
+   * TailPosition#START} here means exactly offset 0 of the awaited stream.
+   *
+   * @param maxDeletedIncarnation the earlier cursor's {@link TailCursor#getMaxDeletedIncarnation}
    */
   public TailCursor resumeCursor(
-      String stream, TailView view, TailPosition start, TailListener listener) {
-    return addCursor(new FeedKey(stream, view), start, view == TailView.PROVISIONAL, listener);
+      String stream,
+      TailView view,
+      TailPosition start,
+      long maxDeletedIncarnation,
+      TailListener listener) {
+    return addCursor(
+        new FeedKey(stream, view), start, /* resumed= */ true, maxDeletedIncarnation, listener);
   }
 
   public int getSubscriptionCount() {
@@ -50,7 +64,11 @@ public final class TailHub {
   }
 
   private TailCursor addCursor(
-      FeedKey key, TailPosition start, boolean reset, TailListener listener) {
+      FeedKey key,
+      TailPosition start,
+      boolean resumed,
+      long maxDeletedIncarnation,
+      TailListener listener) {
     StreamFeed feed =
         feeds.computeIfAbsent(
             key,
@@ -62,7 +80,8 @@ public final class TailHub {
                     key.stream(),
                     key.view(),
                     () -> feeds.remove(key)));
-    TailCursor cursor = new TailCursor(loop, feed, start, reset, listener);
+    TailCursor cursor =
+        new TailCursor(loop, feed, key.view(), start, resumed, maxDeletedIncarnation, listener);
     feed.addCursor(cursor);
     cursor.describeStream();
     return cursor;

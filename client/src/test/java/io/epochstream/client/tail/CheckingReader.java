@@ -45,7 +45,9 @@ final class CheckingReader implements TailListener {
   void reconnect() {
     cursor.cancel();
     if (!ended) {
-      cursor = hub.resumeCursor(FakeStream.NAME, view, cursor.getPosition(), this);
+      cursor =
+          hub.resumeCursor(
+              FakeStream.NAME, view, cursor.getPosition(), cursor.getMaxDeletedIncarnation(), this);
     }
   }
 

@@ -160,6 +160,14 @@ final class FakeStream implements ClusterChannel, EventLoop {
   }
 
   private Response answerRequest(Request request) {
+    if (request instanceof Query.DescribeAwaited awaited) {
+      long deletedIncarnation = exists ? incarnation - 1 : incarnation;
+      if (deletedIncarnation > awaited.maxDeletedIncarnation()) {
+        return new Response.Refused(
+            exists ? ErrorCode.STREAM_REPLACED : ErrorCode.STREAM_NOT_FOUND, "missed");
+      }
+      return exists ? new Response.Described(getInfo()) : new Response.Absent(deletedIncarnation);
+    }
     if (!exists) {
       return new Response.Refused(ErrorCode.STREAM_NOT_FOUND, "absent");
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.epochstream.client.tail.TailPosition;
+import io.epochstream.protocol.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -15,16 +16,22 @@ import org.jspecify.annotations.Nullable;
  * The {@code id} of {@code /v1/events}: the committed position in each of a response's streams, so
  * that any node can resume it.
  *
- * <p>The format is {@code 1<hash>(~<incarnation>.<offset>[!])+} in base 36. The leading digit is
- * the version, the hash covers the sorted stream names, and {@code !} marks a delivered end marker.
+ * <p>The format is {@code 2<hash>(~<incarnation>.<offset>[!]|~-<deleted incarnation>)+} in base 36.
+ * The leading digit is the version, the hash covers the sorted stream names, and {@code !} marks a
+ * delivered end marker. The second form is for an absent stream, which is {@code 0.0} in version 1.
  * Names are left out so that 100 long ones still fit in a request header.
  */
 final class EventId {
   /** One stream's part of an id. */
-  record Entry(TailPosition position, boolean ended) {}
+  record Entry(TailPosition position, boolean ended, long maxDeletedIncarnation) {
+    Entry(TailPosition position, boolean ended) {
+      this(position, ended, Query.DescribeAwaited.ANY);
+    }
+  }
 
   private static final int RADIX = 36;
   private static final Pattern ENTRY = Pattern.compile("([0-9a-z]{1,12})\\.([0-9a-z]{1,12})(!?)");
+  private static final Pattern ABSENT_ENTRY = Pattern.compile("-([0-9a-z]{1,12})");
 
   /** The header, and then the text of each stream's entry. */
   private final String[] parts;
@@ -35,18 +42,25 @@ final class EventId {
     var hasher = Hashing.murmur3_32_fixed().newHasher();
     sortedStreams.forEach(stream -> hasher.putInt(stream.length()).putString(stream, UTF_8));
     parts = new String[1 + sortedStreams.size()];
-    parts[0] = "1" + Integer.toUnsignedString(hasher.hash().asInt(), RADIX);
+    parts[0] = "2" + Integer.toUnsignedString(hasher.hash().asInt(), RADIX);
   }
 
   /** Returns the entries of an id that was sent for the same streams. */
   List<Entry> parseEntries(String id) {
     List<String> idParts = Splitter.on('~').splitToList(id);
-    if (idParts.size() != parts.length || !idParts.get(0).equals(parts[0])) {
+    if (idParts.size() != parts.length
+        || !idParts.get(0).replaceFirst("^1", "2").equals(parts[0])) {
       throw RefusalException.invalidRequest(
           "Last-Event-ID \"%s\" is not an event id of these %d stream(s)", id, parts.length - 1);
     }
     List<Entry> entries = new ArrayList<>();
     for (String part : idParts.subList(1, idParts.size())) {
+      Matcher absentEntry = ABSENT_ENTRY.matcher(part);
+      if (absentEntry.matches()) {
+        entries.add(
+            new Entry(TailPosition.START, false, Long.parseLong(absentEntry.group(1), RADIX)));
+        continue;
+      }
       Matcher entry = ENTRY.matcher(part);
       if (!entry.matches()) {
         throw RefusalException.invalidRequest(
@@ -66,6 +80,11 @@ final class EventId {
             + "."
             + Long.toString(position.offset(), RADIX)
             + (ended ? "!" : "");
+    encodedField = null;
+  }
+
+  void setAbsentEntry(int streamIndex, long maxDeletedIncarnation) {
+    parts[1 + streamIndex] = "-" + Long.toString(maxDeletedIncarnation, RADIX);
     encodedField = null;
   }
 

@@ -113,7 +113,12 @@ final class EventsResponse {
       TailCursor cursor =
           lastEventId == null
               ? hub.openCursor(streams.get(index), view, entry.position(), listener)
-              : hub.resumeCursor(streams.get(index), view, entry.position(), listener);
+              : hub.resumeCursor(
+                  streams.get(index),
+                  view,
+                  entry.position(),
+                  entry.maxDeletedIncarnation(),
+                  listener);
       cursor.pause();
       cursors.add(cursor);
       exchange.cancelOnFinish(cursor);
@@ -185,7 +190,7 @@ final class EventsResponse {
     public void onStart(@Nullable StreamInfo stream) {
       TailPosition position = cursors.get(cursorIndex).getPosition();
       if (stream == null) {
-        eventId.setEntry(streamIndex, position, false);
+        updateEventId(/* ended= */ false);
         onStreamReady();
         return;
       }
@@ -201,7 +206,17 @@ final class EventsResponse {
     @Override
     public void onCreated(StreamInfo stream) {
       kind = ContentKind.of(stream.contentType());
-      eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), false);
+      updateEventId(/* ended= */ false);
+    }
+
+    private void updateEventId(boolean ended) {
+      TailCursor cursor = cursors.get(cursorIndex);
+      TailPosition position = cursor.getPosition();
+      if (position.incarnation() == 0) {
+        eventId.setAbsentEntry(streamIndex, cursor.getMaxDeletedIncarnation());
+      } else {
+        eventId.setEntry(streamIndex, position, ended);
+      }
     }
 
     @Override
@@ -225,7 +240,7 @@ final class EventsResponse {
         return;
       }
       boolean ended = event instanceof TailEvent.End;
-      eventId.setEntry(streamIndex, cursors.get(cursorIndex).getPosition(), ended);
+      updateEventId(ended);
       writeId();
       writer.requestFlush(encoder.hasManyReaders() ? FlushPriority.BULK : FlushPriority.URGENT);
       if (ended && ++endedCount == cursors.size()) {

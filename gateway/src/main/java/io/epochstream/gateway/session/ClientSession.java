@@ -181,7 +181,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     rejectConnection(
         "the client speaks protocol version "
             + version
-            + ", but the server supports only version "
+            + ", but the server supports only versions "
+            + WireProtocol.OLDEST_VERSION
+            + " to "
             + WireProtocol.VERSION);
   }
 

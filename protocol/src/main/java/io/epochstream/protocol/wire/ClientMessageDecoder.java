@@ -94,7 +94,7 @@ public final class ClientMessageDecoder {
 
   private void decodeHello(ByteBuf frame) {
     int version = readVarInt(frame);
-    if (version == WireProtocol.VERSION) {
+    if (version >= WireProtocol.OLDEST_VERSION && version <= WireProtocol.VERSION) {
       helloReceived = true;
       handler.onHello(new Hello(readString(frame), readVarInt(frame)));
     } else {

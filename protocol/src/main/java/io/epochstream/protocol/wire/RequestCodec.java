@@ -51,6 +51,7 @@ public final class RequestCodec {
   private static final int READ_STAGED = 66;
   private static final int LIST_ATTEMPTS = 67;
   private static final int LIST_ATTEMPTS_BY_NAME = 70;
+  private static final int DESCRIBE_AWAITED = 71;
   private static final int LIST_STREAMS = 68;
   private static final int LIST_TAILED = 69;
 
@@ -229,6 +230,10 @@ public final class RequestCodec {
     if (query instanceof Query.Describe describe) {
       output.writeByte(DESCRIBE);
       writeString(output, describe.stream());
+    } else if (query instanceof Query.DescribeAwaited describe) {
+      output.writeByte(DESCRIBE_AWAITED);
+      writeString(output, describe.stream());
+      writeVarLong(output, describe.maxDeletedIncarnation());
     } else if (query instanceof Query.Read read) {
       output.writeByte(READ);
       writeString(output, read.stream());
@@ -277,6 +282,7 @@ public final class RequestCodec {
   private static Query readQueryFields(ByteBuf input, int tag) {
     return switch (tag) {
       case DESCRIBE -> new Query.Describe(readString(input));
+      case DESCRIBE_AWAITED -> new Query.DescribeAwaited(readString(input), readVarLong(input));
       case READ ->
           new Query.Read(
               readString(input),

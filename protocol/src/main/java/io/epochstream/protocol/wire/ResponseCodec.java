@@ -37,6 +37,7 @@ public final class ResponseCodec {
   private static final int NOT_LEADER = 11;
   private static final int REFUSED = 12;
   private static final int NOT_CREATED = 13;
+  private static final int ABSENT = 14;
 
   private ResponseCodec() {}
 
@@ -56,6 +57,9 @@ public final class ResponseCodec {
     } else if (response instanceof Response.Described described) {
       output.writeByte(DESCRIBED);
       writeStreamInfo(output, described.stream());
+    } else if (response instanceof Response.Absent absent) {
+      output.writeByte(ABSENT);
+      writeVarLong(output, absent.deletedIncarnation());
     } else if (response instanceof Response.Written written) {
       output.writeByte(WRITTEN);
       writeStreamInfo(output, written.stream());
@@ -102,6 +106,7 @@ public final class ResponseCodec {
       case APPENDED -> new Response.Appended(readVarLong(input));
       case COMMITTED -> new Response.Committed(readVarLong(input), readVarLong(input));
       case DESCRIBED -> new Response.Described(readStreamInfo(input));
+      case ABSENT -> new Response.Absent(readVarLong(input));
       case WRITTEN ->
           new Response.Written(
               readStreamInfo(input),

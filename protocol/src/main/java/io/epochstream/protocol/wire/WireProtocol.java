@@ -8,7 +8,10 @@ import io.epochstream.protocol.Request;
 
 /** The constants of the client protocol, which docs/wire-protocol.md specifies. */
 public final class WireProtocol {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
+
+  /** A node also accepts this version, which lacks only {@link Query.DescribeAwaited}. */
+  public static final int OLDEST_VERSION = 1;
 
   /** A sender starts a new frame once the current one has this size. */
   public static final int TARGET_FRAME_BYTES = 256 << 10;

@@ -68,7 +68,7 @@ class WireFormatTest {
   }
 
   @Test
-  void versionOneBytesAreStable() {
+  void versionTwoBytesAreStable() {
     client.writeHello(new Hello("t", 1));
     AttemptId attempt = new AttemptId("s", "p", new Epoch(1, 2, 3), "w");
     client.writeRequest(0, new Command.Append(attempt, 0, RecordBatch.ofStrings("1")), 0, false);
@@ -81,7 +81,7 @@ class WireFormatTest {
     assertThat(frames)
         .map(ByteBufUtil::hexDump)
         .containsExactly(
-            "0101017401" + "0300017301700102030177" + "0200010000020131" + "0201010001020132",
+            "0102017401" + "0300017301700102030177" + "0200010000020131" + "0201010001020132",
             "460064");
   }
 
@@ -128,6 +128,13 @@ class WireFormatTest {
     frames.add(new byte[] {WireProtocol.HELLO, 9, -1, -1});
     decodeClientFrames();
     assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersion", 9));
+  }
+
+  @Test
+  void helloOfVersionOneIsAccepted() {
+    frames.add(ByteBufUtil.decodeHexDump("0101017401"));
+    decodeClientFrames();
+    assertThat(decodedCalls).containsExactly(List.of("onHello", new Hello("t", 1)));
   }
 
   @Test

@@ -165,6 +165,48 @@ class EventsEndpointTest {
   }
 
   @Test
+  void idOfAnAbsentStreamReportsATrim() {
+    String target = "/v1/events?stream=awaited-trim";
+    String id = readInitialId(target);
+    String versionOneId = "1" + id.substring(1, id.indexOf('~')) + "~0.0";
+    api.send("PUT", "/v1/stream/awaited-trim", "[0,1,2]", JSON).expectStatus(201);
+    try (SseReader reader = otherNode.openEvents(target, "Last-Event-ID", versionOneId)) {
+      reader.expectEvent("records", "'offset':0,'records':[0,1,2]");
+    }
+    api.send("POST", "/v1/stream/awaited-trim", "", "Stream-Closed", "true").expectStatus(204);
+    api.send("POST", "/v1/streams/trim", "{\"stream\":\"awaited-trim\",\"offset\":2}")
+        .expectStatus(200);
+
+    otherNode.get(target, "Last-Event-ID", id).expectProblem(410, "OFFSET_TRIMMED");
+    otherNode.get(target, "Last-Event-ID", versionOneId).expectProblem(410, "OFFSET_TRIMMED");
+  }
+
+  @Test
+  void idOfAnAbsentStreamResumesOnlyInTheNextIncarnation() {
+    String target = "/v1/events?stream=awaited-delete";
+    String path = "/v1/stream/awaited-delete";
+    String idBeforeFirst = readInitialId(target);
+    api.send("PUT", path, "[1]", JSON).expectStatus(201);
+    api.send("DELETE", path, "").expectStatus(204);
+    String idBeforeSecond = readInitialId(target);
+    api.send("PUT", path, "[2]", "Content-Type", "application/json", "Stream-Closed", "true")
+        .expectStatus(201);
+
+    otherNode.get(target, "Last-Event-ID", idBeforeFirst).expectProblem(410, "STREAM_REPLACED");
+    try (SseReader reader = otherNode.openEvents(target, "Last-Event-ID", idBeforeSecond)) {
+      reader.expectEvent("records", "'offset':0,'records':[2]");
+    }
+    api.send("DELETE", path, "").expectStatus(204);
+    otherNode.get(target, "Last-Event-ID", idBeforeSecond).expectProblem(404, "STREAM_NOT_FOUND");
+  }
+
+  private String readInitialId(String target) {
+    try (SseReader reader = api.openEvents(target)) {
+      return reader.readBlock().id();
+    }
+  }
+
+  @Test
   void stalledReaderResumesWithoutLossAndDelaysNoOtherReader() {
     String target = "/v1/events?stream=stalled";
     api.send("PUT", "/v1/stream/stalled", "", JSON).expectStatus(201);

@@ -77,7 +77,13 @@ public final class RecordedReader implements TailListener {
               delayNanos,
               () -> {
                 onResume.run();
-                cursor = hub.resumeCursor(stream, view, cursor.getPosition(), this);
+                cursor =
+                    hub.resumeCursor(
+                        stream,
+                        view,
+                        cursor.getPosition(),
+                        cursor.getMaxDeletedIncarnation(),
+                        this);
               });
     }
   }

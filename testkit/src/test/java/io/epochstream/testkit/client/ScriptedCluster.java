@@ -193,6 +193,8 @@ final class ScriptedCluster {
           : new Response.Done();
     } else if (request instanceof Query.Describe describe) {
       return new Response.Described(createStreamInfo(describe.stream()));
+    } else if (request instanceof Query.DescribeAwaited describe) {
+      return new Response.Described(createStreamInfo(describe.stream()));
     } else if (request instanceof Query.ListTailed) {
       return new Response.StreamPage(List.of(), null);
     } else if (request instanceof Command.Close close) {
