@@ -8,4 +8,7 @@ range then failed until the client was recreated.
 **Fix.** Once work has waited 2 s without a usable leader, the next route that covers its hash replaces whatever overlaps it. A route is
 only a hint, so one from a lagging node costs another lookup.
 
+That alone left 4 of 24 streams unreachable: the restored leader had announced its lower term while the former one still seemed usable.
+The client now keeps such a claim, and follows it after the same wait.
+
 **Test.** `RouteRollbackTest`.

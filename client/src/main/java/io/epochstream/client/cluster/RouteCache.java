@@ -3,6 +3,7 @@ package io.epochstream.client.cluster;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -39,6 +40,9 @@ final class RouteCache {
 
     /** The follower that serves the shard's work while {@link #leader} is unreachable. */
     @Nullable Endpoint relayingFollower;
+
+    /** A node's own claim to lead that lost to {@link #term}, until that node reports again. */
+    @Nullable ShardLeader outrankedClaim;
 
     long nextRouteCheckTick;
 

@@ -201,6 +201,11 @@ final class Topology {
     if (shard == null || !shard.hasUsableLeader()) {
       if (waitNanos > ROUTE_DISTRUST_NANOS) {
         routes.distrustRoute(hash);
+        if (shard != null && shard.outrankedClaim != null) {
+          // The claimant reports only changes, so it does not repeat the claim.
+          ShardLeader claim = shard.outrankedClaim;
+          onLeader(claim, requireNonNull(routes.findNode(claim.nodeId())));
+        }
       }
       requestRoutes(hash);
     } else if (waitNanos > SEED_FALLBACK_NANOS && tickCount >= shard.nextRouteCheckTick) {
@@ -349,6 +354,9 @@ final class Topology {
     if (shard == null) {
       return;
     }
+    if (shard.outrankedClaim != null && routes.findNode(shard.outrankedClaim.nodeId()) == source) {
+      shard.outrankedClaim = null;
+    }
     if (leader == null) {
       // The known leader stays: an isolated replica's high term must not hide it.
       shard.leaderlessReplica = source;
@@ -380,6 +388,8 @@ final class Topology {
       shard.leaderRefused = false;
       leader.resetBackoff();
       listener.onRoutesChanged();
+    } else if (leader == source) {
+      shard.outrankedClaim = report;
     }
   }
 

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +30,26 @@ class RouteRollbackTest {
   private void pushRoutes(List<RoutingTable.Entry> entries) {
     shard.getLeader().client.onRoutingTable(new RoutingTable("test", List.of(), entries));
     shard.runMillis(1);
+  }
+
+  @Test
+  void followsLowerTermClaimThatPrecededTheKnownLeadersRefusal() {
+    Request request = new Query.Describe(STREAM);
+    shard.sendRequests(request);
+    shard.runMillis(500);
+    shard.nodes.get(2).client.onLeader(new ShardLeader(1, 0, 2));
+    shard.runMillis(1);
+    assertThat(shard.nodes.get(2).getUnansweredRequests()).isEmpty();
+
+    for (int i = 0; i < 25; i++) {
+      while (!shard.getLeader().getUnansweredRequests().isEmpty()) {
+        shard.getLeader().sendResponses(new Response.NotLeader(/* maybeApplied= */ false));
+      }
+      shard.nodes.values().forEach(node -> node.client.onPong());
+      shard.runMillis(100);
+    }
+
+    assertThat(shard.nodes.get(2).getUnansweredRequests()).containsExactly(request);
   }
 
   @ParameterizedTest
