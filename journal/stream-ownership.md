@@ -33,9 +33,8 @@ These are counts of requests; the latency was not measured.
 
 ## What remains
 
-- If a run's stream is deleted, and a reset after its close has a stream, `getStreamName` for the earlier run returns that stream
-  instead of throwing. Both belong to one execution. A reset before the close leaves the same references.
-- A close is not conditional on the reference. A reset run that writes between the last check and the close continues in a second stream.
+If a run's stream is deleted, and a reset after its close has a stream, `getStreamName` for the earlier run returns that stream
+instead of throwing. Both belong to one execution. A reset before the close leaves the same references.
 
 ## Tests
 

@@ -170,3 +170,28 @@ test.concurrent("a stream that was created in advance ends without a write", asy
   await startExecution([["fail"]]);
   await expectTranscript(baseName, "end:failed");
 });
+
+test.concurrent("a delayed close does not split the output of a reset run", async (context) => {
+  const {
+    expect,
+    baseName,
+    startExecution,
+    resetRun,
+    getHandle,
+    getStreamName,
+    waitForStream,
+    expectTranscript,
+  } = await createOwnershipFixture(context);
+  const firstRunId = await startExecution(["before", ["waitForSignal"], "after"]);
+  await waitForStream(baseName, { nextOffset: 1 });
+  await getHandle().terminate();
+  const runId = await resetRun(firstRunId);
+  const name = await getStreamName(runId);
+
+  await admin.closeStream(await admin.describeStream(baseName), "terminated");
+
+  expect(await getStreamName(runId)).toBe(name);
+  await getHandle().signal("resume");
+  await expectTranscript(name, "before", "after", "end:completed");
+  await expectTranscript(baseName, "before", "end:terminated");
+});

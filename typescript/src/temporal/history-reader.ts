@@ -36,6 +36,8 @@ export const END_REASONS: Record<number, string> = {
   7: "timed-out",
 };
 const STATUS_RUNNING = 1;
+/** Starts the identity with which Temporal terminates a run that is reset while it runs. */
+const SERVER_IDENTITY_PREFIX = "history-";
 const GRPC_NOT_FOUND = 5;
 /** Most reads need only the first page, and events can hold large payloads. */
 export const FIRST_PAGE_SIZE = 4;
@@ -114,6 +116,30 @@ export class HistoryReader {
     const { runId, firstRunId, endReason } = await this.describeRun({ ...run, runId: "" });
     const isRunning = endReason === undefined && firstRunId === (await this.getRunInfo(run)).firstRunId;
     return isRunning ? { ...run, runId } : undefined;
+  }
+
+  /**
+   * Resolves to the reason with which the runs from `earlierRun` on ended, if they did so by themselves and
+   * `laterRun` is not one of them. Only a reset can then have led to it.
+   */
+  async findEndBeforeReset(earlierRun: Run, laterRun: Run): Promise<string | undefined> {
+    for (let run = earlierRun; run.runId !== laterRun.runId;) {
+      const lastEvent = (await this.readEventsInReverse(run).next()).value!;
+      const nextRunId = (
+        lastEvent.workflowExecutionContinuedAsNewEventAttributes ??
+        lastEvent.workflowExecutionCompletedEventAttributes ??
+        lastEvent.workflowExecutionFailedEventAttributes ??
+        lastEvent.workflowExecutionTimedOutEventAttributes
+      )?.newExecutionRunId;
+      if (!nextRunId) {
+        const identity = lastEvent.workflowExecutionTerminatedEventAttributes?.identity;
+        return identity?.startsWith(SERVER_IDENTITY_PREFIX)
+          ? undefined
+          : (await this.describeRun(run)).endReason;
+      }
+      run = { ...run, runId: nextRunId };
+    }
+    return undefined;
   }
 
   /** Returns the id of the newest event that scheduled `activityId`. */

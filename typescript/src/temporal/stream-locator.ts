@@ -109,7 +109,12 @@ export class StreamLocator {
         transition = { name: await this.#search.getCandidateName(run, index), state: "tentative" };
       } else if (first === undefined) {
         const { stream, closed, reference } = claims[0];
-        if (closed || namesRun(reference, run) || (await this.#recordRun(stream, run, startedAtMs))) {
+        if (
+          closed ||
+          namesRun(reference, run) ||
+          (!(await this.#closeIfEndedBeforeReset(claims[0], run)) &&
+            (await this.#recordRun(stream, run, startedAtMs)))
+        ) {
           return stream;
         }
         continue;
@@ -140,6 +145,30 @@ export class StreamLocator {
       }
       knownClaim = transition.name;
     }
+  }
+
+  /**
+   * Closes `stream` if its chain had ended before a reset led to `run`, and resolves to whether it did.
+   * Another process may be about to close it, which would split the run's output.
+   */
+  async #closeIfEndedBeforeReset(stream: StreamDescription, run: Run): Promise<boolean> {
+    const { isReset, previousRunId, runNumber } = await this.#history.getRunInfo(run);
+    const owner = parseReference(stream.reference)!.run;
+    if (
+      (!isReset && previousRunId === owner.runId) ||
+      ((await this.#history.findRunInfo(owner))?.runNumber ?? Infinity) >= runNumber
+    ) {
+      return false;
+    }
+    const reason = await this.#history.findEndBeforeReset(owner, run).catch(ignoreNotFound);
+    if (reason !== undefined) {
+      await this.#client.admin.closeStream(stream, reason).catch((error: unknown) => {
+        if (!hasCode(error, "STREAM_NOT_FOUND", "STREAM_REPLACED")) {
+          throw error;
+        }
+      });
+    }
+    return reason !== undefined;
   }
 
   /** Makes the stream's reference name `run`, unless it names a later run. Resolves to false if it is closed. */

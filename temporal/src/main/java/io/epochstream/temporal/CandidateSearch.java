@@ -193,7 +193,7 @@ record CandidateSearch(
                     : CompletableFuture.failedFuture(error));
   }
 
-  private static <T> T awaitResult(CompletableFuture<T> request) {
+  static <T> T awaitResult(CompletableFuture<T> request) {
     try {
       return request.join();
     } catch (CompletionException e) {

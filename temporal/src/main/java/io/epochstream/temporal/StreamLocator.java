@@ -130,7 +130,8 @@ final class StreamLocator {
         StreamInfo stream = result.claims().get(0);
         if (stream.closed()
             || namesRun(stream, run)
-            || recordRun(stream.name(), run, startedAtMs)) {
+            || (!closeIfEndedBeforeReset(stream, run)
+                && recordRun(stream.name(), run, startedAtMs))) {
           return stream.name();
         }
         continue;
@@ -181,6 +182,35 @@ final class StreamLocator {
                     || ClaimState.fromReference(reference) != ClaimState.CONFIRMED
                     || recordLastRun(name, end.lastRun()))
         .map(TemporalOutcomeSource.ChainEnd::reason);
+  }
+
+  /**
+   * Closes {@code stream} if its chain had ended before a reset led to {@code run}, and returns
+   * whether it did. Another process may be about to close it, which would split the run's output.
+   */
+  private boolean closeIfEndedBeforeReset(StreamInfo stream, RunReference run) {
+    HistoryReader.RunInfo info = history.getRunInfo(run);
+    RunReference owner = StoredReference.fromText(stream.reference()).orElseThrow().run();
+    if ((!info.isReset() && info.previousRunId().equals(owner.runId()))
+        || history.findRunInfo(owner).filter(it -> it.runNumber() < info.runNumber()).isEmpty()) {
+      return false;
+    }
+    Optional<String> reason =
+        HistoryReader.findRetained(
+                () -> new TemporalOutcomeSource(history).findEndBeforeReset(owner, run))
+            .flatMap(found -> found);
+    if (reason.isEmpty()) {
+      return false;
+    }
+    try {
+      CandidateSearch.awaitResult(
+          client.getAdmin().closeStream(stream.name(), stream.incarnation(), reason.get()));
+    } catch (EpochStreamException e) {
+      if (e.getCode() != ErrorCode.STREAM_NOT_FOUND && e.getCode() != ErrorCode.STREAM_REPLACED) {
+        throw e;
+      }
+    }
+    return true;
   }
 
   /** Returns false if the stream was replaced, or a reset run has used it. */

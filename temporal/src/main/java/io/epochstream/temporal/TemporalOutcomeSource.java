@@ -20,6 +20,9 @@ final class TemporalOutcomeSource implements OutcomeSource {
   /** The end reason of a chain whose last run Temporal has deleted. */
   static final String UNKNOWN_END_REASON = "unknown";
 
+  /** Starts the identity with which Temporal terminates a run that is reset while it runs. */
+  private static final String SERVER_IDENTITY_PREFIX = "history-";
+
   private final HistoryReader history;
 
   /** {@code lastRun} is the last known run if Temporal has deleted the chain. */
@@ -91,6 +94,25 @@ final class TemporalOutcomeSource implements OutcomeSource {
       }
       run = run.withRunId(nextRunId);
     }
+  }
+
+  /**
+   * Returns the reason with which the runs from {@code earlierRun} on ended, if they did so by
+   * themselves and {@code laterRun} is not one of them. Only a reset can then have led to it.
+   */
+  Optional<String> findEndBeforeReset(RunReference earlierRun, RunReference laterRun) {
+    for (RunReference run = earlierRun; !run.equals(laterRun); ) {
+      HistoryEvent lastEvent = history.readEventsInReverse(run).next();
+      String nextRunId = getNextRunId(lastEvent);
+      if (nextRunId.isEmpty()) {
+        String identity = lastEvent.getWorkflowExecutionTerminatedEventAttributes().getIdentity();
+        return identity.startsWith(SERVER_IDENTITY_PREFIX)
+            ? Optional.empty()
+            : toEndReason(history.describeRun(run).getWorkflowExecutionInfo().getStatus());
+      }
+      run = run.withRunId(nextRunId);
+    }
+    return Optional.empty();
   }
 
   private static String getNextRunId(HistoryEvent lastEvent) {

@@ -15,6 +15,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.epochstream.testsupport.KnownIssues;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -217,26 +218,68 @@ class StreamOwnershipTest extends OwnershipTestBase {
   }
 
   /** The test sends the two requests of a resolver, with a reset between them. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @ResourceLock(RESOLVER_LOCK)
-  void closeThatRacesWithAResetEndsTheStreamOfTheResetRun() throws Exception {
+  void delayedCloseDoesNotSplitTheOutputOfAResetRun(boolean hasSecondRun) {
     startWorker(IDLE_RESOLVER);
     startExecution();
     writeRecord(ACTIVITY, "first run");
+    if (hasSecondRun) {
+      endRun("continued");
+    }
     endRun("terminated");
-    var source =
-        new TemporalResolverSource(
-            client, worker.getClient().getWorkflowServiceStubs(), "default", streamNamer);
-    String reference = findStream(baseName).orElseThrow().reference();
-    String reason = source.getEndReason(baseName, reference).orElseThrow();
+    String reason = prepareClose();
+    resetCurrentRun();
+    writeRecord(ACTIVITY, "before the close");
+    String name = worker.getStreamName(currentRun);
+
+    client.getAdmin().closeStream(baseName, 0, reason).join();
+
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(name);
+    writeRecord(ACTIVITY, "after the close");
+    endRun("completed");
+    assertThat(readStream(name))
+        .containsExactly("before the close", "after the close", "end:completed");
+    assertThat(readStream(baseName)).containsExactly("first run", "end:terminated");
+  }
+
+  /** Temporal uses this identity for a child whose parent has closed. */
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void delayedCloseAfterATerminationByTheServerEndsTheStreamOfAResetRun() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    worker
+        .getClient()
+        .getWorkflowServiceStubs()
+        .blockingStub()
+        .terminateWorkflowExecution(
+            TerminateWorkflowExecutionRequest.newBuilder()
+                .setNamespace("default")
+                .setWorkflowExecution(currentRun)
+                .setIdentity("history-service")
+                .build());
+    String reason = prepareClose();
     String nameBeforeClose = worker.getStreamName(resetCurrentRun());
 
     client.getAdmin().closeStream(baseName, 0, reason).join();
     String nameAfterClose = worker.getStreamName(currentRun);
 
     KnownIssues.expectFailure(
-        "A reset that races with the close splits a run's output",
+        "A reset can race with the close after Temporal itself terminates a run",
         () -> assertThat(nameAfterClose).isEqualTo(nameBeforeClose));
+  }
+
+  /** Does what a resolver does before it sends a close, and returns the end reason. */
+  private String prepareClose() {
+    var source =
+        new TemporalResolverSource(
+            client, worker.getClient().getWorkflowServiceStubs(), "default", streamNamer);
+    return source
+        .getEndReason(baseName, findStream(baseName).orElseThrow().reference())
+        .orElseThrow();
   }
 
   /**
