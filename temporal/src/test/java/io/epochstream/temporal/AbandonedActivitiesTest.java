@@ -71,7 +71,8 @@ class AbandonedActivitiesTest extends TemporalTestBase {
     worker.addScript(
         "pending",
         () -> {
-          Uninterruptibles.awaitUninterruptibly(resumed, Duration.ofMinutes(4));
+          assertThat(Uninterruptibles.awaitUninterruptibly(resumed, Duration.ofMinutes(4)))
+              .isTrue();
           EpochStream.write("pending");
         });
     WorkflowStub workflow =

@@ -179,7 +179,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
     earlierNames.forEach(this::deleteStream);
 
     assertThat(worker.getStreamName(currentRun)).isEqualTo(name);
-    catchThrowable(() -> worker.getStreamName(firstRun));
+    var unused = catchThrowable(() -> worker.getStreamName(firstRun));
     writeRecord(ACTIVITY, "last run");
     endRun("completed");
     assertThat(readStream(name)).containsExactly("last run", "end:completed");
