@@ -112,6 +112,10 @@ final class TokenVerifier {
       } catch (BadJWSException e) {
         failure = e;
         continue;
+      } catch (JOSEException e) {
+        // The selector also returns EC keys whose curve does not fit the token's algorithm.
+        failure = new BadJWSException(e.getMessage(), e);
+        continue;
       }
       acceptedClaims.get().checkClaims(claims);
       checkTimeClaims(token.getPayload().toJSONObject());
