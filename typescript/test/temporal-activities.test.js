@@ -52,6 +52,26 @@ test.concurrent("writes that are not awaited keep their order and their values",
 });
 
 test.concurrent(
+  "an ignored write after the activity's end is not an unhandled rejection",
+  async (context) => {
+    const { expect, scripts, startWorkflow } = await createFixture(context);
+    let writeRecord;
+    scripts.model = () => (writeRecord = getWriter())("token");
+    const { reader } = await startWorkflow(["model"]);
+    await reader.expectTranscript("token", "end:completed");
+    const unhandledPromises = [];
+    const recordRejection = (_, promise) => unhandledPromises.push(promise);
+    process.on("unhandledRejection", recordRejection);
+    context.onTestFinished(() => void process.off("unhandledRejection", recordRejection));
+
+    const written = writeRecord("late");
+    await new Promise(setImmediate);
+
+    expect(unhandledPromises.includes(written)).toBe(false);
+  },
+);
+
+test.concurrent(
   "parallel activities survive each other although every workflow task replays",
   async (context) => {
     const { testId, scripts, startWorkflow, startWorker, createLatch } = await createFixture(context);

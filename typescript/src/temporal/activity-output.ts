@@ -84,9 +84,12 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
   writeRecord(record: unknown): Promise<void> {
     const run = this.#getRun();
     if (this.#hasReturned) {
-      return Promise.reject(
+      const refused = Promise.reject(
         new Error(`write after the activity ${this.#context.info.activityType} returned`),
       );
+      // A callback may ignore the result, and an unhandled rejection would end the worker's process.
+      refused.catch(() => {});
+      return refused;
     }
     // The caller may change the record while the attempt opens.
     const json = serializeRecord(record);
