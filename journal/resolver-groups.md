@@ -20,7 +20,7 @@ Three faults of `6dd22e6` had one design behind them.
 | Four membership leases, from which members derive their ranges | Chosen |
 
 A lease is an empty stream with a TTL, so the state machine is unchanged. A subscription reports its expiry and not its
-renewals, so a standby sends no request. What still grows with the number of standbys is one subscription each, with its
+renewals, so a standby sends no request. What still grows with the number of standbys is four subscriptions each, with their
 connection's keep-alive ping. The service removes that too.
 
 A plain `OutcomeSource` forms no group. Two different engines with a default group name would each skip a share of their own

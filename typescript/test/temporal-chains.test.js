@@ -220,6 +220,18 @@ test.concurrent("a child that outlives its root continues in its own stream", as
   await childReader.expectTranscript("child", "end:completed");
 });
 
+test.concurrent("a reader of a child's id does not change the child's stream name", async (context) => {
+  const { expect, testId, temporalClient, startWorkflow, followExecution } = await createFixture(
+    context,
+    "resolved",
+  );
+  const { reader } = await startWorkflow([["child", ["child"]]]);
+  await reader.expectTranscript("child", "end:completed");
+  await followStream(context, plugin.client, `${STREAM_PREFIX}${testId}#1`).expectTranscript("end:completed");
+  const { stream } = await followExecution(temporalClient.workflow.getHandle(`${testId}#1`));
+  expect(stream).toBe(STREAM_PREFIX + testId);
+});
+
 test.concurrent("separateChildStreams gives a child its own stream", async (context) => {
   const { testId, startWorkflow, startWorker } = await createFixture(context);
   const plugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX, separateChildStreams: true });

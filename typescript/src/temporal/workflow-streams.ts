@@ -4,7 +4,7 @@ import type { AttemptWriter } from "../attempt-writer.js";
 import type { EpochStreamClient } from "../client.js";
 import { hasCode } from "../error.js";
 import { waitForDelay } from "../node-pool.js";
-import { DEFAULT_PRODUCER } from "../stream-admin.js";
+import { DEFAULT_PRODUCER, type StreamDescription } from "../stream-admin.js";
 import { decodeHeader } from "./header.js";
 import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
 import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
@@ -126,12 +126,23 @@ export class WorkflowStreams {
       this.#locator.findStream(run),
       this.#locator.findStream(root),
     ]);
-    if (ownStream !== undefined) {
+    if (ownStream !== undefined && (await this.#usesOwnStream(run, ownStream))) {
       return run;
     }
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
     const hasRootEnded = rootStream?.closed ?? (await this.#hasChainEnded(root));
     return hasRootEnded && (await this.#history.describeRun(run)).isRunning ? run : root;
+  }
+
+  /** Ignores the empty stream of an ended child, which a resolver creates for any reader. */
+  async #usesOwnStream(child: Run, stream: StreamDescription): Promise<boolean> {
+    if (stream.nextOffset > 0 || !(await this.#hasChainEnded(child))) {
+      return true;
+    }
+    // The close withdraws the open attempts of a claim, and keeps prepared ones.
+    await this.closeIfChainEnded(child);
+    const closed = await this.#locator.findStream(child);
+    return closed !== undefined && (closed.nextOffset > 0 || closed.undecidedAttemptCount > 0);
   }
 
   async #hasChainEnded(run: Run): Promise<boolean> {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One resolver of a group. It is a standby until it acquires a lease, and then scans its share
- * until it loses the lease or the engine. All calls are on the client's loop.
+ * until it loses the lease, the engine or its permission, or its group changes. All calls are on
+ * the client's loop.
  */
 final class GroupResolver {
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
@@ -51,16 +53,22 @@ final class GroupResolver {
     this.stopCondition = stopCondition;
   }
 
-  void joinGroup() {
+  void start() {
+    if (!isStopped()) {
+      checkPermission();
+      joinGroup();
+    }
+  }
+
+  private void joinGroup() {
     if (isStopped()) {
       return;
     }
-    checkPermission();
     var unused =
         client
             .getOutcomeDelivery()
             .querySource(source::getGroup)
-            .thenCompose(group -> acquireLease(getNamePrefix(group)))
+            .thenCompose(this::acquireLease)
             .exceptionallyAsync(this::retryJoin, loop);
   }
 
@@ -70,9 +78,7 @@ final class GroupResolver {
 
   /** A token may allow a resolver to hold a lease, but not to list its share. */
   private void checkPermission() {
-    ScanCursor cursor = new ScanCursor(loop.getRandom().nextLong(StreamHash.END), "");
-    client.send(
-        new Query.ListTailed(cursor, Query.ListTailed.Kind.ABSENT_STREAMS, 0, 1),
+    sendListing(
         response -> {
           if (response instanceof Response.Refused refusal
               && refusal.code() == ErrorCode.FORBIDDEN) {
@@ -82,6 +88,26 @@ final class GroupResolver {
                 refusal.detail());
           }
         });
+  }
+
+  /** The next token may allow listings again. */
+  private void joinGroupOncePermitted() {
+    if (isStopped()) {
+      return;
+    }
+    sendListing(
+        response -> {
+          if (response instanceof Response.Refused) {
+            loop.schedule(MAX_RETRY_DELAY_NANOS, this::joinGroupOncePermitted);
+          } else {
+            joinGroup();
+          }
+        });
+  }
+
+  private void sendListing(Consumer<Response> callback) {
+    ScanCursor cursor = new ScanCursor(loop.getRandom().nextLong(StreamHash.END), "");
+    client.send(new Query.ListTailed(cursor, Query.ListTailed.Kind.ABSENT_STREAMS, 0, 1), callback);
   }
 
   /** Includes the durations, so that a resolver with long ones cannot delay a share of the work. */
@@ -97,14 +123,15 @@ final class GroupResolver {
         .formatted(ReservedNames.PREFIX, Hashing.murmur3_128().hashString(identity, UTF_8));
   }
 
-  private CompletableFuture<@Nullable Void> acquireLease(String prefix) {
+  private CompletableFuture<@Nullable Void> acquireLease(String group) {
+    String prefix = getNamePrefix(group);
     List<String> names =
         IntStream.range(0, LEASE_COUNT).mapToObj(i -> prefix + "lease-" + i).toList();
     return LeaseAcquisition.acquireLease(client, names, this::isStopped)
         .thenAccept(
             lease -> {
               LOG.info("The resolver holds the lease {}", lease.name());
-              refreshLeases(new ResolverMembership(client, names, lease), prefix + "checkpoint");
+              refreshLeases(new ResolverMembership(client, names, lease), group);
             });
   }
 
@@ -120,14 +147,27 @@ final class GroupResolver {
     return null;
   }
 
-  private void refreshLeases(ResolverMembership membership, String checkpointStream) {
+  private void refreshLeases(ResolverMembership membership, String group) {
     if (!isStopped()) {
       membership.refreshLeases();
-      loop.schedule(REPLY_DELAY_NANOS, () -> updateShare(membership, checkpointStream));
+      loop.schedule(REPLY_DELAY_NANOS, () -> updateShare(membership, group));
     }
   }
 
-  private void updateShare(ResolverMembership membership, String checkpointStream) {
+  private void updateShare(ResolverMembership membership, String group) {
+    if (scans != null && scans.isListingForbidden()) {
+      LOG.warn(
+          "The resolver leaves its share to the others until its token has the admin grant on the prefix \"\"");
+      stopScans();
+      joinGroupOncePermitted();
+      return;
+    }
+    if (scans != null && scans.hasGroupChanged()) {
+      LOG.info("The resolver leaves the group {}, because its source now reports another", group);
+      stopScans();
+      joinGroup();
+      return;
+    }
     boolean isEngineSilent = scans != null && scans.getEngineSilenceNanos() > ENGINE_TIMEOUT_NANOS;
     if (!membership.holdsLease() || (isEngineSilent && membership.hasOtherMembers())) {
       LOG.warn(
@@ -143,11 +183,10 @@ final class GroupResolver {
     if (scans == null || !scans.getShare().equals(share)) {
       stopScans();
       scans = new ResolverScans(client, source, options, share, this::isStopped);
-      scans.startGroupScans(source, checkpointStream);
+      scans.startGroupScans(source, group, getNamePrefix(group) + "checkpoint");
     }
     loop.schedule(
-        REFRESH_INTERVAL_NANOS - REPLY_DELAY_NANOS,
-        () -> refreshLeases(membership, checkpointStream));
+        REFRESH_INTERVAL_NANOS - REPLY_DELAY_NANOS, () -> refreshLeases(membership, group));
   }
 
   private void stopScans() {

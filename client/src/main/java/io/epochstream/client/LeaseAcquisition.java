@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Waits until it has acquired one of several leases. A lease is an empty stream with a TTL, and its
  * holder is the client that created it.
  *
- * <p>A waiting client sends no request. It holds a subscription, which reports a lease's expiry but
- * not its renewals. Each client then waits for a random delay, whose density rises exponentially so
- * that one of thousands is well ahead of the next. The others see its lease, and send nothing.
+ * <p>A waiting client sends no request. It holds a subscription to each lease, which reports its
+ * expiry but not its renewals. Each client then waits for a random delay, whose density rises
+ * exponentially so that one of thousands is well ahead of the next. The others see its lease, and
+ * send nothing.
  */
 final class LeaseAcquisition {
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -96,12 +97,6 @@ final class LeaseAcquisition {
           Math.log1p(loop.getRandom().nextDouble() * MAX_CONTENDER_COUNT)
               / Math.log1p(MAX_CONTENDER_COUNT);
       delay = loop.schedule(Math.round(fraction * MAX_DELAY_NANOS), this::createLease);
-    }
-    if (watchers.size() > 1 && listWatchers(LeaseState.HELD).size() == watchers.size()) {
-      // One subscription is enough: while that lease is held, the group has a member.
-      LeaseWatcher retained = watchers.remove(loop.getRandom().nextInt(watchers.size()));
-      cancelWatchers();
-      watchers.add(retained);
     }
   }
 

@@ -8,11 +8,13 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ final class PeriodicScan<T> {
 
   private final EventLoop loop;
   private final Range<Long> hashes;
+  private final LongFunction<OptionalLong> shardEndFinder;
   private final Executor pageExecutor;
   private final Function<ScanCursor, CompletableFuture<Page<T>>> lister;
   private final Function<T, CompletableFuture<Boolean>> processor;
@@ -61,11 +64,13 @@ final class PeriodicScan<T> {
    * pageInterval} returns the pause after a page, which bounds the rate of the whole pass.
    *
    * @param hashes the half-open range to walk. Its last page may have items beyond it
+   * @param shardEndFinder returns the exclusive end of the shard that contains a hash, if known
    * @param pageExecutor starts each page on {@code loop}, possibly after a delay
    */
   PeriodicScan(
       EventLoop loop,
       Range<Long> hashes,
+      LongFunction<OptionalLong> shardEndFinder,
       Executor pageExecutor,
       Function<ScanCursor, CompletableFuture<Page<T>>> lister,
       Function<T, CompletableFuture<Boolean>> processor,
@@ -74,6 +79,7 @@ final class PeriodicScan<T> {
       BooleanSupplier stopCondition) {
     this.loop = loop;
     this.hashes = hashes;
+    this.shardEndFinder = shardEndFinder;
     this.pageExecutor = pageExecutor;
     this.lister = lister;
     this.processor = processor;
@@ -180,11 +186,14 @@ final class PeriodicScan<T> {
         .thenRun(() -> runningItemCount--);
   }
 
-  /** The distance is random, so that successive passes enter the next shard at different hashes. */
+  /** The distance is random, so that successive passes list different parts of a slow shard. */
   private Page<T> skipHashes(ScanCursor cursor) {
     long maxDistance =
         Math.min(MAX_SKIPPED_HASHES, 4 * getHashCount() / Math.max(1, previousShardCount));
-    long hash = cursor.hash() + loop.getRandom().nextLong(maxDistance / 4, maxDistance);
+    long hash =
+        Math.min(
+            cursor.hash() + loop.getRandom().nextLong(maxDistance / 4, maxDistance),
+            shardEndFinder.apply(cursor.hash()).orElse(StreamHash.END));
     return new Page<>(List.of(), hash < StreamHash.END ? new ScanCursor(hash, "") : null);
   }
 

@@ -36,7 +36,7 @@ public final class Resolver implements AutoCloseable {
     Resolver resolver = new Resolver(client);
     client
         .getLoop()
-        .execute(new GroupResolver(client, source, options, resolver::isStopped)::joinGroup);
+        .execute(new GroupResolver(client, source, options, resolver::isStopped)::start);
     return resolver;
   }
 

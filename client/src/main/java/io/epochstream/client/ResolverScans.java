@@ -1,6 +1,7 @@
 package io.epochstream.client;
 
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Query.ListTailed;
 import io.epochstream.protocol.ReservedNames;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +45,16 @@ final class ResolverScans {
   private final ResolverMembership.Share share;
   private final BooleanSupplier stopCondition;
   private final EngineMonitor engine;
+
+  /** Separate from {@link #engine}, whose calls may succeed without a request to the engine. */
+  private final EngineMonitor groupQueries;
+
   private final RequestScheduler engineScheduler;
   private final RequestScheduler clusterScheduler;
   private long nextAlertNanos;
   private boolean stopped;
+  private boolean hasGroupChanged;
+  private boolean isListingForbidden;
 
   ResolverScans(
       AsyncClient client,
@@ -62,6 +70,7 @@ final class ResolverScans {
     this.share = share;
     this.stopCondition = stopCondition;
     engine = new EngineMonitor(loop, source);
+    groupQueries = new EngineMonitor(loop, source);
     double rate = options.maxRequestsPerSecond() * share.rateFraction();
     engineScheduler =
         new RequestScheduler(
@@ -87,7 +96,8 @@ final class ResolverScans {
     startCommonScans(options.pollInterval());
   }
 
-  void startGroupScans(ResolverSource groupSource, String checkpointStream) {
+  void startGroupScans(ResolverSource groupSource, String group, String checkpointStream) {
+    scheduleGroupQuery(createRequests(TAILED_WEIGHT, /* polling= */ true), groupSource, group);
     startCommonScans(options.pollInterval().multipliedBy(10));
     startAttemptScan(
         TAILED_WEIGHT,
@@ -111,6 +121,24 @@ final class ResolverScans {
     }
   }
 
+  private void scheduleGroupQuery(ScanRequests requests, ResolverSource groupSource, String group) {
+    if (isStopped()) {
+      return;
+    }
+    loop.schedule(
+        options.pollInterval().multipliedBy(2).toNanos(),
+        () -> {
+          var unused =
+              requests
+                  .queryEngine(() -> groupQueries.callEngine(groupSource::getGroup))
+                  .whenComplete(
+                      (currentGroup, error) -> {
+                        hasGroupChanged |= error == null && !group.equals(currentGroup);
+                        scheduleGroupQuery(requests, groupSource, group);
+                      });
+        });
+  }
+
   void stop() {
     stopped = true;
   }
@@ -120,7 +148,16 @@ final class ResolverScans {
   }
 
   long getEngineSilenceNanos() {
-    return engine.getSilenceNanos();
+    return Math.max(engine.getSilenceNanos(), groupQueries.getSilenceNanos());
+  }
+
+  boolean hasGroupChanged() {
+    return hasGroupChanged;
+  }
+
+  /** Returns whether the cluster has refused a listing with {@code FORBIDDEN}. */
+  boolean isListingForbidden() {
+    return isListingForbidden;
   }
 
   private double getPollingRate() {
@@ -159,10 +196,23 @@ final class ResolverScans {
     }
   }
 
-  private boolean isInShare(String stream, String reference) {
+  private boolean isInShare(String stream, Predicate<ResolverSource> isOwned) {
     return share.hashes().contains(StreamHash.hashName(stream))
         && !stream.startsWith(ReservedNames.PREFIX)
-        && (!(source instanceof ResolverSource owner) || owner.mayOwnStream(stream, reference));
+        && (!(source instanceof ResolverSource owner) || isOwned.test(owner));
+  }
+
+  private <T extends Response> CompletableFuture<T> listPage(Query listing, Class<T> type) {
+    return client
+        .getAdmin()
+        .sendRequest(listing, type)
+        .whenComplete(
+            (page, error) ->
+                isListingForbidden |=
+                    error != null
+                        && OutcomeDelivery.unwrapFailure(error)
+                            instanceof EpochStreamException refusal
+                        && refusal.getCode() == ErrorCode.FORBIDDEN);
   }
 
   private void startAttemptScan(
@@ -172,14 +222,13 @@ final class ResolverScans {
     new PeriodicScan<AttemptInfo>(
             loop,
             share.hashes(),
+            client.getChannel()::findShardEnd,
             requests.clusterQueue,
             cursor ->
-                client
-                    .getAdmin()
-                    .sendRequest(listing.apply(cursor), Response.AttemptPage.class)
+                listPage(listing.apply(cursor), Response.AttemptPage.class)
                     .thenApply(page -> new PeriodicScan.Page<>(page.attempts(), page.next())),
             attempt -> {
-              if (isInShare(attempt.id().stream(), attempt.reference())) {
+              if (isInShare(attempt.id().stream(), owner -> owner.mayOwnAttempt(attempt))) {
                 checks.offerItem(
                     attempt.id(), attempt.idleMs(), () -> resolveAttempt(requests, attempt));
               }
@@ -269,15 +318,18 @@ final class ResolverScans {
     new PeriodicScan<StreamInfo>(
             loop,
             share.hashes(),
+            client.getChannel()::findShardEnd,
             requests.clusterQueue,
             cursor ->
-                client
-                    .getAdmin()
-                    .sendRequest(listing.apply(cursor), Response.StreamPage.class)
+                listPage(listing.apply(cursor), Response.StreamPage.class)
                     .thenApply(page -> new PeriodicScan.Page<>(page.streams(), page.next())),
             stream ->
                 CompletableFuture.supplyAsync(
-                        () -> isInShare(stream.name(), stream.reference()), streamExecutor)
+                        () ->
+                            isInShare(
+                                stream.name(),
+                                owner -> owner.mayOwnStream(stream.name(), stream.reference())),
+                        streamExecutor)
                     .thenCompose(
                         isOwned ->
                             isOwned

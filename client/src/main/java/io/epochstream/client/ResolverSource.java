@@ -1,5 +1,6 @@
 package io.epochstream.client;
 
+import io.epochstream.protocol.AttemptInfo;
 import java.util.List;
 
 /**
@@ -12,7 +13,8 @@ public interface ResolverSource extends OutcomeSource {
 
   /**
    * Returns a text that is equal exactly for the sources that can replace each other. It may block,
-   * and must throw while the engine is unreachable.
+   * and must throw while the engine is unreachable. A member calls it periodically, and joins
+   * another group if the result changes.
    */
   String getGroup();
 
@@ -22,6 +24,14 @@ public interface ResolverSource extends OutcomeSource {
    * @param reference the reference of the attempt or the stream; empty if it has none or is absent
    */
   boolean mayOwnStream(String stream, String reference);
+
+  /**
+   * Like {@link #mayOwnStream}, for an engine in which a workflow can write to the stream of
+   * another. Must not block.
+   */
+  default boolean mayOwnAttempt(AttemptInfo attempt) {
+    return mayOwnStream(attempt.id().stream(), attempt.reference());
+  }
 
   /**
    * Lists the workflows that ended at or after {@code sinceMs} on the engine's clock, newest first.

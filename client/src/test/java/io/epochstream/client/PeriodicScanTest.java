@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,7 @@ class PeriodicScanTest {
     new PeriodicScan<String>(
             loop,
             ResolverMembership.Share.ALL.hashes(),
+            hash -> OptionalLong.empty(),
             Runnable::run,
             cursor -> {
               visitedHashes.add(cursor.hash());
@@ -49,6 +51,34 @@ class PeriodicScanTest {
   }
 
   @Test
+  void passContinuesAtTheFirstHashBehindAnUnavailableShard() {
+    long shardEnd = StreamHash.END / 4;
+    ManualLoop loop = new ManualLoop();
+    List<Long> answeredHashes = new ArrayList<>();
+    new PeriodicScan<String>(
+            loop,
+            ResolverMembership.Share.ALL.hashes(),
+            hash -> OptionalLong.of(hash < shardEnd ? shardEnd : StreamHash.END),
+            Runnable::run,
+            cursor -> {
+              if (cursor.hash() < shardEnd) {
+                return new CompletableFuture<>();
+              }
+              answeredHashes.add(cursor.hash());
+              return CompletableFuture.completedFuture(new PeriodicScan.Page<>(List.of(), null));
+            },
+            item -> CompletableFuture.completedFuture(true),
+            page -> Duration.ZERO,
+            Duration.ofSeconds(1),
+            () -> !answeredHashes.isEmpty())
+        .start();
+
+    loop.runAllTimers();
+
+    assertThat(answeredHashes).containsExactly(shardEnd);
+  }
+
+  @Test
   void secondPassWalksManyShardsInConcurrentRanges() throws Exception {
     int shardCount = 4096;
     long shardWidth = StreamHash.END / shardCount;
@@ -58,6 +88,7 @@ class PeriodicScanTest {
       new PeriodicScan<String>(
               loop,
               ResolverMembership.Share.ALL.hashes(),
+              hash -> OptionalLong.empty(),
               Runnable::run,
               cursor -> {
                 if (cursor.hash() == 0 && visitedShards.size() > shardCount) {
@@ -94,6 +125,7 @@ class PeriodicScanTest {
       new PeriodicScan<String>(
               loop,
               ResolverMembership.Share.ALL.hashes(),
+              hash -> OptionalLong.empty(),
               Runnable::run,
               cursor -> {
                 long shard = cursor.hash() / shardWidth;

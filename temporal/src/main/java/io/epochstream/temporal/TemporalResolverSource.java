@@ -9,6 +9,7 @@ import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.FencedException;
 import io.epochstream.client.Outcome;
 import io.epochstream.client.ResolverSource;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.StreamInfo;
@@ -64,7 +65,23 @@ public final class TemporalResolverSource implements ResolverSource {
 
   @Override
   public Outcome getOutcome(AttemptInfo attempt) {
-    return outcomes.getOutcome(attempt);
+    // RUNNING leaves the attempt to the group whose streamNamer names its stream.
+    return isInForeignStream(attempt) ? Outcome.RUNNING : outcomes.getOutcome(attempt);
+  }
+
+  /** Completes {@link #mayOwnAttempt}: only the history of a child names its root. */
+  private boolean isInForeignStream(AttemptInfo attempt) {
+    String stream = attempt.id().stream();
+    return mayBeChildAttempt(attempt)
+        && !mayOwnStream(stream, attempt.reference())
+        && parseOwnReference(attempt.reference())
+            .flatMap(writer -> history.findRunInfo(writer.run()))
+            .filter(info -> info.root() == null || !isNamedAfter(stream, info.root()))
+            .isPresent();
+  }
+
+  private static boolean mayBeChildAttempt(AttemptInfo attempt) {
+    return !attempt.id().producer().equals(AttemptId.DEFAULT_PRODUCER);
   }
 
   /** The caller closes the stream next, so this also stores the last run in its reference. */
@@ -102,15 +119,34 @@ public final class TemporalResolverSource implements ResolverSource {
     if (reference.isEmpty()) {
       return names.findWorkflowId(stream).isPresent();
     }
-    return StoredReference.fromText(reference)
-        .filter(owner -> owner.run().namespace().equals(namespace))
-        .filter(owner -> owner.namespaceId().isEmpty() || owner.namespaceId().equals(namespaceId))
-        .filter(owner -> stream.startsWith(names.getPrefix()) || isNamedAfter(stream, owner))
+    return parseOwnReference(reference)
+        .filter(owner -> stream.startsWith(names.getPrefix()) || isNamedAfter(stream, owner.run()))
         .isPresent();
   }
 
-  private boolean isNamedAfter(String stream, StoredReference owner) {
-    return names.computeName(owner.run().workflowId()).filter(stream::startsWith).isPresent();
+  /** A child's attempt has the child's reference, in a stream that is named after its root. */
+  @Override
+  public boolean mayOwnAttempt(AttemptInfo attempt) {
+    return mayOwnStream(attempt.id().stream(), attempt.reference())
+        || (mayBeChildAttempt(attempt) && parseOwnReference(attempt.reference()).isPresent());
+  }
+
+  /** Returns empty unless {@code reference} names a run in this source's namespace. */
+  private Optional<StoredReference> parseOwnReference(String reference) {
+    return StoredReference.fromText(reference)
+        .filter(owner -> owner.run().namespace().equals(namespace))
+        .filter(owner -> owner.namespaceId().isEmpty() || owner.namespaceId().equals(namespaceId));
+  }
+
+  /** A name with a suffix may have truncated its base name, or replaced control characters. */
+  private boolean isNamedAfter(String stream, RunReference run) {
+    return names
+        .computeName(run.workflowId())
+        .filter(
+            baseName ->
+                stream.startsWith(CandidateSearch.formatName(baseName, "", 0))
+                    || stream.startsWith(CandidateSearch.formatName(baseName, "", 1)))
+        .isPresent();
   }
 
   @Override

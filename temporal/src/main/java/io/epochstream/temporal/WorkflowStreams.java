@@ -155,9 +155,7 @@ final class WorkflowStreams implements AutoCloseable {
   private RunReference getOwner(RunReference run) {
     RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
     // This process may have cached the root's history before another one found it deleted.
-    if (root == null
-        || history.findRunInfo(root).isEmpty()
-        || locator.findStream(run).isPresent()) {
+    if (root == null || history.findRunInfo(root).isEmpty() || usesOwnStream(run)) {
       return run;
     }
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
@@ -168,6 +166,23 @@ final class WorkflowStreams implements AutoCloseable {
             .orElseGet(
                 () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
     return hasRootEnded && history.isRunning(run) ? run : root;
+  }
+
+  /** Ignores the empty stream of an ended child, which a resolver creates for any reader. */
+  private boolean usesOwnStream(RunReference child) {
+    StreamInfo stream = locator.findStream(child).orElse(null);
+    if (stream == null) {
+      return false;
+    }
+    if (stream.nextOffset() > 0 || history.findCurrentRun(child).isPresent()) {
+      return true;
+    }
+    // The close withdraws the open attempts of a claim, and keeps prepared ones.
+    closeStreamOfEndedChain(child);
+    return locator
+        .findStream(child)
+        .filter(closed -> closed.nextOffset() > 0 || closed.undecidedAttemptCount() > 0)
+        .isPresent();
   }
 
   /** Does not wait: the successor or the resolver repeats a lost commit. */
@@ -243,22 +258,19 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Closes the stream in the background, if {@code run} owns it and has no successor run. */
   void closeIfChainEnded(RunReference run) {
-    runInBackground(
-        run,
-        () -> {
-          StreamInfo stream = locator.findStream(run).orElse(null);
-          if (stream == null || stream.closed()) {
-            return;
-          }
-          locator
-              .prepareClose(stream.name(), stream.reference())
-              .ifPresent(
-                  reason ->
-                      client
-                          .getAdmin()
-                          .closeStream(stream.name(), stream.incarnation(), reason)
-                          .join());
-        });
+    runInBackground(run, () -> closeStreamOfEndedChain(run));
+  }
+
+  private void closeStreamOfEndedChain(RunReference run) {
+    StreamInfo stream = locator.findStream(run).orElse(null);
+    if (stream == null || stream.closed()) {
+      return;
+    }
+    locator
+        .prepareClose(stream.name(), stream.reference())
+        .ifPresent(
+            reason ->
+                client.getAdmin().closeStream(stream.name(), stream.incarnation(), reason).join());
   }
 
   @Override

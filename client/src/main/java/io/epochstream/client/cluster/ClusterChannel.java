@@ -5,6 +5,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -37,6 +38,12 @@ public interface ClusterChannel {
   /** Sends the requests that wait to share a packet, because a caller now waits for them. */
   @InternalApi
   default void flush() {}
+
+  /** Returns the exclusive end of the shard that contains {@code hash}, if its route is cached. */
+  @InternalApi
+  default OptionalLong findShardEnd(long hash) {
+    return OptionalLong.empty();
+  }
 
   /** Follows {@code stream}, which need not exist, and resubscribes after each failover. */
   @InternalApi

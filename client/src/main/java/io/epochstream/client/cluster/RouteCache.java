@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,11 @@ final class RouteCache {
     int result = searchStartHash(hash);
     int index = result >= 0 ? result : -result - 2;
     return index >= 0 && hash < shards.get(index).endHash ? shards.get(index) : null;
+  }
+
+  OptionalLong findShardEnd(long hash) {
+    CachedShard shard = findShardByHash(hash);
+    return shard == null ? OptionalLong.empty() : OptionalLong.of(shard.endHash);
   }
 
   @Nullable CachedShard findShardById(int shardId) {

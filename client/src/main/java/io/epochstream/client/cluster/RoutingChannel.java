@@ -14,6 +14,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -99,6 +100,12 @@ public final class RoutingChannel implements ClusterChannel {
             ? response -> TtlRenewer.deliverAfterRenewal(this::send, response, callback)
             : callback);
     scheduleTick();
+  }
+
+  @Override
+  @InternalApi
+  public OptionalLong findShardEnd(long hash) {
+    return topology.findShardEnd(hash);
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -133,6 +134,10 @@ final class Topology {
       return null;
     }
     return connection.isReady() ? connection : null;
+  }
+
+  OptionalLong findShardEnd(long hash) {
+    return routes.findShardEnd(hash);
   }
 
   /** Returns whether the last result of {@link #findLeaderConnection} is a follower. */

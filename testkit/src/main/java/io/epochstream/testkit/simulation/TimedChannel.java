@@ -7,6 +7,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Reports the requests and subscriptions of one channel to the cluster's {@link WaitChecker}. */
@@ -20,6 +21,11 @@ record TimedChannel(SimulatedCluster cluster, SimulatedProcess process, ClusterC
   @Override
   public void send(Request request, BindingGuard guard, Consumer<Response> callback) {
     delegate.send(request, guard, timeRequest(request, callback));
+  }
+
+  @Override
+  public OptionalLong findShardEnd(long hash) {
+    return delegate.findShardEnd(hash);
   }
 
   @Override

@@ -15,6 +15,8 @@ import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -73,6 +75,11 @@ final class ResolverGroupFixture implements AutoCloseable {
     long clusterRequestCount;
     boolean hasRenewedLease;
     boolean reachesEngine = true;
+    boolean hasAdminGrant = true;
+    String group = "engine";
+
+    /** Whether {@link #getEndReason} returns without a request, as for an empty reference. */
+    boolean skipsEndQueries;
 
     private <T> T answerCall(T answer) {
       checkState(reachesEngine, "the engine is unreachable");
@@ -87,13 +94,16 @@ final class ResolverGroupFixture implements AutoCloseable {
 
     @Override
     public Optional<String> getEndReason(String stream, String reference) {
+      if (skipsEndQueries) {
+        return Optional.empty();
+      }
       return answerCall(
           Optional.of("terminated").filter(reason -> endedWorkflows.contains(stream)));
     }
 
     @Override
     public String getGroup() {
-      return answerCall("engine");
+      return answerCall(group);
     }
 
     @Override
@@ -124,6 +134,14 @@ final class ResolverGroupFixture implements AutoCloseable {
     public void send(Request request, Consumer<Response> callback) {
       clusterRequestCount++;
       hasRenewedLease |= request instanceof Command.RenewTtl;
+      if (!hasAdminGrant
+          && (request instanceof Query.ListAttempts
+              || request instanceof Query.ListStreams
+              || request instanceof Query.ListTailed)) {
+        client.loop.execute(
+            () -> callback.accept(new Response.Refused(ErrorCode.FORBIDDEN, "no admin grant")));
+        return;
+      }
       delegate.send(request, callback);
     }
 

@@ -84,6 +84,54 @@ class ResolverGroupTest {
   }
 
   @Test
+  void callsWithoutARequestDoNotKeepTheLeaseOfAnIsolatedMember() {
+    List<String> plain = createNames("plain", 100);
+    group.createIdleStreams(plain);
+    group.startReaders(plain);
+    group.startResolvers(2, ResolverOptions.DEFAULT);
+    group.resolvers.get(0).skipsEndQueries = true;
+    group.resolvers.get(0).reachesEngine = false;
+    assertLostCommitsArriveWithin(22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void standbyReplacesDeadMembersBesideAnIsolatedOne(int isolatedIndex) {
+    group.startResolvers(5, ResolverOptions.DEFAULT);
+    List<ResolverProcess> members = new ArrayList<>(group.listLeaseHolders());
+    members.remove(isolatedIndex).reachesEngine = false;
+    members.forEach(member -> member.client.kill());
+    assertLostCommitsArriveWithin(22);
+  }
+
+  @Test
+  void memberWithoutTheAdminGrantLeavesItsShareUntilTheGrantReturns() {
+    group.startResolvers(2, ResolverOptions.DEFAULT);
+    group.resolvers.get(0).hasAdminGrant = false;
+    assertLostCommitsArriveWithin(12);
+    assertThat(group.listLeaseHolders()).containsExactly(group.resolvers.get(1));
+
+    group.resolvers.get(0).hasAdminGrant = true;
+    group.runForSeconds(12);
+    assertThat(group.listLeaseHolders()).hasSize(2);
+  }
+
+  @Test
+  void soleMemberJoinsTheNewGroupOfItsSource() {
+    group.startResolvers(1, ResolverOptions.DEFAULT);
+    List<String> oldLeases = listLeases();
+    group.resolvers.get(0).group = "recreated engine";
+    group.runForSeconds(15);
+    assertThat(listLeases()).hasSize(1).doesNotContainAnyElementsOf(oldLeases);
+  }
+
+  private List<String> listLeases() {
+    return listStreams(ReservedNames.PREFIX).stream()
+        .filter(name -> name.contains("/lease-"))
+        .toList();
+  }
+
+  @Test
   void attemptsThatTheirWorkersCommitLateDoNotDelayLostCommits() {
     group.startResolvers(1, OPTIONS);
     List<String> late = createNames("late", 1000);

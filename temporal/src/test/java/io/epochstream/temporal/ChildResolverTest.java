@@ -1,0 +1,111 @@
+package io.epochstream.temporal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.epochstream.client.Outcome;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.workflow.ChildWorkflowOptions;
+import io.temporal.workflow.Workflow;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** The resolver's treatment of a child, whose attempts are in the stream of its root. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class ChildResolverTest extends TemporalTestBase {
+  private final String childId = workflowId + "/child";
+  private final UnaryOperator<String> twoPrefixNamer =
+      id -> (id.equals(workflowId) ? "chats/" : "jobs/") + id;
+
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void resolverCommitsAChildsAttemptUnderANamerWithTwoPrefixes() {
+    replaceWorker(
+        createPluginBuilder().streamNamer(twoPrefixNamer),
+        TestInterceptors.dropActivityCompletionResponses());
+    worker.addScript("activity", () -> EpochStream.write("answer"));
+    worker.addScript(
+        "child",
+        () -> {
+          TestWorker.runActivity("activity");
+          Workflow.await(() -> false);
+        });
+    startWorkflow(this::runChild);
+    String stream = twoPrefixNamer.apply(workflowId);
+    AttemptInfo attempt =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> findPreparedAttempt(stream), Optional::isPresent)
+            .orElseThrow();
+    TemporalResolverSource source = createSource(twoPrefixNamer);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> source.getOutcome(attempt) == Outcome.COMPLETED);
+    Outcome foreignOutcome = createSource(id -> "other/" + id).getOutcome(attempt);
+
+    client.startResolver(TestWorker.FAST_RESOLVER, source);
+
+    await()
+        .atMost(Duration.ofSeconds(45))
+        .untilAsserted(
+            () -> assertThat(client.getAdmin().describeStream(stream).join().nextOffset()).isOne());
+    assertThat(foreignOutcome).isEqualTo(Outcome.RUNNING);
+  }
+
+  @Test
+  void resolverOwnsATruncatedNameUnderANamerWithTwoPrefixes() {
+    String longId = "chat" + "x".repeat(2000);
+    var source = createSource(id -> (id.startsWith("chat") ? "chats/" : "jobs/") + id);
+    String stream = CandidateSearch.formatName("chats/" + longId, "run", 0);
+    assertThat(source.mayOwnStream(stream, "temporal2//default/run/run/" + longId)).isTrue();
+  }
+
+  @Test
+  void readerOfAChildsIdDoesNotChangeItsStreamName() {
+    worker.addScript("child", () -> EpochStream.write("answer"));
+    startWorkflow(this::runChild).getResult(Void.class);
+
+    assertThat(createSource(id -> id).createStreamIfEnded(childId)).isTrue();
+
+    assertThat(worker.getStreamName(WorkflowExecution.newBuilder().setWorkflowId(childId).build()))
+        .isEqualTo(workflowId);
+  }
+
+  private void runChild() {
+    Workflow.newChildWorkflowStub(
+            TestWorker.ScriptedWorkflow.class,
+            ChildWorkflowOptions.newBuilder().setWorkflowId(childId).build())
+        .runScript("child");
+  }
+
+  private TemporalResolverSource createSource(UnaryOperator<String> namer) {
+    var source =
+        new TemporalResolverSource(
+            client, worker.getClient().getWorkflowServiceStubs(), "default", namer);
+    // Reads the namespace id, as the start of a resolver does.
+    source.getGroup();
+    return source;
+  }
+
+  private Optional<AttemptInfo> findPreparedAttempt(String stream) {
+    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+      var page = client.getAdmin().listAttempts(Duration.ZERO, cursor).join();
+      for (AttemptInfo attempt : page.attempts()) {
+        if (attempt.prepared() && attempt.id().stream().equals(stream)) {
+          return Optional.of(attempt);
+        }
+      }
+      cursor = page.next();
+    }
+    return Optional.empty();
+  }
+}
