@@ -8,6 +8,7 @@ export type { PageOptions, RecordPage } from "./record-page.js";
 export type { OutcomeSource, ResolverOptions } from "./resolver.js";
 export type {
   AttemptDescription,
+  ListingOptions,
   Outcome,
   StreamAdmin,
   StreamDescription,

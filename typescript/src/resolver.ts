@@ -4,6 +4,7 @@ import {
   type AttemptDescription,
   describeAttempt,
   isDecided,
+  type ListingOptions,
   type Outcome,
   type StreamAdmin,
   type StreamDescription,
@@ -35,6 +36,7 @@ export interface ResolverOptions {
 /** Each scan starts at most 200 queries per second, which bounds its load on the engine. */
 const QUERY_INTERVAL_MS = 5;
 const MAX_CONCURRENT_QUERIES = 16;
+const MAX_CONCURRENT_SHARD_SCANS = 64;
 /** A later answer is still delivered, but no longer counts as a concurrent query. */
 const QUERY_TIMEOUT_MS = 10_000;
 
@@ -70,52 +72,83 @@ export async function runResolver(
     }
   }
 
-  /** Starts one query for each listed item. A scan skips the items whose query is still pending. */
+  /**
+   * Starts one query for each listed item. A scan skips the items whose query is still pending. It lists
+   * a slow or unavailable shard in the background, so that this shard delays no other.
+   */
   async function repeatScan<Item>(
-    listItems: () => AsyncIterable<Item>,
+    listItems: (onShardSkipped: ListingOptions<Item>["onShardSkipped"]) => AsyncIterable<Item>,
     describeItem: (item: Item) => string,
     handleItem: (item: Item) => Promise<void>,
     intervalMs: number,
   ): Promise<void> {
     const queries = new Map<string, Promise<unknown>>();
-    while (!signal?.aborted) {
+    const shardScans = new Map<string, Promise<unknown>>();
+    /** Serializes the query starts of all listings, which share the scan's limits. */
+    let lastQueryStart: Promise<unknown> = Promise.resolve();
+
+    async function waitForCapacity(tasks: Map<string, Promise<unknown>>, maxCount: number): Promise<void> {
+      if (tasks.size >= maxCount) {
+        const createError = () => new Error("the resolver's signal has aborted");
+        await awaitCallback(Promise.race(tasks.values()), Infinity, createError, signal);
+      }
+    }
+
+    async function startQuery(item: Item): Promise<void> {
+      const description = describeItem(item);
+      if (signal?.aborted || queries.has(description)) {
+        return;
+      }
+      const createError = () => new Error(`${description} was not resolved within ${QUERY_TIMEOUT_MS} ms`);
+      const query = awaitCallback(handleItem(item), QUERY_TIMEOUT_MS, createError)
+        .catch(reportError)
+        .finally(() => queries.delete(description));
+      queries.set(description, query);
+      await waitForCapacity(queries, MAX_CONCURRENT_QUERIES);
+      await waitForDelay(QUERY_INTERVAL_MS, signal);
+    }
+
+    async function scanItems(items: AsyncIterable<Item>): Promise<void> {
       try {
-        for await (const item of listItems()) {
+        for await (const item of items) {
           if (signal?.aborted) {
             break;
           }
-          const description = describeItem(item);
-          if (queries.has(description)) {
-            continue;
-          }
-          const createError = () =>
-            new Error(`${description} was not resolved within ${QUERY_TIMEOUT_MS} ms`);
-          const query = awaitCallback(handleItem(item), QUERY_TIMEOUT_MS, createError)
-            .catch(reportError)
-            .finally(() => queries.delete(description));
-          queries.set(description, query);
-          if (queries.size >= MAX_CONCURRENT_QUERIES) {
-            await awaitCallback(Promise.race(queries.values()), Infinity, createError, signal);
-          }
-          await waitForDelay(QUERY_INTERVAL_MS, signal);
+          await (lastQueryStart = lastQueryStart.then(() => startQuery(item)).catch(reportError));
         }
       } catch (error) {
         reportError(error);
       }
+    }
+
+    async function startShardScan(shardKey: string, items: AsyncIterable<Item>): Promise<void> {
+      signal?.throwIfAborted();
+      if (!shardScans.has(shardKey)) {
+        shardScans.set(
+          shardKey,
+          scanItems(items).finally(() => shardScans.delete(shardKey)),
+        );
+        await waitForCapacity(shardScans, MAX_CONCURRENT_SHARD_SCANS);
+      }
+    }
+
+    while (!signal?.aborted) {
+      await scanItems(listItems(startShardScan));
       await waitForDelay(intervalMs, signal);
     }
   }
 
   await Promise.all([
-    repeatScan(
-      () => admin.listAttempts({ prefix, minIdleMs: idleThresholdMs }),
+    repeatScan<AttemptDescription>(
+      (onShardSkipped) => admin.listAttempts({ prefix, minIdleMs: idleThresholdMs, onShardSkipped }),
       describeAttempt,
       resolveAttempt,
       pollIntervalMs,
     ),
     source.getEndReason &&
-      repeatScan(
-        () => admin.listOpenStreams({ prefix, minIdleMs: sweepIdleThresholdMs }),
+      repeatScan<StreamDescription>(
+        (onShardSkipped) =>
+          admin.listOpenStreams({ prefix, minIdleMs: sweepIdleThresholdMs, onShardSkipped }),
         ({ stream }) => `stream ${JSON.stringify(stream)}`,
         closeIfEnded,
         sweepIdleThresholdMs,

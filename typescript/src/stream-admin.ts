@@ -36,6 +36,16 @@ export interface StreamDescription {
   idleMs: number;
 }
 
+export interface ListingOptions<Item> {
+  prefix?: string;
+  minIdleMs?: number;
+  /**
+   * With it, the listing skips each slow or unavailable shard, and passes a listing of that shard's other
+   * items. `shardKey` identifies the shard across listings.
+   */
+  onShardSkipped?: (shardKey: string, items: AsyncIterable<Item>) => unknown;
+}
+
 /** The refusals of a request whose stream has been deleted. */
 const DELETED_CODES = ["STREAM_NOT_FOUND", "STREAM_REPLACED"];
 
@@ -77,23 +87,40 @@ export class StreamAdmin {
   }
 
   /** Lists the undecided attempts. */
-  listAttempts({ prefix = "", minIdleMs = 0 } = {}): AsyncGenerator<AttemptDescription, void> {
-    return this.#listItems("attempts", { prefix, minIdleMs: String(minIdleMs) });
+  listAttempts({
+    prefix = "",
+    minIdleMs = 0,
+    onShardSkipped,
+  }: ListingOptions<AttemptDescription> = {}): AsyncGenerator<AttemptDescription, void> {
+    return this.#listItems("attempts", { prefix, minIdleMs: String(minIdleMs) }, onShardSkipped);
   }
 
-  listOpenStreams({ prefix = "", minIdleMs = 0 } = {}): AsyncGenerator<StreamDescription, void> {
-    return this.#listItems("streams", { prefix, minIdleMs: String(minIdleMs), state: "open" });
+  listOpenStreams({
+    prefix = "",
+    minIdleMs = 0,
+    onShardSkipped,
+  }: ListingOptions<StreamDescription> = {}): AsyncGenerator<StreamDescription, void> {
+    return this.#listItems(
+      "streams",
+      { prefix, minIdleMs: String(minIdleMs), state: "open" },
+      onShardSkipped,
+    );
   }
 
   async *#listItems<Item>(
     kind: "attempts" | "streams",
     filter: Record<string, string>,
+    onShardSkipped?: ListingOptions<Item>["onShardSkipped"],
   ): AsyncGenerator<Item, void> {
-    type Page = Record<typeof kind, Item[]> & { nextCursor: string | null };
-    const query = new URLSearchParams(filter);
+    type Page = Record<typeof kind, Item[]> & { nextCursor: string | null; skippedCursor?: string };
+    const query = new URLSearchParams(onShardSkipped ? { ...filter, shards: "available" } : filter);
     for (;;) {
       const page = await this.#pool.getJson<Page>(`/v1/${kind}?${query.toString()}`);
       yield* page[kind];
+      if (page.skippedCursor !== undefined) {
+        const shardFilter = { ...filter, shards: "one", cursor: page.skippedCursor };
+        await onShardSkipped?.(page.nextCursor ?? "", this.#listItems<Item>(kind, shardFilter));
+      }
       if (page.nextCursor === null) {
         return;
       }

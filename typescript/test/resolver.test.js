@@ -1,6 +1,7 @@
 import { expect, inject, onTestFinished, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 import { runResolver } from "../src/resolver.js";
+import { StreamAdmin } from "../src/stream-admin.js";
 import { commitRecords, stageRecords, startReader } from "./support/streams.js";
 
 const client = new EpochStreamClient({ urls: inject("nodeUrls") });
@@ -107,6 +108,40 @@ test("unanswered queries time out, delay no other stream for long, and do not ou
   controller.abort();
   await vi.advanceTimersByTimeAsync(1);
   expect(onStop).toHaveBeenCalled();
+});
+
+test("an unavailable shard delays no other, and a slow shard is listed to its end", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => vi.useRealTimers());
+  // The shards are, in hash order: unavailable, slow with two pages, and available.
+  const slowPages = {
+    slow: { attempts: [{ stream: "slow 1" }], nextCursor: "slow page 2" },
+    "slow page 2": { attempts: [{ stream: "slow 2" }], nextCursor: null },
+  };
+  let unavailableRequestCount = 0;
+  async function getJson(path) {
+    const { shards, cursor = "unavailable" } = Object.fromEntries(new URLSearchParams(path.split("?")[1]));
+    if (cursor === "available") {
+      return { attempts: [{ stream: "available" }], nextCursor: null };
+    }
+    if (shards === "available") {
+      return { attempts: [], skippedCursor: cursor, nextCursor: cursor === "slow" ? "available" : "slow" };
+    }
+    unavailableRequestCount += cursor === "unavailable";
+    return new Promise((resolve) => cursor in slowPages && setTimeout(resolve, 3_000, slowPages[cursor]));
+  }
+  const queriedStreams = new Set();
+  const getOutcome = ({ stream }) => (queriedStreams.add(stream), "running");
+  const controller = new AbortController();
+  const stopped = runResolver(new StreamAdmin({ getJson }), { getOutcome }, { signal: controller.signal });
+
+  await vi.advanceTimersByTimeAsync(100);
+  expect([...queriedStreams]).toEqual(["available"]);
+  await vi.advanceTimersByTimeAsync(7_000);
+  expect([...queriedStreams]).toEqual(["available", "slow 1", "slow 2"]);
+  expect(unavailableRequestCount).toBe(1);
+  controller.abort();
+  await stopped;
 });
 
 test.for(["workflow", "child"])(

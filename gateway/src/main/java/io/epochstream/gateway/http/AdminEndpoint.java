@@ -15,7 +15,9 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.runtime.Cancellable;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class AdminEndpoint {
    * shards, until it exceeded the client's timeout on every try.
    */
   private static final long PAGE_TIME_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** With {@code shards=available}, a page skips a shard that has not answered within this time. */
+  private static final long SHARD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final BaseEncoding CURSOR_ENCODING = BaseEncoding.base64Url().omitPadding();
 
@@ -150,6 +155,8 @@ final class AdminEndpoint {
     private final ArrayNode items;
     private final int limit;
     private final long startNanos;
+    private final boolean skipsUnavailableShards;
+    private final boolean endsWithShard;
 
     Listing(
         HttpExchange exchange,
@@ -160,6 +167,9 @@ final class AdminEndpoint {
       this.hashes = hashes;
       this.queryFactory = queryFactory;
       this.startNanos = exchange.getLoop().nanoTime();
+      String shards = exchange.getRequest().getChoiceParameter("shards", "available", "one");
+      this.skipsUnavailableShards = shards.equals("available");
+      this.endsWithShard = shards.equals("one");
       this.items = reply.putArray(fieldName);
       this.limit =
           (int)
@@ -174,19 +184,61 @@ final class AdminEndpoint {
     }
 
     private void continueScan(@Nullable ScanCursor next) {
-      ScanCursor cursor = next != null && hashes.contains(next.hash()) ? next : null;
+      ScanCursor cursor = filterCursor(next);
       if (cursor == null
           || items.size() >= limit
           || exchange.getLoop().nanoTime() - startNanos > PAGE_TIME_LIMIT_NANOS) {
-        exchange.sendJson(
-            200, reply.put("nextCursor", cursor == null ? null : formatCursor(cursor)));
+        sendPage(cursor);
       } else {
         sendQuery(cursor);
       }
     }
 
+    /**
+     * Returns null if {@code cursor} is beyond the listing. A shard starts at an empty position.
+     */
+    private @Nullable ScanCursor filterCursor(@Nullable ScanCursor cursor) {
+      return cursor == null
+              || !hashes.contains(cursor.hash())
+              || (endsWithShard && cursor.position().isEmpty())
+          ? null
+          : cursor;
+    }
+
+    private void sendPage(@Nullable ScanCursor next) {
+      exchange.sendJson(200, reply.put("nextCursor", next == null ? null : formatCursor(next)));
+    }
+
     private void sendQuery(ScanCursor cursor) {
-      exchange.forwardRequest(queryFactory.apply(cursor, limit - items.size()), this::addPage);
+      Cancellable timeout = skipsUnavailableShards ? scheduleSkip(cursor) : () -> {};
+      exchange.forwardRequest(
+          queryFactory.apply(cursor, limit - items.size()),
+          response -> {
+            timeout.cancel();
+            boolean isUnavailable =
+                response instanceof Response.Refused refusal && refusal.code().isRetryable();
+            if (!(isUnavailable && skipsUnavailableShards && trySkipShard(cursor))) {
+              addPage(response);
+            }
+          });
+    }
+
+    private Cancellable scheduleSkip(ScanCursor cursor) {
+      return exchange
+          .getLoop()
+          .schedule(SHARD_TIMEOUT_NANOS, () -> exchange.runHandler(() -> trySkipShard(cursor)));
+    }
+
+    /** Ends the page behind the shard of {@code cursor}, unless that shard's range is unknown. */
+    private boolean trySkipShard(ScanCursor cursor) {
+      OptionalLong endHash = exchange.findShardEnd(cursor.hash());
+      if (endHash.isEmpty()) {
+        return false;
+      }
+      reply.put("skippedCursor", formatCursor(cursor));
+      long nextHash = endHash.getAsLong();
+      sendPage(hashes.contains(nextHash) ? new ScanCursor(nextHash, "") : null);
+      return true;
     }
 
     private void addPage(Response response) {

@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
@@ -31,6 +32,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -482,6 +484,11 @@ public final class HttpExchange {
 
   ChannelHandlerContext getContext() {
     return connection.getContext();
+  }
+
+  /** See {@link ClusterChannel#findShardEnd}. */
+  OptionalLong findShardEnd(long hash) {
+    return gateway.getChannel().findShardEnd(hash);
   }
 
   HttpSettings getSettings() {

@@ -119,6 +119,30 @@ class HttpConnectionTest extends HttpConnectionFixture {
   }
 
   @Test
+  void listingOfAvailableShardsKeepsItsItemsAndSkipsASilentShard() {
+    sendText("GET /v1/streams?shards=available HTTP/1.1\r\n\r\n");
+    StreamInfo stream =
+        new StreamInfo("first", 1, "application/json", 0, 1, false, null, Expiry.NEVER, "", 0, 0);
+    cluster.sendResponse(new Response.StreamPage(List.of(stream), new ScanCursor(10, "")));
+    cluster.advanceTime(Duration.ofMillis(500));
+
+    assertThat(readText())
+        .startsWith("HTTP/1.1 200")
+        .contains("\"first\"", "\"skippedCursor\":\"1.10.\"", "\"nextCursor\":\"1.20.\"");
+    cluster.sendResponse(new Response.StreamPage(List.of(), null));
+    assertThat(readText()).isEmpty();
+  }
+
+  @Test
+  void listingOfOneShardWaitsForItAndEndsWithIt() {
+    sendText("GET /v1/streams?shards=one&cursor=1.10. HTTP/1.1\r\n\r\n");
+    cluster.advanceTime(Duration.ofSeconds(2));
+    cluster.sendResponse(new Response.StreamPage(List.of(), new ScanCursor(20, "")));
+
+    assertThat(readText()).startsWith("HTTP/1.1 200").contains("\"nextCursor\":null");
+  }
+
+  @Test
   void oversizedHeadersCloseTheConnection() {
     assertThat(sendText("GET / HTTP/1.1\r\nCookie: " + "x".repeat(100_000) + "\r\n\r\n"))
         .contains("LIMIT_EXCEEDED");

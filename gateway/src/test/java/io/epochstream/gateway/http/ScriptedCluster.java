@@ -8,6 +8,7 @@ import io.epochstream.testsupport.ManualLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** A cluster channel that a test answers, and a loop whose tasks and clock that test advances. */
@@ -30,6 +31,12 @@ final class ScriptedCluster extends ManualLoop implements ClusterChannel {
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
     subscribers.add(subscriber);
     return () -> subscribers.remove(subscriber);
+  }
+
+  /** Every shard has ten hashes. */
+  @Override
+  public OptionalLong findShardEnd(long hash) {
+    return OptionalLong.of(hash - hash % 10 + 10);
   }
 
   @Override
