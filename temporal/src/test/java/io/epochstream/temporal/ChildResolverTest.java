@@ -23,14 +23,16 @@ import org.junit.jupiter.api.parallel.ResourceLock;
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class ChildResolverTest extends TemporalTestBase {
   private final String childId = workflowId + "/child";
-  private final UnaryOperator<String> twoPrefixNamer =
-      id -> (id.equals(workflowId) ? "chats/" : "jobs/") + id;
+
+  private String addPrefix(String id) {
+    return (id.equals(workflowId) ? "chats/" : "jobs/") + id;
+  }
 
   @Test
   @ResourceLock(RESOLVER_LOCK)
   void resolverCommitsAChildsAttemptUnderANamerWithTwoPrefixes() {
     replaceWorker(
-        createPluginBuilder().streamNamer(twoPrefixNamer),
+        createPluginBuilder().streamNamer(this::addPrefix),
         TestInterceptors.dropActivityCompletionResponses());
     worker.addScript("activity", () -> EpochStream.write("answer"));
     worker.addScript(
@@ -40,13 +42,13 @@ class ChildResolverTest extends TemporalTestBase {
           Workflow.await(() -> false);
         });
     startWorkflow(this::runChild);
-    String stream = twoPrefixNamer.apply(workflowId);
+    String stream = addPrefix(workflowId);
     AttemptInfo attempt =
         await()
             .atMost(Duration.ofMinutes(1))
             .until(() -> findPreparedAttempt(stream), Optional::isPresent)
             .orElseThrow();
-    TemporalResolverSource source = createSource(twoPrefixNamer);
+    TemporalResolverSource source = createSource(this::addPrefix);
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> source.getOutcome(attempt) == Outcome.COMPLETED);
