@@ -48,6 +48,11 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     return keys.size() > skippedCount ? keys.get(skippedCount) : null;
   }
 
+  /** Returns the free space of the store's file system, or {@link Long#MAX_VALUE} if unknown. */
+  default long getFreeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Pins the current contents until the snapshot is closed. */
   Snapshot openSnapshot();
 

@@ -29,7 +29,10 @@ final class SegmentCompactor {
 
   private static final int BLOCKS_PER_STEP = 64;
 
-  /** While more segments await compaction, this many deletions share one flush of the index. */
+  /**
+   * While more segments await compaction, this many deletions share one flush of the index, unless
+   * the disk has less than {@link #LOW_FREE_BYTES}.
+   */
   private static final int SEGMENTS_PER_FLUSH = 8;
 
   private final Disk disk;
@@ -38,6 +41,10 @@ final class SegmentCompactor {
   private final SegmentWriter writer;
   private final int stepBytes;
   private final int minActiveBytes;
+
+  /** The free space that copying leaves for the log and the index. */
+  private final int reservedBytes;
+
   private @Nullable SegmentUsage source;
 
   SegmentCompactor(
@@ -52,32 +59,48 @@ final class SegmentCompactor {
     this.writer = writer;
     stepBytes = BLOCKS_PER_STEP * settings.blockBytes();
     minActiveBytes = settings.segmentBytes() / 64;
+    reservedBytes = settings.segmentBytes();
   }
 
   /** Returns whether more work remains. */
   boolean runStep() {
-    if (source == null) {
-      source = selectSource();
+    long freeBytes = disk.getFreeBytes();
+    boolean isSpaceLow = freeBytes < LOW_FREE_BYTES;
+    if (isSpaceLow && files.hasRetiredSegments()) {
+      // While a reader pins a retired segment, it also pins all later ones, so copying frees
+      // nothing.
+      return deleteRetiredSegments(1);
+    }
+    long maxCopiedBytes = Math.max(0, freeBytes - reservedBytes);
+    if (source == null || maxCopiedBytes == 0) {
+      source =
+          selectSource(isSpaceLow ? LOW_SPACE_DELETED_SHARE : MIN_DELETED_SHARE, maxCopiedBytes);
     }
     SegmentUsage segment = source;
     if (segment != null) {
       moveRows(segment);
     }
-    List<Integer> unusedIds = files.pollUnpinnedSegments(segment == null ? 1 : SEGMENTS_PER_FLUSH);
-    if (!unusedIds.isEmpty()) {
-      index.flush();
-      files.deleteSegments(unusedIds);
-    }
+    deleteRetiredSegments(segment == null ? 1 : SEGMENTS_PER_FLUSH);
     return segment != null;
   }
 
-  private @Nullable SegmentUsage selectSource() {
-    double minShare =
-        disk.getFreeBytes() < LOW_FREE_BYTES ? LOW_SPACE_DELETED_SHARE : MIN_DELETED_SHARE;
+  /** Returns false, and deletes nothing, if fewer than {@code minCount} segments are unpinned. */
+  private boolean deleteRetiredSegments(int minCount) {
+    List<Integer> unusedIds = files.pollUnpinnedSegments(minCount);
+    if (unusedIds.isEmpty()) {
+      return false;
+    }
+    index.flush();
+    files.deleteSegments(unusedIds);
+    return true;
+  }
+
+  private @Nullable SegmentUsage selectSource(double minShare, long maxCopiedBytes) {
     synchronized (writer) {
       SegmentUsage segment =
           writer.getSegments().stream()
               .filter(usage -> usage.getDeletedShare() >= minShare)
+              .filter(usage -> usage.estimateUnmovedBytes() <= maxCopiedBytes)
               .filter(
                   usage ->
                       !writer.isActive(usage.segmentId()) || usage.fileBytes() >= minActiveBytes)

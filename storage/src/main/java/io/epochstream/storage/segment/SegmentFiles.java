@@ -173,6 +173,10 @@ final class SegmentFiles implements AutoCloseable {
     retiredSegmentIds.put(retirementCount++, segmentId);
   }
 
+  synchronized boolean hasRetiredSegments() {
+    return !retiredSegmentIds.isEmpty();
+  }
+
   /**
    * Removes and returns the retired segments that no reader needs, if there are {@code minCount}.
    */

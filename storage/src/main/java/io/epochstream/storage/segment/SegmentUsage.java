@@ -38,6 +38,11 @@ record SegmentUsage(
     return (double) deletedBytes / rowBytes;
   }
 
+  /** Returns the file size of the live rows that compaction has yet to copy. */
+  long estimateUnmovedBytes() {
+    return (long) Math.ceil((fileBytes - movedBytes) * (1 - getDeletedShare()));
+  }
+
   Mutation toMutation() {
     ByteBuffer value = ByteBuffer.allocate(1 + 2 * Integer.BYTES + 2 * Long.BYTES);
     value

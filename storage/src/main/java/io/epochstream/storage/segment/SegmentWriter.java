@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ final class SegmentWriter implements AutoCloseable {
     this.disk = disk;
     this.files = files;
     this.settings = settings;
-    this.segments = segments;
+    this.segments = new ConcurrentSkipListMap<>(segments);
     this.codec = codec;
     activeSegmentId = segments.isEmpty() ? 0 : segments.lastKey();
     files.setActiveSegmentId(activeSegmentId);
@@ -92,6 +93,7 @@ final class SegmentWriter implements AutoCloseable {
     indexChanges.add(SegmentUsage.createDeletion(segmentId));
   }
 
+  /** Without the lock, the result is weakly consistent. */
   Collection<SegmentUsage> getSegments() {
     return segments.values();
   }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentedStore implements KeyValueStore {
   private final KeyValueStore index;
+  private final Disk disk;
   private final BlockCodec codec;
   private final SegmentFiles files;
 
@@ -46,6 +47,7 @@ public final class SegmentedStore implements KeyValueStore {
     CorruptionMarker.checkAbsent(disk);
     ReadFailureMarker.checkMarkedFiles(disk);
     this.index = index;
+    this.disk = disk;
     NavigableMap<Integer, SegmentUsage> segments =
         StoreRecovery.recoverSegments(index, disk, owner);
     codec = new BlockCodec(settings.compression());
@@ -145,11 +147,9 @@ public final class SegmentedStore implements KeyValueStore {
     }
     double fileBytes = 0;
     double rowBytes = 1;
-    synchronized (writer) {
-      for (SegmentUsage segment : writer.getSegments()) {
-        fileBytes += segment.fileBytes();
-        rowBytes += (double) segment.rowBytes();
-      }
+    for (SegmentUsage segment : writer.getSegments()) {
+      fileBytes += segment.fileBytes();
+      rowBytes += (double) segment.rowBytes();
     }
     return (long) ((double) SizeSample.estimateBytes(index, fromKey, toKey) * fileBytes / rowBytes);
   }
@@ -167,6 +167,11 @@ public final class SegmentedStore implements KeyValueStore {
     synchronized (compactor) {
       return compactor.runStep();
     }
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return disk.getFreeBytes();
   }
 
   @Override

@@ -18,15 +18,19 @@ import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentedStoreTest {
   private static final StorageOwner OWNER = StorageOwner.of("cluster", 1);
@@ -124,6 +128,50 @@ class SegmentedStoreTest {
     reclaimAllSpace();
     assertThat(getDiskBytes()).isLessThan(fullBytes * 85 / 100);
     assertThat(readRows(store)).hasSize(800);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, false", "8000, true", "1000, false"})
+  void compactionStaysWithinTheFreeSpace(int freeBytes, boolean hasSnapshot) {
+    writeInterleavedRows();
+    store.write(List.of(createDeletion(0, 100)));
+    int capacityBytes = getDiskBytes() + freeBytes;
+    disk.setSyncListener(() -> assertThat(getDiskBytes()).isLessThan(capacityBytes));
+
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      if (!hasSnapshot) {
+        snapshot.close();
+      }
+      reclaimAllSpace(capacityBytes);
+    }
+    assertThat(readRows(store)).hasSize(900);
+
+    store.write(List.of(createDeletion(100, freeBytes < SMALL.segmentBytes() ? 1000 : 500)));
+    reclaimAllSpace(capacityBytes);
+    assertThat(getDiskBytes()).isLessThan(capacityBytes * 6 / 10);
+  }
+
+  private void reclaimAllSpace(int capacityBytes) {
+    do {
+      disk.setFreeBytes(capacityBytes - getDiskBytes());
+    } while (store.reclaimSpace());
+  }
+
+  @Test
+  void sizeEstimateDoesNotWaitForAWrite() {
+    List<Long> estimates = new ArrayList<>();
+    disk.setSyncListener(
+        () -> {
+          CompletableFuture<Long> estimate =
+              CompletableFuture.supplyAsync(
+                  () -> store.estimateBytes(Table.CHUNKS, toKey(0), toKey(9)));
+          assertThat(estimate).succeedsWithin(Duration.ofSeconds(30));
+          estimates.add(estimate.join());
+        });
+
+    store.write(List.of(createPut(1, "first")));
+
+    assertThat(estimates).containsOnly(0L);
   }
 
   @Test
