@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ final class Checkpointer {
   /** Within that time, a group that writes by itself waits for this multiple of the limit. */
   private static final int REUSED_WRITE_LIMIT_FACTOR = 2;
 
+  /** A rewrite holds a group's entries on the heap, and appends them as one block. */
+  private static final long MAX_REWRITTEN_BYTES = 64L << 20;
+
   private final EventLoop loop;
   private final int nodeId;
   private final WriteAheadLog wal;
@@ -56,6 +60,9 @@ final class Checkpointer {
   private long lastStartNanos;
   private long lastStartPosition;
   private long lastOutageNanos;
+
+  /** The log position at which the next rewrite may start, so that rewrites cannot fill the log. */
+  private long nextRewritePosition;
 
   Checkpointer(NodeContext node, Consumer<Runnable> storeFlusher, Map<Integer, Replica> replicas) {
     nodeId = node.nodeId();
@@ -227,12 +234,44 @@ final class Checkpointer {
     if (!pinned) {
       unpinnedSentBytes = throttle.getTotalBytes();
     }
+    rewriteStalledGroup(retainedBytes);
+  }
+
+  /**
+   * A marker cannot pass the commit index, so the entries of a group without a majority would keep
+   * all later segments of the node's log.
+   */
+  private void rewriteStalledGroup(long retainedBytes) {
+    if (wal.getAppendedPosition() < nextRewritePosition) {
+      return;
+    }
+    wal.getPinningGroups(retainedBytes).stream()
+        .filter(this::isStalled)
+        .filter(groupId -> wal.isSuffixWithin(groupId, MAX_REWRITTEN_BYTES))
+        .min(Comparator.comparingLong(wal::getFirstPosition))
+        .ifPresent(
+            groupId -> {
+              nextRewritePosition = Long.MAX_VALUE;
+              wal.rewriteSuffix(
+                  groupId,
+                  appendedBytes -> nextRewritePosition = wal.getAppendedPosition() + appendedBytes);
+            });
+  }
+
+  /** Returns whether the group's oldest entry is one that no checkpoint can release now. */
+  private boolean isStalled(int groupId) {
+    Replica replica = replicas.get(groupId);
+    long markerIndex = wal.getSnapshotMarker(groupId).index();
+    return wal.getFirstIndex(groupId) > markerIndex
+        && (replica == null || replica.getDriver().getCheckpointableIndex() <= markerIndex);
   }
 
   private boolean mayHonorPins(long retainedBytes) {
     long allowanceBytes =
         PINNED_BYTES_PER_SENT_BYTE * (throttle.getTotalBytes() - unpinnedSentBytes);
+    // Like the log for an outage, the extension stays below the space that it leaves.
     return !pressure.isLocalDiskFull()
+        && wal.getSizeBytes() - settings.retainedLogBytes() < spareDiskBytes.getAsLong()
         && (wal.getSizeBytes() - retainedBytes - allowanceBytes) / PINNED_RETENTION_FACTOR
             < settings.retainedLogBytes();
   }

@@ -78,6 +78,7 @@ final class Leadership {
 
   void start() {
     log.getMembership().without(node.nodeId()).getMembers().forEach(this::addFollower);
+    updateOptionalFollowers();
     propose(StateMachineDriver.EMPTY_PAYLOAD);
   }
 
@@ -223,9 +224,7 @@ final class Leadership {
 
   /** Runs the timers. A leader that is not {@code eligible} hands over as soon as it can. */
   void runTick(boolean eligible) {
-    followers.forEach(
-        (peerId, follower) ->
-            follower.setOptional(node.pressure().isDiskFull(peerId) && hasQuorumWithSpace()));
+    updateOptionalFollowers();
     followers.values().forEach(FollowerProgress::runTick);
     dropRemovedFollowers();
     updateSuspensions();
@@ -244,6 +243,12 @@ final class Leadership {
     } else if (!eligible) {
       transferToAny(log.getMembership());
     }
+  }
+
+  private void updateOptionalFollowers() {
+    followers.forEach(
+        (peerId, follower) ->
+            follower.setOptional(node.pressure().isDiskFull(peerId) && hasQuorumWithSpace()));
   }
 
   /** Resigns at the next tick, without the round trips and timeouts of {@link #transferTo}. */

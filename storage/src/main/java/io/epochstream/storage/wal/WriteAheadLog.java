@@ -16,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,6 +199,55 @@ public final class WriteAheadLog implements AutoCloseable {
     checkIndex("throughIndex", groupId, throughIndex, 0, getSnapshotMarker(groupId).index());
     getGroup(groupId).releasePrefix(throughIndex);
     segments.deleteUnusedSegments();
+  }
+
+  /**
+   * Appends the group's entries above its snapshot marker again, so that they keep no old segment
+   * alive. The truncation and the entries share a block, so a crash retains one whole copy.
+   *
+   * @param callback receives the number of appended bytes, which is 0 if the marker or the entries
+   *     changed during the read
+   */
+  public void rewriteSuffix(int groupId, LongConsumer callback) {
+    GroupIndex group = getGroup(groupId);
+    long fromIndex = group.marker.index() + 1;
+    long lastIndex = group.getLastIndex();
+    long lastPosition = group.getPosition(lastIndex);
+    readEntries(
+        groupId,
+        fromIndex,
+        lastIndex,
+        Long.MAX_VALUE,
+        entries -> {
+          long startPosition = appendedPosition;
+          if (group.marker.index() + 1 == fromIndex
+              && group.getLastIndex() == lastIndex
+              && group.getPosition(lastIndex) == lastPosition) {
+            truncateSuffix(groupId, fromIndex);
+            entries.forEach(entry -> appendEntry(groupId, entry));
+            segments.deleteUnusedSegments();
+          }
+          callback.accept(appendedPosition - startPosition);
+        });
+  }
+
+  /**
+   * Returns whether the group's entries above its snapshot marker take at most {@code maxBytes}.
+   */
+  public boolean isSuffixWithin(int groupId, long maxBytes) {
+    GroupIndex group = getGroup(groupId);
+    long totalBytes = 0;
+    for (long index = group.getLastIndex();
+        index > group.marker.index() && totalBytes <= maxBytes;
+        index--) {
+      totalBytes += LogRecord.HEADER_BYTES + group.getPayloadBytes(index);
+    }
+    return totalBytes <= maxBytes;
+  }
+
+  /** Returns the position of the group's first retained entry, or {@link Long#MAX_VALUE}. */
+  public long getFirstPosition(int groupId) {
+    return getGroup(groupId).getFirstPosition();
   }
 
   /** Returns the position of the latest write. */

@@ -103,6 +103,46 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void rewrittenSuffixFreesItsSegmentsAndSurvivesACrashAtAnySync() {
+    openLog(disk);
+    appendDurably(1, 20);
+    releaseThrough(1, 2);
+    appendDurably(2, 60);
+    releaseThrough(2, 60);
+    loop.runUntilIdle();
+    long sizeBytes = log.getSizeBytes();
+    List<MemoryDisk> images = new ArrayList<>(List.of(disk.copy()));
+    disk.setSyncListener(() -> images.add(disk.copy()));
+
+    log.rewriteSuffix(1, appendedBytes -> assertThat(appendedBytes).isPositive());
+    loop.runUntilIdle();
+
+    assertThat(log.getSizeBytes()).isLessThan(sizeBytes / 2);
+    images.add(disk.copy());
+    for (MemoryDisk image : images) {
+      openLog(image);
+      List<LogEntry> entries = readEntries(1, 3, Long.MAX_VALUE);
+      loop.runUntilIdle();
+      assertThat(entries).hasSize(18);
+    }
+  }
+
+  @Test
+  void rewriteDoesNotRestoreEntriesThatWereReplacedDuringItsRead() {
+    openLog(disk);
+    appendDurably(1, 5);
+    List<Long> appendedSizes = new ArrayList<>();
+
+    log.rewriteSuffix(1, appendedSizes::add);
+    log.truncateSuffix(1, 5);
+    appendEntry(1, 2);
+    loop.runUntilIdle();
+
+    assertThat(appendedSizes).containsExactly(0L);
+    assertThat(log.getTerm(1, 5)).isEqualTo(2);
+  }
+
+  @Test
   void unreadableSectorIsCorruptionAndCostsTheSalvageOnlyItsRange() {
     openLog(disk);
     appendDurably(1, 30);

@@ -1,0 +1,79 @@
+package io.epochstream.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The disk space that a node's log takes while a replica makes no progress. */
+class LogSpaceTest {
+  private static final long RETAINED_BYTES = 64 << 10;
+
+  @Test
+  void logForAFullFollowerLeavesHalfOfTheSpareSpace() {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    TestNode leader = cluster.getNode(1);
+    long availableBytes = 5 * RETAINED_BYTES;
+    leader.service.setSpareDiskSource(() -> availableBytes - leader.wal.getSizeBytes());
+
+    exhaustDisk(cluster, 3);
+
+    assertThat(measurePeakLogBytes(cluster, leader))
+        .isBetween(2 * RETAINED_BYTES, 4 * RETAINED_BYTES);
+  }
+
+  @Test
+  void newLeaderDoesNotMakeAFullFollowerCatchUp() {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    exhaustDisk(cluster, 3);
+    long lastIndex = cluster.getNode(3).getStatus(0).lastIndex();
+    long term = cluster.getNode(1).getStatus(0).term();
+    cluster.runMillis(30_000);
+
+    cluster.getNode(1).service.transferLeadership(0, 2);
+    cluster.runMillis(2000);
+
+    assertThat(cluster.getNode(3).getStatus(0).term()).isGreaterThan(term);
+    assertThat(cluster.getNode(3).getStatus(0).lastIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  void groupWithoutAMajorityKeepsItsEntriesButNoOldSegments() {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    TestNode survivor = cluster.getNode(1);
+    cluster.addNode().boot();
+    cluster.addNode().boot();
+    List<Integer> healthyVoters = List.of(1, 4, 5);
+    healthyVoters.forEach(id -> cluster.getNode(id).startGroup(1, healthyVoters, true));
+    cluster.awaitProgress();
+
+    cluster.getNode(2).crash();
+    cluster.getNode(3).crash();
+    long peakBytes = measurePeakLogBytes(cluster, survivor);
+
+    GroupStatus stalled = survivor.getStatus(0);
+    assertThat(stalled.lastIndex()).isGreaterThan(stalled.commitIndex());
+    assertThat(peakBytes).isLessThan(2 * RETAINED_BYTES);
+    cluster.restartNode(1);
+    survivor.startGroup(1, healthyVoters, false);
+    assertThat(survivor.wal.getLastIndex(0)).isEqualTo(stalled.lastIndex());
+    cluster.restartNode(2);
+    cluster.restartNode(3);
+    cluster.awaitProgress();
+  }
+
+  private static void exhaustDisk(TestCluster cluster, int nodeId) {
+    cluster.getNode(nodeId).service.setPressureSource(() -> Pressure.DISK_FULL);
+    cluster.getNode(nodeId).service.setDiskExhaustionCheck(() -> true);
+    cluster.runMillis(500);
+  }
+
+  private static long measurePeakLogBytes(TestCluster cluster, TestNode node) {
+    long peakBytes = 0;
+    for (int step = 0; step < 300; step++) {
+      cluster.runMillis(100);
+      peakBytes = Math.max(peakBytes, node.wal.getSizeBytes());
+    }
+    return peakBytes;
+  }
+}
