@@ -14,6 +14,6 @@ changes, its size above 2 KiB counts as pending bytes.
 A replicated limit in the state machine was rejected: it would have to be off for old entries, and cannot follow the node's heap.
 
 **Cost.** Four more fields per loaded stream and two per producer. With a budget of 128 MiB, a stream reaches about 48,000 small undecided
-attempts, by arithmetic, and not the 65,536 of `--max-active-producers`. A node counts only the streams that it has loaded since its start.
+attempts, by arithmetic, and not the 65,536 of `--max-active-producers`. See also [the limit after a restart](resident-limit-restart.md).
 
 **Test.** `AttemptMemoryLimitTest`.

@@ -73,7 +73,7 @@ public final class ProducerState {
   }
 
   /** Returns the heap size of this producer, with its fences and undecided attempts. */
-  long estimateBytes() {
+  public long estimateBytes() {
     // A plain position holds a second copy of the name.
     long nameBytes = isOwner ? 0 : (plainPosition == null ? 2L : 4L) * name.length();
     return PRODUCER_BYTES + nameBytes + (long) Long.BYTES * fenceEntries.length + attemptBytes;

@@ -94,8 +94,9 @@ final class Applier {
     return appliedOperationCount;
   }
 
+  /** While the store is behind, the result is so large that the caller adds no entry. */
   long getBacklogBytes() {
-    return backlogBytes;
+    return writer.isBacklogged(clock.isLeading()) ? Integer.MAX_VALUE : backlogBytes;
   }
 
   /** Runs {@code callback} once all entries added so far are applied. */

@@ -11,16 +11,26 @@ import org.jspecify.annotations.Nullable;
  * so eviction is no bound: any request can load it again. Such a stream therefore stays
  * <i>resident</i>, and a leader lets the resident streams of its node grow only up to a share of
  * the memory budget. The check precedes the log, so it does not affect how an entry applies.
+ *
+ * <p>A node may still hold more, through an earlier release, a lower budget or another node's
+ * leader. It then evicts idle resident streams, and {@link ResidentLoadQueue} paces their loads.
  */
 final class AttemptMemoryLimit {
-  private static final long MAX_EVICTABLE_BYTES = 256 << 10;
+  static final long MAX_EVICTABLE_BYTES = 256 << 10;
 
   // Shares of the memory budget. Commands that let a task finish are refused last.
   private static final int NEW_TASK_PERCENT = 40;
   private static final int RETRY_PERCENT = 50;
   private static final int NEW_FENCE_PERCENT = 60;
 
+  private static final int MAX_LOADED_PERCENT = 70;
+
   private AttemptMemoryLimit() {}
+
+  /** Returns the size of the loaded resident streams above which they are evicted. */
+  static long getMaxLoadedBytes(ReplicaSettings settings) {
+    return settings.memoryBudgetBytes() / 100 * MAX_LOADED_PERCENT;
+  }
 
   /** Returns the size of the active producers of a resident stream, and 0 for any other stream. */
   static long getResidentBytes(StreamState stream) {
@@ -45,7 +55,11 @@ final class AttemptMemoryLimit {
     } else {
       return null;
     }
-    long nodeBytes = context.residentMemory.getBytes() - stream.residentBytes + streamBytes;
+    long nodeBytes =
+        context.residentMemory.getBytes()
+            + context.unloadedResidentMemory.getBytes()
+            - stream.residentBytes
+            + streamBytes;
     long limitBytes = context.settings.memoryBudgetBytes() / 100 * percent;
     return nodeBytes <= limitBytes
         ? null

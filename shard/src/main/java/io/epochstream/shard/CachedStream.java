@@ -145,7 +145,6 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
 
   boolean isEvictable() {
     return state != null
-        && residentBytes == 0
         && pinCount == 0
         && leaderPinCount == 0
         && openChanges == null

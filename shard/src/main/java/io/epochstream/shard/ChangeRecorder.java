@@ -123,7 +123,10 @@ final class ChangeRecorder implements StreamEffects {
         state.getChangeCount() != changeCount,
         "stream %s differs from the leader's: a logged operation changed nothing",
         stream.name);
+    long previousResidentBytes = stream.residentBytes;
     cache.updateSizeEstimate(stream);
+    // Otherwise a replay of opens would cause no write, and so allow no eviction.
+    writer.addUnwrittenBytes(Math.max(0, stream.residentBytes - previousResidentBytes));
     markStreamChanged(stream);
   }
 

@@ -48,4 +48,8 @@ final class ShardClock {
   private long getMonotonicMs() {
     return Math.floorDiv(loop.nanoTime(), 1_000_000);
   }
+
+  boolean isLeading() {
+    return leading;
+  }
 }

@@ -48,6 +48,11 @@ public final class ShardContext {
    */
   final MemoryAccount residentMemory = new MemoryAccount(cacheMemory);
 
+  /** The size that the resident streams which are not loaded would have. It takes no heap. */
+  final MemoryAccount unloadedResidentMemory = new MemoryAccount(null);
+
+  final ResidentLoadQueue residentLoads;
+
   /** Requests in progress and changes that are not in the store yet. Admission bounds it. */
   final MemoryAccount pendingMemory = new MemoryAccount(null);
 
@@ -94,6 +99,7 @@ public final class ShardContext {
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
     this.freeDiskBytes = freeDiskBytes;
+    residentLoads = new ResidentLoadQueue(loop, readExecutor, this::hasExcessResidentMemory);
     spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
   }
 
@@ -184,6 +190,19 @@ public final class ShardContext {
     return cacheMemory.getBytes() > settings.memoryBudgetBytes() / 2;
   }
 
+  boolean hasExcessResidentMemory() {
+    return residentMemory.getBytes() > AttemptMemoryLimit.getMaxLoadedBytes(settings);
+  }
+
+  /** Returns whether unwritten changes fill the budget, and a running write will free some. */
+  boolean isStoreBacklogged() {
+    return sealedMemory.getBytes() > 0 && getUnwrittenBytes() > settings.memoryBudgetBytes();
+  }
+
+  private long getUnwrittenBytes() {
+    return unwrittenMemory.getBytes() + sealedMemory.getBytes();
+  }
+
   /**
    * A batch costs about the same for each of its streams, however much they changed, so batches
    * should be large. Shards that fill at equal rates and write in turn reach twice the average
@@ -208,10 +227,13 @@ public final class ShardContext {
     if (tickCount++ % DISK_POLL_TICKS == 0 && !pollingDisk) {
       pollingDisk = true;
       readExecutor.submit(
-          freeDiskBytes::getAsLong,
+          // The store may be on a file system of its own.
+          () -> Math.min(freeDiskBytes.getAsLong(), store.getFreeBytes()),
           bytes -> {
             pollingDisk = false;
-            spareDiskBytes = bytes - settings.minFreeDiskBytes();
+            // A quarter of the minimum is for unwritten changes. A large budget may need more.
+            long minBytes = settings.minFreeDiskBytes();
+            spareDiskBytes = bytes - minBytes - Math.max(0, getUnwrittenBytes() - minBytes / 4);
           });
     }
     slabPool.runTick();

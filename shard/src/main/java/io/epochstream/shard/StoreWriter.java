@@ -9,7 +9,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.Garbage;
 import io.epochstream.shard.store.ShardRow;
-import io.epochstream.shard.store.StoredStream;
+import io.epochstream.shard.store.StoredAttempts;
 import io.epochstream.shard.store.StreamId;
 import io.epochstream.shard.store.WriteBatch;
 import java.util.ArrayList;
@@ -40,6 +40,9 @@ final class StoreWriter {
    * write thread, and shortens the replay after a crash.
    */
   private static final int BUSY_OPEN_INTERVALS = 2;
+
+  /** Keeps a batch well below the 2 GiB that a segment can address, whatever the memory budget. */
+  private static final long MAX_OPEN_BYTES = 1L << 30;
 
   private final ShardContext context;
   private final ShardRoute route;
@@ -115,7 +118,8 @@ final class StoreWriter {
    */
   void start() {
     writeExecutor.submit(
-        () -> StoredStream.countAttempts(context.store, route), cache::addStoredAttempts);
+        () -> StoredAttempts.read(context.store, route, AttemptMemoryLimit.MAX_EVICTABLE_BYTES),
+        cache::addStoredAttempts);
     reclaimer.requestPass();
   }
 
@@ -133,6 +137,15 @@ final class StoreWriter {
   /** Returns the stored index while another write will follow, and otherwise 0. */
   long getRecentlyWrittenIndex() {
     return openBatch.streams.isEmpty() && sealedBatch == null ? 0 : writtenIndex;
+  }
+
+  /**
+   * Returns whether further entries must wait for a running write. Admission bounds the entries of
+   * a leader, whose outcomes therefore need not wait for other shards.
+   */
+  boolean isBacklogged(boolean isLeader) {
+    return (!isLeader && context.isStoreBacklogged())
+        || (sealedBatch != null && openMemory.getBytes() > MAX_OPEN_BYTES);
   }
 
   void beginEntry() {
@@ -233,6 +246,8 @@ final class StoreWriter {
           openBatch.ageMs - openBatch.lastEntryAgeMs >= intervalMs
               || (openBatch.ageMs / intervalCount >= intervalMs
                   && context.sealedMemory.getBytes() == 0);
+      // A changed stream can be evicted only after its write.
+      openBatch.writeRequested |= context.residentLoads.isThrottled();
       sealIfDue();
     }
   }

@@ -8,12 +8,15 @@ import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.store.StoredAttempts;
 import io.epochstream.shard.store.StoredStream;
 import io.epochstream.shard.store.StreamId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -48,6 +51,11 @@ final class StreamCache {
   private final Consumer<CachedStream> loadListener;
   private final MemoryAccount memory;
   private final MemoryAccount residentMemory;
+  private final MemoryAccount unloadedResidentMemory;
+
+  /** The parts of {@link #unloadedResidentMemory}, by stream name. */
+  private final Map<String, Long> unloadedResidentBytes = new HashMap<>();
+
   private final StreamRowCache evictedRows;
   private final ChainedTable<CachedStream> streams = new ChainedTable<>(CachedStream[]::new);
 
@@ -85,6 +93,7 @@ final class StreamCache {
     this.loadListener = loadListener;
     this.memory = new MemoryAccount(context.cacheMemory);
     residentMemory = new MemoryAccount(context.residentMemory);
+    unloadedResidentMemory = new MemoryAccount(context.unloadedResidentMemory);
     evictedRows = new StreamRowCache(context);
   }
 
@@ -149,10 +158,25 @@ final class StreamCache {
     return attempts.findEntry(attemptNumber);
   }
 
-  /** Declares how many undecided attempts the store had before this cache's first write batch. */
-  void addStoredAttempts(long attemptCount) {
-    coldAttemptCount += attemptCount;
+  /** Declares the undecided attempts that the store had before this cache's first write batch. */
+  void addStoredAttempts(StoredAttempts stored) {
+    coldAttemptCount += stored.attemptCount();
     storedAttemptsCounted = true;
+    stored
+        .largeStreamBytes()
+        .forEach(
+            (name, bytes) -> {
+              CachedStream stream = findStream(name);
+              if (stream == null || stream.state == null) {
+                setUnloadedResidentBytes(name, bytes);
+              }
+            });
+  }
+
+  private void setUnloadedResidentBytes(String name, long bytes) {
+    Long previousBytes =
+        bytes == 0 ? unloadedResidentBytes.remove(name) : unloadedResidentBytes.put(name, bytes);
+    unloadedResidentMemory.addBytes(bytes - (previousBytes == null ? 0 : previousBytes));
   }
 
   /**
@@ -306,12 +330,14 @@ final class StreamCache {
     closed = true;
     memory.releaseAll();
     residentMemory.releaseAll();
+    unloadedResidentMemory.releaseAll();
     evictedRows.setCapacityBytes(0);
   }
 
   private void considerNextStream(long minIdleMs) {
     CachedStream stream = evictionQueue.remove();
     if (stream.isEvictable()
+        && (stream.residentBytes == 0 || isExcessResident(stream))
         && context.getTickTimeMs() - stream.lastUseMs >= minIdleMs
         && (context.isCacheFull() || stream.getState().getUndecidedAttemptCount() == 0)) {
       streams.removeEntry(stream);
@@ -323,6 +349,10 @@ final class StreamCache {
       }
       stream.discardSpeculativeState();
       memory.addBytes(-stream.accountedBytes);
+      if (stream.residentBytes > 0) {
+        residentMemory.addBytes(-stream.residentBytes);
+        setUnloadedResidentBytes(stream.name, stream.residentBytes);
+      }
       stream.producerGeneration++;
       return;
     }
@@ -337,16 +367,41 @@ final class StreamCache {
     }
   }
 
+  /** The node's only resident stream stays, because its next request needs the same memory. */
+  private boolean isExcessResident(CachedStream stream) {
+    return context.hasExcessResidentMemory()
+        && context.residentMemory.getBytes() > stream.residentBytes;
+  }
+
   private void loadStream(CachedStream stream, @Nullable Command command) {
     queueLoad(
         () -> {
           StoredStream stored =
-              StoredStream.read(context.store, stream.name, stream.getHash(), command);
-          return () -> {
-            installStream(stream, stored);
-            loadListener.accept(stream);
-          };
+              StoredStream.readWithin(
+                  context.store,
+                  stream.name,
+                  stream.getHash(),
+                  command,
+                  AttemptMemoryLimit.MAX_EVICTABLE_BYTES);
+          return stored == null
+              ? () -> loadResidentStream(stream, command)
+              : () -> finishLoad(stream, stored);
         });
+  }
+
+  private void loadResidentStream(CachedStream stream, @Nullable Command command) {
+    context.residentLoads.addLoad(
+        () -> closed,
+        () -> StoredStream.read(context.store, stream.name, stream.getHash(), command),
+        stored -> {
+          finishLoad(stream, stored);
+          evictWhileFull(MAX_EVICTION_CANDIDATES);
+        });
+  }
+
+  private void finishLoad(CachedStream stream, StoredStream stored) {
+    installStream(stream, stored);
+    loadListener.accept(stream);
   }
 
   private void installStream(CachedStream stream, StoredStream stored) {
@@ -355,6 +410,7 @@ final class StreamCache {
     stream.indexedDeadlineMs = state.getNextDeadlineMs();
     if (state.getUndecidedAttemptCount() > 0) {
       coldAttemptCount -= state.getUndecidedAttemptCount();
+      setUnloadedResidentBytes(stream.name, 0);
       state.listAttempts().forEach(attempt -> addAttempt(stream, attempt));
       stored.activeProducers().forEach(stream::addActiveProducerRow);
     }

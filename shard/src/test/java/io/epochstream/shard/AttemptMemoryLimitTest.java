@@ -19,6 +19,7 @@ class AttemptMemoryLimitTest {
   private static final int BUDGET_BYTES = 4 << 20;
   private static final int REFERENCE_BYTES = 4096;
   private static final int MAX_OPEN_COUNT = BUDGET_BYTES / REFERENCE_BYTES;
+  private static final int OVERFILLED_STREAM_COUNT = 20;
   private static final ReplicaSettings SETTINGS =
       ReplicaSettings.DEFAULT.withMemoryBudgetBytes(BUDGET_BYTES);
 
@@ -83,6 +84,74 @@ class AttemptMemoryLimitTest {
 
     Command refused = createOpen(createChild("chat", openedCount, 1));
     assertThat(shard.getErrorCode(refused)).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void limitCountsStreamsThatAreNotLoadedAfterARestart() {
+    int firstCount = openUntilRefused(index -> createOpen(createChild("first", index, 1)));
+    shard.writeCheckpoints();
+    shard.crashNode(0);
+
+    int secondCount = openUntilRefused(index -> createOpen(createChild("second", index, 1)));
+    assertThat(secondCount).isLessThan(firstCount / 4);
+
+    shard.execute(new Command.Delete("first", shard.describeStream("first").incarnation()));
+    shard.execute(createOpen(createChild("second", secondCount, 1)));
+  }
+
+  @Test
+  void storeAboveTheLimitServesConcurrentRequestsWithinTheBudget() {
+    TestShard largeShard = createOverfilledShard();
+    largeShard.writeCheckpoints();
+    TestShard smallShard =
+        new TestShard(List.of(largeShard.getLeader().store), TestShard.FULL_ROUTE, SETTINGS, 1);
+    List<Response> responses = new ArrayList<>();
+
+    for (int index = 0; index < OVERFILLED_STREAM_COUNT; index++) {
+      smallShard
+          .getLeader()
+          .replica
+          .submit(createChild("chat/" + index, 0, 1).abort(), responses::add);
+    }
+    for (int tick = 0; tick < 100; tick++) {
+      smallShard.runFor(ShardContext.TICK_MS);
+      assertThat(smallShard.getLeader().context.getCacheBytes()).isLessThan(BUDGET_BYTES);
+    }
+
+    assertThat(responses)
+        .hasSize(OVERFILLED_STREAM_COUNT)
+        .doesNotHaveAnyElementsOfTypes(Response.Refused.class, Response.NotLeader.class);
+  }
+
+  @Test
+  void logAboveTheLimitIsReplayedWithinTheBudget() {
+    List<byte[]> entries = createOverfilledShard().log;
+    TestShard smallShard = new TestShard(1, SETTINGS, 1);
+
+    for (byte[] entry : entries.subList(smallShard.log.size(), entries.size())) {
+      smallShard.getLeader().replica.onLeadershipLost();
+      smallShard.log.add(entry);
+      smallShard.runFor(ShardContext.TICK_MS);
+      assertThat(smallShard.getLeader().context.getCacheBytes()).isLessThan(BUDGET_BYTES);
+    }
+
+    smallShard.electLeader(0);
+    List<Response> responses = smallShard.submit(new Query.Describe("chat/0"));
+    smallShard.runFor(2000);
+    assertThat(responses).singleElement().isInstanceOf(Response.Described.class);
+  }
+
+  /** Returns a shard whose resident streams take several times {@link #BUDGET_BYTES}. */
+  private static TestShard createOverfilledShard() {
+    TestShard largeShard = new TestShard(1, ReplicaSettings.DEFAULT, 1);
+    for (int streamIndex = 0; streamIndex < OVERFILLED_STREAM_COUNT; streamIndex++) {
+      String stream = "chat/" + streamIndex;
+      largeShard.execute(
+          IntStream.range(0, 80)
+              .mapToObj(index -> createOpen(createChild(stream, index, 1)))
+              .toList());
+    }
+    return largeShard;
   }
 
   @Test

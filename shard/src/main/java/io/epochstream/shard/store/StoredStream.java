@@ -1,18 +1,18 @@
 package io.epochstream.shard.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ProducerState;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
-import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** A stream as read from the store, with the names of its active producer rows. */
@@ -20,17 +20,35 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
   /** Reads the stream, and the producer that {@code firstCommand} needs. Blocks. */
   public static StoredStream read(
       KeyValueReader reader, String name, long hash, @Nullable Command firstCommand) {
+    return requireNonNull(readWithin(reader, name, hash, firstCommand, Long.MAX_VALUE));
+  }
+
+  /** Like {@link #read}, but returns null once the active producers exceed {@code maxBytes}. */
+  public static @Nullable StoredStream readWithin(
+      KeyValueReader reader,
+      String name,
+      long hash,
+      @Nullable Command firstCommand,
+      long maxBytes) {
     StreamState state = readStreamRow(reader, name, hash);
     StreamId id = new StreamId(hash, state.getIncarnation());
     List<String> activeProducers = new ArrayList<>();
     int activeCount = state.getActiveProducerCount();
     if (activeCount > 0) {
-      for (KeyRange.Row active :
-          RowKind.ACTIVE_PRODUCER.getStreamRange(id).readRows(reader, activeCount)) {
-        ProducerState producer = decodeActiveProducer(active.value());
-        state.loadProducer(producer);
-        activeProducers.add(producer.getName());
-      }
+      RowKind.ACTIVE_PRODUCER
+          .getStreamRange(id)
+          .scan(
+              reader,
+              (key, value) -> {
+                ProducerState producer = decodeActiveProducer(value);
+                state.loadProducer(producer);
+                activeProducers.add(producer.getName());
+                return activeProducers.size() < activeCount
+                    && state.getActiveProducerBytes() <= maxBytes;
+              });
+    }
+    if (state.getActiveProducerBytes() > maxBytes) {
+      return null;
     }
     String missing = firstCommand == null ? null : state.findMissingProducer(firstCommand);
     if (missing != null) {
@@ -92,19 +110,5 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
                 read(reader, name, hash, null).state().getIncarnation()
                     == RowKind.getNumber(key, 0))
         .findFirst();
-  }
-
-  /** Counts the undecided attempts of all stored streams of a shard. Blocks. */
-  public static long countAttempts(KeyValueReader reader, ShardRoute route) {
-    LongAdder count = new LongAdder();
-    RowKind.ACTIVE_PRODUCER
-        .getShardRange(route)
-        .scan(
-            reader,
-            (key, value) -> {
-              count.add(decodeActiveProducer(value).getAttempts().size());
-              return true;
-            });
-    return count.sum();
   }
 }
