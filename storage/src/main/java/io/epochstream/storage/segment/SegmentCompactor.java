@@ -28,6 +28,7 @@ final class SegmentCompactor {
   private static final long LOW_FREE_BYTES = 4L << 30;
 
   private static final int BLOCKS_PER_STEP = 64;
+  private static final int MIN_DISK_BLOCKS_PER_STEP = 8;
 
   /**
    * While more segments await compaction, this many deletions share one flush of the index, unless
@@ -99,7 +100,7 @@ final class SegmentCompactor {
     synchronized (writer) {
       SegmentUsage segment =
           writer.getSegments().stream()
-              .filter(usage -> usage.getDeletedShare() >= minShare)
+              .filter(usage -> usage.getDeletedShare() >= minShare || isMostlyPadding(usage))
               .filter(usage -> usage.estimateUnmovedBytes() <= maxCopiedBytes)
               .filter(
                   usage ->
@@ -112,6 +113,15 @@ final class SegmentCompactor {
       }
       return segment;
     }
+  }
+
+  /**
+   * Each write is padded to a disk block, so small writes waste space without any deletion. A step
+   * is one write, so the copy has less padding only if a step covers several disk blocks.
+   */
+  private boolean isMostlyPadding(SegmentUsage segment) {
+    return stepBytes >= MIN_DISK_BLOCKS_PER_STEP * disk.getBlockBytes()
+        && segment.fileBytes() - stepBytes > 2 * (segment.rowBytes() - segment.deletedBytes());
   }
 
   private void moveRows(SegmentUsage segment) {

@@ -158,6 +158,25 @@ class SegmentedStoreTest {
   }
 
   @Test
+  void paddingOfSmallWritesIsReclaimed() {
+    Disk alignedDisk =
+        Reflection.newProxy(
+            Disk.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getBlockBytes") ? 4096 : method.invoke(disk, arguments));
+    store = SegmentedStore.open(index, alignedDisk, OWNER, SegmentSettings.DEFAULT);
+    int rowCount = 500;
+    for (int number = 0; number < rowCount; number++) {
+      store.write(List.of(createPut(number, createRandomValue(number, 20))));
+    }
+
+    reclaimAllSpace();
+
+    assertThat(getDiskBytes()).isLessThan(rowCount * 100);
+    assertThat(readRows(store)).hasSize(rowCount);
+  }
+
+  @Test
   void sizeEstimateDoesNotWaitForAWrite() {
     List<Long> estimates = new ArrayList<>();
     disk.setSyncListener(
