@@ -200,6 +200,11 @@ public final class StreamState {
     return producers.getActiveBytes();
   }
 
+  /** Returns the heap size of {@code producer}, whose row must be loaded. */
+  public long estimateProducerBytes(String producer) {
+    return producers.get(producer).estimateBytes();
+  }
+
   /** Returns whether the task of {@code id} has an undecided attempt. */
   public boolean hasAttemptOfTask(AttemptId id) {
     return !producers.get(id.producer()).listTaskAttempts(id.epoch()).isEmpty();

@@ -25,6 +25,12 @@ final class AttemptMemoryLimit {
 
   private static final int MAX_LOADED_PERCENT = 70;
 
+  /**
+   * A snapshot sends a producer's row in one frame of at most 64 MiB. The estimate counts 2 bytes
+   * per character, and UTF-8 takes at most 3.
+   */
+  private static final long MAX_PRODUCER_BYTES = 40L << 20;
+
   private AttemptMemoryLimit() {}
 
   /** Returns the size of the loaded resident streams above which they are evicted. */
@@ -48,6 +54,14 @@ final class AttemptMemoryLimit {
     }
     int percent;
     if (command instanceof Command.Open open && speculative.findAttempt(open.attempt()) == null) {
+      long producerBytes = speculative.estimateProducerBytes(open.attempt().producer());
+      if (producerBytes > MAX_PRODUCER_BYTES) {
+        return new Response.Refused(
+            ErrorCode.OVERLOADED,
+            "the undecided attempts of producer '%s' in stream '%s' use %d bytes; the limit is %d"
+                .formatted(
+                    open.attempt().producer(), stream.name, producerBytes, MAX_PRODUCER_BYTES));
+      }
       percent = speculative.hasAttemptOfTask(open.attempt()) ? RETRY_PERCENT : NEW_TASK_PERCENT;
     } else if (command instanceof Command.Abort abort
         && speculative.isNewTaskOfActiveProducer(abort.attempt())) {

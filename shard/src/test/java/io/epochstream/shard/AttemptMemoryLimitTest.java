@@ -155,6 +155,32 @@ class AttemptMemoryLimitTest {
   }
 
   @Test
+  void rowOfOneProducerStaysBelowThePeerFrameLimit() {
+    TestShard largeShard = new TestShard(1, SETTINGS.withMemoryBudgetBytes(1L << 30), 1);
+    List<Long> tasks = LongStream.rangeClosed(1, 4000).boxed().toList();
+    int maxOpenCount = (64 << 20) / REFERENCE_BYTES;
+    int openedCount = 0;
+    ErrorCode code = null;
+
+    while (code == null && openedCount < maxOpenCount) {
+      TestAttempt attempt = new TestAttempt("chat", openedCount % 4000 + 1, openedCount / 4000 + 1);
+      List<Long> concurrentTasks = tasks.subList(0, openedCount % 4000);
+      code =
+          largeShard.getErrorCode(
+              createOpen(attempt.id(), concurrentTasks, "r".repeat(REFERENCE_BYTES)));
+      if (code == null) {
+        // A retry withdraws only the attempts that are not prepared.
+        largeShard.execute(attempt.prepare(0));
+        openedCount++;
+      }
+    }
+
+    assertThat(largeShard.describeStream("chat").undecidedAttemptCount()).isEqualTo(openedCount);
+    assertThat(code).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(openedCount).isGreaterThan(4096);
+  }
+
+  @Test
   void loggedOpensApplyOnANodeWithASmallerBudget() {
     TestShard largeShard = new TestShard(1, ReplicaSettings.DEFAULT, 1);
     largeShard.execute(
