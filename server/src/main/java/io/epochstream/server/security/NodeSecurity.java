@@ -61,7 +61,7 @@ public final class NodeSecurity implements AutoCloseable {
     options.checkSafety(listenHost);
     this.options = options;
     limits = new ConnectionLimits(options.maxConnections, options.hasTokenKeys());
-    keys = readKeys();
+    keys = readKeys(/* previous= */ null);
     tokenVerifier = createVerifier(keys);
     boolean hasSecrets = options.clusterSecretFile != null;
     if (options.hasTls()) {
@@ -139,7 +139,7 @@ public final class NodeSecurity implements AutoCloseable {
 
   private void reloadKeys() {
     try {
-      Keys newKeys = readKeys();
+      Keys newKeys = readKeys(keys);
       // A new verifier checks the signature of every token in use again.
       if (!newKeys.equals(keys)) {
         tokenVerifier = createVerifier(newKeys);
@@ -151,14 +151,48 @@ public final class NodeSecurity implements AutoCloseable {
     }
   }
 
-  private Keys readKeys() {
+  /**
+   * An invalid file keeps its {@code previous} keys, so that a removal from another file counts.
+   */
+  private Keys readKeys(@Nullable Keys previous) {
     List<String> clusterSecrets =
-        readOptionalSecrets("--cluster-secret-file", options.clusterSecretFile);
-    List<String> tokenSecrets = readOptionalSecrets("--token-secret-file", options.tokenSecretFile);
+        readOrKeep(
+            () -> readOptionalSecrets("--cluster-secret-file", options.clusterSecretFile),
+            previous == null ? null : previous.clusterSecrets());
+    List<String> tokenSecrets =
+        readOrKeep(
+            () -> {
+              List<String> secrets =
+                  readOptionalSecrets("--token-secret-file", options.tokenSecretFile);
+              checkDisjoint(clusterSecrets, secrets);
+              return secrets;
+            },
+            previous == null ? null : previous.tokenSecrets());
+    checkDisjoint(clusterSecrets, tokenSecrets);
+    return new Keys(
+        clusterSecrets,
+        tokenSecrets,
+        readOrKeep(
+            () -> readPublicKeys(options.tokenJwksFile),
+            previous == null ? null : previous.publicKeys()));
+  }
+
+  private static <T> T readOrKeep(Supplier<T> reader, @Nullable T previous) {
+    try {
+      return reader.get();
+    } catch (RuntimeException e) {
+      if (previous == null) {
+        throw e;
+      }
+      LOG.warn("Keeping the previous keys of one file: {}", e.getMessage());
+      return previous;
+    }
+  }
+
+  private static void checkDisjoint(List<String> clusterSecrets, List<String> tokenSecrets) {
     checkArgument(
         Collections.disjoint(clusterSecrets, tokenSecrets),
         "--cluster-secret-file and --token-secret-file share a secret, which would let a token issuer act as a node");
-    return new Keys(clusterSecrets, tokenSecrets, readPublicKeys(options.tokenJwksFile));
   }
 
   private TokenVerifier createVerifier(Keys currentKeys) {

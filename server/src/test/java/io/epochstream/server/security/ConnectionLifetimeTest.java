@@ -81,6 +81,23 @@ class ConnectionLifetimeTest {
   }
 
   @Test
+  void invalidKeyFileDoesNotKeepAKeyThatWasRemovedFromAnother() throws Exception {
+    String removedSecret = "r".repeat(32);
+    ECKey keptKey = new ECKeyGenerator(Curve.P_256).generate();
+    Path jwksFile = Files.writeString(directory.resolve("jwks"), new JWKSet(keptKey).toString());
+    startNode(removedSecret + "\n" + TestKeys.TOKEN_SECRET, "--token-jwks-file=" + jwksFile);
+    List<Socket> removed = openClients(new MACSigner(removedSecret));
+
+    replaceFile(jwksFile, "<html>502</html>");
+    replaceFile(directory.resolve("token-secret-file"), TestKeys.TOKEN_SECRET);
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(removed).allMatch(ConnectionLifetimeTest::isClosed));
+    assertThat(openClients(new ECDSASigner(keptKey))).noneMatch(ConnectionLifetimeTest::isClosed);
+  }
+
+  @Test
   void connectionsWithoutATokenYieldTheirPermits() throws Exception {
     startNode(TestKeys.TOKEN_SECRET, "--max-connections=4");
     String token = createToken(new MACSigner(TestKeys.TOKEN_SECRET));
