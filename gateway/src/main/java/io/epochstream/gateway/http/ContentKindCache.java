@@ -22,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContentKindCache {
   static final int MAX_ENTRY_COUNT = 16_384;
+  private static final int MAX_CHARACTER_COUNT = 128 * MAX_ENTRY_COUNT;
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventLoop loop;
   private final ClusterChannel channel;
   private final Map<AttemptId, Entry> entries =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** The total length of the names in the keys of {@link #entries}. */
+  private int characterCount;
 
   /** An attempt's kind, which is valid for {@link #LIFETIME_NANOS} after each accepted append. */
   final class Entry {
@@ -64,15 +68,30 @@ final class ContentKindCache {
 
   /** Records the kind of an attempt whose append the cluster has accepted. */
   void putKind(AttemptId attempt, ContentKind kind) {
-    Iterator<Entry> oldest = entries.values().iterator();
-    while (oldest.hasNext() && (oldest.next().isExpired() || entries.size() >= MAX_ENTRY_COUNT)) {
-      oldest.remove();
+    removeKind(attempt);
+    characterCount += countCharacters(attempt);
+    Iterator<Map.Entry<AttemptId, Entry>> iterator = entries.entrySet().iterator();
+    while (iterator.hasNext()) {
+      Map.Entry<AttemptId, Entry> oldest = iterator.next();
+      if (!oldest.getValue().isExpired()
+          && entries.size() < MAX_ENTRY_COUNT
+          && characterCount <= MAX_CHARACTER_COUNT) {
+        break;
+      }
+      characterCount -= countCharacters(oldest.getKey());
+      iterator.remove();
     }
     entries.put(attempt, new Entry(kind));
   }
 
   void removeKind(AttemptId attempt) {
-    entries.remove(attempt);
+    if (entries.remove(attempt) != null) {
+      characterCount -= countCharacters(attempt);
+    }
+  }
+
+  private static int countCharacters(AttemptId attempt) {
+    return attempt.stream().length() + attempt.producer().length() + attempt.writer().length();
   }
 
   /** Asks the cluster on behalf of a writer, which needs no read access. */

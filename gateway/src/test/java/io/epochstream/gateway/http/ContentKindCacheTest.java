@@ -6,6 +6,8 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ContentKindCacheTest {
@@ -35,6 +37,19 @@ class ContentKindCacheTest {
     assertThat(cache.findEntry(createAttempt(0))).isNotNull();
     assertThat(cache.findEntry(createAttempt(1))).isNull();
     assertThat(cache.findEntry(createAttempt(2))).isNotNull();
+  }
+
+  @Test
+  void longNamesFillTheCacheSooner() {
+    List<AttemptId> attempts =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                index ->
+                    new AttemptId("s".repeat(1024), "p".repeat(1024), new Epoch(0, index, 1), "w"))
+            .toList();
+    attempts.forEach(attempt -> cache.putKind(attempt, ContentKind.JSON));
+    assertThat(cache.findEntry(attempts.get(0))).isNull();
+    assertThat(cache.findEntry(attempts.get(1500))).isNotNull();
   }
 
   private static AttemptId createAttempt(int index) {
