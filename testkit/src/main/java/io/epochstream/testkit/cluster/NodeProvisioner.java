@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the data directories and command lines of a {@link LocalCluster}. */
@@ -69,13 +70,21 @@ final class NodeProvisioner {
   }
 
   private static @Nullable List<NodeInfo> readMembers(LocalClusterSettings settings) {
-    for (int nodeId = 1; nodeId <= settings.nodeCount(); nodeId++) {
-      FileDisk disk = new FileDisk(getNodeDirectory(settings, nodeId));
-      if (NodeIdentity.readFrom(disk) != null) {
-        return ClusterMapFile.readMap(disk).streamMembers().map(NodeRecord::info).toList();
-      }
+    List<FileDisk> disks =
+        IntStream.rangeClosed(1, settings.nodeCount())
+            .mapToObj(nodeId -> new FileDisk(getNodeDirectory(settings, nodeId)))
+            .filter(disk -> NodeIdentity.readFrom(disk) != null)
+            .toList();
+    if (disks.isEmpty()) {
+      return null;
     }
-    return null;
+    // A node with a damaged map fetches it from the others.
+    FileDisk source =
+        disks.stream()
+            .filter(disk -> ClusterMapFile.Contents.readFrom(disk) != null)
+            .findFirst()
+            .orElse(disks.get(0));
+    return ClusterMapFile.readMap(source).streamMembers().map(NodeRecord::info).toList();
   }
 
   private static List<NodeInfo> initializeCluster(LocalClusterSettings settings) {
