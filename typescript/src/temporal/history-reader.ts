@@ -42,14 +42,15 @@ const GRPC_NOT_FOUND = 5;
 /** Most reads need only the first page, and events can hold large payloads. */
 export const FIRST_PAGE_SIZE = 4;
 const PAGE_SIZE = 64;
-/** A namespace that is created again gets another id. */
-const NAMESPACE_ID_LIFETIME_MS = 600_000;
+/** Shorter than it takes to delete a namespace and create it again, with another id. */
+const NAMESPACE_ID_LIFETIME_MS = 1_000;
 
 /** Reads from Temporal. The SDK's connection retries transient failures. */
 export class HistoryReader {
   readonly #getService: () => WorkflowService;
   readonly #runs = new PromiseCache<RunInfo>();
   readonly #namespaceIds = new PromiseCache<string>();
+  readonly #namespaceIdsByRun = new PromiseCache<string>();
 
   constructor(getService: () => WorkflowService) {
     this.#getService = getService;
@@ -91,7 +92,7 @@ export class HistoryReader {
 
   async getReference(run: Run, state: ClaimState = "confirmed"): Promise<string> {
     const [namespaceId, { firstRunId }] = await Promise.all([
-      this.getNamespaceId(run.namespace),
+      this.#namespaceIdsByRun.getOrLoad(run.runId, () => this.getNamespaceId(run.namespace)),
       this.getRunInfo(run),
     ]);
     return formatReference({ run, namespaceId, firstRunId }, state);

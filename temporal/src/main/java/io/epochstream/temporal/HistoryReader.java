@@ -42,9 +42,12 @@ final class HistoryReader {
   private final Cache<RunReference, RunInfo> runs =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
 
-  /** Entries expire, because a namespace that is created again gets another id. */
+  private final Cache<RunReference, StoredReference> references =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
+
+  /** Entries expire before a namespace can be deleted and created again, with another id. */
   private final Cache<String, String> namespaceIds =
-      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
 
   /**
    * The immutable properties of a run.
@@ -94,7 +97,13 @@ final class HistoryReader {
   }
 
   StoredReference getReference(RunReference run) {
-    return new StoredReference(run, getNamespaceId(run.namespace()), getRunInfo(run).firstRunId());
+    StoredReference reference = references.getIfPresent(run);
+    if (reference == null) {
+      reference =
+          new StoredReference(run, getNamespaceId(run.namespace()), getRunInfo(run).firstRunId());
+      references.put(run, reference);
+    }
+    return reference;
   }
 
   String getNamespaceId(String namespace) {
