@@ -1,0 +1,98 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.testsupport.KnownIssues.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.FieldMask;
+import com.google.protobuf.util.Durations;
+import io.epochstream.client.EpochStreamException;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.activity.Activity;
+import io.temporal.activity.ActivityInfo;
+import io.temporal.api.activity.v1.ActivityOptions;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
+import io.temporal.client.WorkflowOptions;
+import io.temporal.client.WorkflowStub;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cases in which an attempt has a lower limit than Temporal has. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class AttemptLimitsTest extends TemporalTestBase {
+  private static final Duration ORIGINAL_TIMEOUT = Duration.ofSeconds(5);
+
+  @Test
+  void attemptOutlastsItsOriginalTimeoutAfterAnExtension() throws Exception {
+    worker.addScript(
+        "activity",
+        () -> {
+          if (TestWorker.getActivityAttempt() > 1) {
+            EpochStream.write("retry");
+            return;
+          }
+          extendTimeout(Activity.getExecutionContext().getInfo());
+          EpochStream.write("before");
+          Uninterruptibles.sleepUninterruptibly(ORIGINAL_TIMEOUT.multipliedBy(2));
+          EpochStream.write("after");
+        });
+    startWorkflow(() -> TestWorker.runActivity("activity", ORIGINAL_TIMEOUT));
+
+    var items = readStream();
+
+    expectFailure(
+        "An extended activity timeout does not apply to a running attempt",
+        () -> assertThat(items).containsExactly("before", "after", "end:completed"));
+  }
+
+  @Test
+  void workflowIdAboveTheReferenceLimitHasAStream(@TempDir Path directory) throws Exception {
+    try (var server =
+            TemporalDevServer.start(directory.resolve("temporal.log"), "limit.maxIDLength=8000");
+        var longIdWorker =
+            new TestWorker(server.getTarget(), createPluginBuilder().build(), workflowId)) {
+      var options =
+          WorkflowOptions.newBuilder()
+              .setWorkflowId(workflowId + "x".repeat(5000))
+              .setTaskQueue(workflowId);
+      WorkflowStub workflow =
+          longIdWorker.getClient().newUntypedWorkflowStub("ScriptedWorkflow", options.build());
+      WorkflowExecution execution = workflow.start("main");
+
+      EpochStreamException refusal =
+          catchThrowableOfType(
+              EpochStreamException.class, () -> longIdWorker.getStreamName(execution));
+
+      assertThat(refusal == null || refusal.getCode() == ErrorCode.LIMIT_EXCEEDED)
+          .as("%s", refusal)
+          .isTrue();
+      expectFailure(
+          "A workflow id of about 4,000 bytes or more has no stream",
+          () -> assertThat(refusal).isNull());
+    }
+  }
+
+  private void extendTimeout(ActivityInfo activity) {
+    var request =
+        UpdateActivityOptionsRequest.newBuilder()
+            .setNamespace("default")
+            .setExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+            .setId(activity.getActivityId())
+            .setActivityOptions(
+                ActivityOptions.newBuilder().setStartToCloseTimeout(Durations.fromMinutes(2)))
+            .setUpdateMask(FieldMask.newBuilder().addPaths("start_to_close_timeout"));
+    worker
+        .getClient()
+        .getWorkflowServiceStubs()
+        .blockingStub()
+        .updateActivityOptions(request.build());
+  }
+}
