@@ -2,6 +2,7 @@ import type { EpochStreamClient } from "../client.js";
 import type { StreamDescription } from "../stream-admin.js";
 import { END_REASONS, type HistoryReader, type RunInfo } from "./history-reader.js";
 import { getClaimState, parseReference, type Run } from "./reference.js";
+import { WaitLimiter } from "./wait-limiter.js";
 
 /** A search ends after this many unclaimed names in a row, because fewer may have been deleted. */
 const FIRST_RUN_LOOKAHEAD = 2;
@@ -28,6 +29,7 @@ export class CandidateSearch {
   readonly #client: EpochStreamClient;
   readonly #history: HistoryReader;
   readonly #streamPrefix: string;
+  readonly #waitLimiter = new WaitLimiter();
 
   constructor(client: EpochStreamClient, history: HistoryReader, streamPrefix: string) {
     this.#client = client;
@@ -71,6 +73,10 @@ export class CandidateSearch {
     return { claims, index: freeIndex, isFirstNameForeign };
   }
 
+  #describeStream(name: string): Promise<StreamDescription | undefined> {
+    return this.#waitLimiter.awaitResult(this.#client.admin.describeStream(name));
+  }
+
   /** Names the stream that tells a search how far to read if the lookahead is too short. */
   async getIndexStreamName(run: Run): Promise<string> {
     const { firstRunId } = await this.#history.getRunInfo(run);
@@ -83,7 +89,7 @@ export class CandidateSearch {
   }
 
   async #readStoredIndex(run: Run): Promise<number> {
-    const stream = await this.#client.admin.describeStream(await this.getIndexStreamName(run));
+    const stream = await this.#describeStream(await this.getIndexStreamName(run));
     return stream?.reference.startsWith(INDEX_REFERENCE_PREFIX)
       ? Number(stream.reference.slice(INDEX_REFERENCE_PREFIX.length))
       : 0;
@@ -131,7 +137,7 @@ export class CandidateSearch {
   }
 
   async #findClaimedStream(run: Run, index: number): Promise<StreamDescription | undefined> {
-    const stream = await this.#client.admin.describeStream(await this.getCandidateName(run, index));
+    const stream = await this.#describeStream(await this.getCandidateName(run, index));
     // An application may create a stream in advance, to set its expiry.
     return stream?.closed || stream?.reference ? stream : undefined;
   }

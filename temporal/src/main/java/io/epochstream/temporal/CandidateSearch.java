@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  * that was closed before a reset revived the chain.
  */
 record CandidateSearch(
-    EpochStreamClient client, HistoryReader history, UnaryOperator<String> streamNamer) {
+    EpochStreamClient client,
+    HistoryReader history,
+    UnaryOperator<String> streamNamer,
+    WaitLimiter waitLimiter) {
   /**
    * A search ends after this many unclaimed names in a row, because fewer may have been deleted.
    */
@@ -74,7 +77,7 @@ record CandidateSearch(
       while (requests.size() < endIndex) {
         requests.add(describeCandidate(run, requests.size()));
       }
-      StreamInfo stream = awaitResult(requests.get(index)).stream();
+      StreamInfo stream = awaitLookup(requests.get(index)).stream();
       if (stream == null) {
         continue;
       }
@@ -161,7 +164,7 @@ record CandidateSearch(
       info = history.findRunInfo(run.withRunId(info.previousRunId())).orElse(null);
     }
     // Only a reset makes a chain claim a second name.
-    return isUnrevoked(awaitResult(describeCandidate(run, index + 1)).stream());
+    return isUnrevoked(awaitLookup(describeCandidate(run, index + 1)).stream());
   }
 
   private CompletableFuture<Candidate> describeCandidate(RunReference run, int index) {
@@ -178,7 +181,7 @@ record CandidateSearch(
   }
 
   Optional<StreamInfo> findStream(String name) {
-    return awaitResult(describeStream(name));
+    return awaitLookup(describeStream(name));
   }
 
   private CompletableFuture<Optional<StreamInfo>> describeStream(String name) {
@@ -191,6 +194,12 @@ record CandidateSearch(
                 error.getCause() instanceof StreamNotFoundException
                     ? CompletableFuture.completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(error));
+  }
+
+  /** Every attempt starts with a search, so an outage first blocks a task here. */
+  private <T> T awaitLookup(CompletableFuture<T> request) {
+    waitLimiter.awaitCompletion(request);
+    return awaitResult(request);
   }
 
   static <T> T awaitResult(CompletableFuture<T> request) {

@@ -47,7 +47,7 @@ final class StreamLocator {
       EpochStreamClient client, HistoryReader history, UnaryOperator<String> streamNamer) {
     this.client = client;
     this.history = history;
-    search = new CandidateSearch(client, history, streamNamer);
+    search = new CandidateSearch(client, history, streamNamer, new WaitLimiter());
   }
 
   /**

@@ -1,0 +1,64 @@
+package io.epochstream.temporal;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Bounds the task slots that wait for an unavailable cluster or shard, so that a worker still runs
+ * its other tasks. Thread-safe.
+ *
+ * <p>An outage starts when a request has been pending for longer than a failover takes. A request
+ * that is answered within {@link #CHECK_INTERVAL} is never affected.
+ */
+final class WaitLimiter {
+  private static final int MAX_OUTAGE_WAITS = 16;
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration OUTAGE_THRESHOLD = Duration.ofSeconds(5);
+
+  private final Semaphore permits = new Semaphore(MAX_OUTAGE_WAITS);
+  private volatile long outageEndNanos = System.nanoTime();
+
+  /**
+   * Returns once {@code request} has completed, normally or exceptionally.
+   *
+   * @throws IllegalStateException if {@link #MAX_OUTAGE_WAITS} other threads wait during an outage
+   */
+  void awaitCompletion(CompletableFuture<?> request) {
+    long startNanos = System.nanoTime();
+    boolean hasPermit = false;
+    try {
+      while (!completesWithinInterval(request)) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - startNanos > OUTAGE_THRESHOLD.toNanos()) {
+          // Lasts until the successors of timed-out requests have reached the threshold.
+          outageEndNanos = nowNanos + 2 * OUTAGE_THRESHOLD.toNanos();
+        }
+        if (!hasPermit && nowNanos - outageEndNanos < 0) {
+          hasPermit = permits.tryAcquire();
+          if (!hasPermit) {
+            throw new IllegalStateException(
+                "the epochstream cluster has not answered, and %d other calls already wait for it"
+                    .formatted(MAX_OUTAGE_WAITS));
+          }
+        }
+      }
+    } finally {
+      if (hasPermit) {
+        permits.release();
+      }
+    }
+  }
+
+  private static boolean completesWithinInterval(CompletableFuture<?> request) {
+    try {
+      Uninterruptibles.getUninterruptibly(request, CHECK_INTERVAL);
+    } catch (ExecutionException | TimeoutException e) {
+      // The caller reads the request's result.
+    }
+    return request.isDone();
+  }
+}
