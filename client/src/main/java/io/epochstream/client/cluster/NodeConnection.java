@@ -37,7 +37,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final FlushTimer flushTimer;
   private final HeldAppends heldAppends;
   private final LivenessMonitor liveness;
-  private final OpenPacer openPacer = new OpenPacer();
 
   /** By id. Those from {@link #nextUnsentId} on form the send queue. */
   private final Long2ObjectMap<PendingRequest> requests = new Long2ObjectOpenHashMap<>(16);
@@ -73,10 +72,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   Endpoint getEndpoint() {
     return endpoint;
-  }
-
-  OpenPacer getOpenPacer() {
-    return openPacer;
   }
 
   boolean isReady() {

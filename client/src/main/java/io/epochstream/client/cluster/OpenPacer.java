@@ -1,18 +1,25 @@
 package io.epochstream.client.cluster;
 
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Queues new attempts in the client while their node refuses opens as overloaded. Otherwise the
- * resends would grow with the backlog, until the node did nothing but refuse them.
+ * Queues new attempts in the client while their shard refuses opens as overloaded. Otherwise the
+ * resends would grow with the backlog, until the leader did nothing but refuse them.
  *
  * <p>Only a window of the paced pipelines may send. A refusal halves the window, and a window's
  * worth of answered opens widens it by one. Pacing ends when no paced pipeline is left.
+ *
+ * <p>The queue is FIFO until its head has waited for {@link #MAX_FIFO_WAIT_NANOS}, and then LIFO. A
+ * long FIFO queue would send only attempts that their engine has already timed out, and their
+ * retries would keep it long.
  */
 final class OpenPacer {
-  private final Set<ResendScheduler> waitingPipelines = new LinkedHashSet<>();
+  private static final long MAX_FIFO_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The pipelines outside the window, by {@link Entry#queueIndex}. */
+  private final TreeMap<Long, Entry> waitingEntries = new TreeMap<>();
+
   private int sendingCount;
   private double windowSize = 1;
 
@@ -26,17 +33,15 @@ final class OpenPacer {
     return sendingCount > 0;
   }
 
-  /**
-   * Returns whether the pipeline may send now. If not, {@code scheduler} gets {@link
-   * ResendScheduler#onWindowOpened} later.
-   */
-  boolean addPipeline(ResendScheduler scheduler) {
+  /** If the window is full, {@code scheduler} gets {@link ResendScheduler#onWindowOpened} later. */
+  Entry addPipeline(ResendScheduler scheduler, long nowNanos) {
+    Entry entry = new Entry(scheduler, nowNanos);
     if (sendingCount + 1 > windowSize) {
-      waitingPipelines.add(scheduler);
-      return false;
+      enqueueEntry(entry, waitingEntries.isEmpty() ? 0 : waitingEntries.lastKey() + 1);
+    } else {
+      sendingCount++;
     }
-    sendingCount++;
-    return true;
+    return entry;
   }
 
   void onOpenRefused() {
@@ -47,19 +52,63 @@ final class OpenPacer {
     }
   }
 
-  void removePipeline(ResendScheduler scheduler) {
-    if (waitingPipelines.remove(scheduler)) {
-      return;
-    }
-    sendingCount--;
-    refusing = false;
-    windowSize += windowSize < safeWindowSize ? 1 : 1 / windowSize;
-    while (sendingCount + 1 <= windowSize && !waitingPipelines.isEmpty()) {
-      Iterator<ResendScheduler> oldest = waitingPipelines.iterator();
-      ResendScheduler next = oldest.next();
-      oldest.remove();
+  private void enqueueEntry(Entry entry, long queueIndex) {
+    entry.waiting = true;
+    entry.queueIndex = queueIndex;
+    waitingEntries.put(queueIndex, entry);
+  }
+
+  private void fillWindow(long nowNanos) {
+    while (sendingCount + 1 <= windowSize && !waitingEntries.isEmpty()) {
+      Entry head = waitingEntries.firstEntry().getValue();
+      Entry next =
+          nowNanos - head.startNanos < MAX_FIFO_WAIT_NANOS
+              ? head
+              : waitingEntries.lastEntry().getValue();
+      waitingEntries.remove(next.queueIndex);
+      next.waiting = false;
       sendingCount++;
-      next.onWindowOpened();
+      next.scheduler.onWindowOpened();
+    }
+  }
+
+  /** One paced pipeline, which is either in the window or in the queue. */
+  final class Entry {
+    private final ResendScheduler scheduler;
+    private final long startNanos;
+    private boolean waiting;
+    private long queueIndex;
+
+    private Entry(ResendScheduler scheduler, long startNanos) {
+      this.scheduler = scheduler;
+      this.startNanos = startNanos;
+    }
+
+    boolean isWaiting() {
+      return waiting;
+    }
+
+    /**
+     * Moves this entry from the window to the head of the queue, so that a stream whose opens are
+     * always refused does not block the other streams.
+     */
+    void yieldWindow(long nowNanos) {
+      if (!waiting) {
+        sendingCount--;
+        enqueueEntry(this, waitingEntries.isEmpty() ? 0 : waitingEntries.firstKey() - 1);
+        fillWindow(nowNanos);
+      }
+    }
+
+    void removePipeline(long nowNanos) {
+      if (waiting) {
+        waitingEntries.remove(queueIndex);
+        return;
+      }
+      sendingCount--;
+      refusing = false;
+      windowSize += windowSize < safeWindowSize ? 1 : 1 / windowSize;
+      fillWindow(nowNanos);
     }
   }
 }

@@ -128,14 +128,15 @@ final class RequestPipeline {
   /** Sends a new request, unless it must wait for {@code previous}, a resend or the pacer. */
   private void dispatchRequest(
       Request request, PendingRequest pending, @Nullable PendingRequest previous) {
+    OpenPacer pacer =
+        previous == null && target != null && !relayed && pending.isOpen()
+            ? tracker.topology.findActivePacer(hash)
+            : null;
     if (resendScheduler.isPaced() && !pending.dependsOn(requests.getFirst())) {
       resendScheduler.stopPacing();
       updateRoute();
-    } else if (previous == null
-        && target != null
-        && pending.isOpen()
-        && target.getOpenPacer().isActive()) {
-      startPacing(target.getOpenPacer());
+    } else if (pacer != null) {
+      startPacing(pacer);
       updateRoute();
     } else if (relayed && !mayRelay(request)) {
       leaveRelay();
@@ -207,13 +208,16 @@ final class RequestPipeline {
   /** Slows the resends after the leader has refused {@code request} as {@code OVERLOADED}. */
   void onOverloaded(PendingRequest request) {
     resendScheduler.onOverloaded();
-    if (request == requests.getFirst() && request.isOpen()) {
-      OpenPacer targetPacer = requireNonNull(target).getOpenPacer();
-      targetPacer.onOpenRefused();
+    OpenPacer pacer =
+        request == requests.getFirst() && request.isOpen()
+            ? tracker.topology.ensurePacer(hash)
+            : null;
+    if (pacer != null) {
+      pacer.onOpenRefused();
       resendScheduler.onOpenRefused();
       if (!resendScheduler.isPaced()
           && Iterables.all(requests, other -> other.dependsOn(request))) {
-        startPacing(targetPacer);
+        startPacing(pacer);
       }
     }
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one {@link RequestPipeline} may resend: after a backoff, and for a paced open only
- * within the window of its node's {@link OpenPacer}. It updates the pipeline's route when either
+ * within the window of its shard's {@link OpenPacer}. It updates the pipeline's route when either
  * wait ends.
  */
 final class ResendScheduler {
@@ -18,8 +18,7 @@ final class ResendScheduler {
   private @Nullable Cancellable backoffTimer;
   private boolean overloaded;
   private int failureCount;
-  private @Nullable OpenPacer pacer;
-  private boolean awaitsWindow;
+  private OpenPacer.@Nullable Entry pacerEntry;
 
   ResendScheduler(EventLoop loop, RequestPipeline pipeline) {
     this.loop = loop;
@@ -27,7 +26,7 @@ final class ResendScheduler {
   }
 
   boolean mayResend() {
-    return !isBackingOff() && !awaitsWindow;
+    return !isBackingOff() && !isAwaitingWindow();
   }
 
   boolean isBackingOff() {
@@ -36,11 +35,11 @@ final class ResendScheduler {
 
   /** Returns whether only the pipeline's first request, an open, may be sent. */
   boolean isPaced() {
-    return pacer != null;
+    return pacerEntry != null;
   }
 
   boolean isAwaitingWindow() {
-    return awaitsWindow;
+    return pacerEntry != null && pacerEntry.isWaiting();
   }
 
   void resetFailureCount() {
@@ -69,6 +68,9 @@ final class ResendScheduler {
             Backoff.RESEND.drawDelayNanos(++failureCount, loop.getRandom()),
             () -> {
               cancelBackoff();
+              if (pacerEntry != null) {
+                pacerEntry.yieldWindow(loop.nanoTime());
+              }
               pipeline.updateRoute();
             });
   }
@@ -81,21 +83,18 @@ final class ResendScheduler {
     overloaded = false;
   }
 
-  void startPacing(OpenPacer targetPacer) {
-    pacer = targetPacer;
-    awaitsWindow = !targetPacer.addPipeline(this);
+  void startPacing(OpenPacer pacer) {
+    pacerEntry = pacer.addPipeline(this, loop.nanoTime());
   }
 
   void stopPacing() {
-    if (pacer != null) {
-      pacer.removePipeline(this);
-      pacer = null;
-      awaitsWindow = false;
+    if (pacerEntry != null) {
+      pacerEntry.removePipeline(loop.nanoTime());
+      pacerEntry = null;
     }
   }
 
   void onWindowOpened() {
-    awaitsWindow = false;
     // In a task, because a changed route would make this pipeline release the next, recursively.
     loop.execute(pipeline::updateRoute);
   }

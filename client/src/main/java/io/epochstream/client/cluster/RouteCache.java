@@ -45,6 +45,9 @@ final class RouteCache {
     /** A node's own claim to lead that lost to {@link #term}, until that node reports again. */
     @Nullable ShardLeader outrankedClaim;
 
+    /** Exists from the first refused open on. */
+    @Nullable OpenPacer openPacer;
+
     long nextRouteCheckTick;
 
     private long endHash;

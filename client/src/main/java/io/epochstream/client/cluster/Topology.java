@@ -140,6 +140,25 @@ final class Topology {
     return routes.findShardEnd(hash);
   }
 
+  /** Returns the pacer of the shard of {@code hash}, or null unless it is pacing opens. */
+  @Nullable OpenPacer findActivePacer(long hash) {
+    CachedShard shard = routes.findShardByHash(hash);
+    OpenPacer pacer = shard == null ? null : shard.openPacer;
+    return pacer != null && pacer.isActive() ? pacer : null;
+  }
+
+  /** Returns null if the route for {@code hash} is unknown. */
+  @Nullable OpenPacer ensurePacer(long hash) {
+    CachedShard shard = routes.findShardByHash(hash);
+    if (shard == null) {
+      return null;
+    }
+    if (shard.openPacer == null) {
+      shard.openPacer = new OpenPacer();
+    }
+    return shard.openPacer;
+  }
+
   /** Returns whether the last result of {@link #findLeaderConnection} is a follower. */
   boolean usesFollower(long hash) {
     CachedShard shard = routes.findShardByHash(hash);
