@@ -32,3 +32,15 @@ A late deletion can be made up by hand and an early one cannot, so that is the d
 bound that the nodes cannot learn.
 
 Tombstones still use the stable hour. An early purge deletes no record, and its fence moves to the purge horizon.
+
+## What stays open
+
+Each case has a twin with the same inputs, which needs the opposite result. `DeadlineTest` has both cases as expected failures, and both twins.
+
+| Case | Twin |
+| --- | --- |
+| Simulation seed 3010982: clocks are 6.4 s ahead at the founding, briefly right, and 7 hours ahead later. A stream expires 6.4 s early | The founding clock was right, and the brief period was a backward step, which must not delay every later expiry |
+| A stream that is created after two days of downtime expires two days late | The cluster restarted at once with clocks that stay two days ahead |
+
+Remembering each low reading for an hour would cover that seed, at the cost of an hour's delay after a backward step. It needs a new kind of log entry, and was not
+built. It would not cover clocks that are never right.

@@ -12,6 +12,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.storage.Table;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +194,48 @@ class DeadlineTest {
     createStream(new Expiry(Expiry.UNSET, shard.nowMs - 2 * DAY_MS + DAY_MS));
 
     assertExpiresAfter(DAY_MS);
+  }
+
+  /**
+   * The clocks are 6.4 s ahead at the founding, right for a moment, and then 7 hours ahead. The
+   * shard has the same inputs if its founding clock was right and the correction was a backward
+   * step, as in {@link #shortBackwardStepDelaysNoLaterFixedExpiry}.
+   */
+  @Test
+  void fixedExpiryWaitsForTheRealTimeAfterAFoundingWithClocksAhead() throws Exception {
+    long foundingErrorMs = 6_400;
+    long laterErrorMs = TimeUnit.HOURS.toMillis(7);
+    shard.runFor(1_000);
+    shard.stepWallClocks(-foundingErrorMs);
+    shard.runFor(1_000);
+    shard.stepWallClocks(laterErrorMs);
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs - laterErrorMs + 10_000));
+
+    shard.runFor(10_000 - foundingErrorMs - 100);
+    assertThat(shard.getErrorCode(new Query.Describe("expiring"))).isNull();
+    shard.runFor(foundingErrorMs);
+    ErrorCode errorCode = shard.getErrorCode(new Query.Describe("expiring"));
+    KnownIssues.expectFailure(
+        "A fixed expiry passes early if the clocks were ahead at the founding",
+        () -> assertThat(errorCode).isNull());
+  }
+
+  /**
+   * The shard has the same inputs as in {@link
+   * #fixedExpiryWaitsForTheRealTimeWhileTheClocksStayAhead}.
+   */
+  @Test
+  void fixedExpiryOfANewStreamIgnoresEarlierDowntime() throws Exception {
+    restartWithClockStep(2 * DAY_MS);
+    shard.runFor(DAY_MS);
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs + 5_000));
+
+    shard.runFor(5_000);
+    ErrorCode errorCode = shard.getErrorCode(new Query.Describe("expiring"));
+    KnownIssues.expectFailure(
+        "A fixed expiry is late by all earlier downtime",
+        () -> assertThat(errorCode).isEqualTo(ErrorCode.STREAM_NOT_FOUND));
+    assertExpiresAfter(2 * DAY_MS);
   }
 
   @Test
