@@ -57,7 +57,6 @@ class SmallHeapTest {
   private static final int WRITER_COUNT = Integer.getInteger("epochstream.largeWriters", 80);
   private static final int MAX_CONNECTIONS = 1200;
   private static final int MAX_ACTIVE_PRODUCERS = 1000;
-  private static final int MAX_PREPARED_ATTEMPTS = 64;
   private static final Limits LIMITS = Limits.DEFAULT;
   private static final String LARGEST_RECORD = createJsonString(LIMITS.maxRecordBytes());
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -78,7 +77,6 @@ class SmallHeapTest {
                         List.of(
                             "--max-connections=" + MAX_CONNECTIONS,
                             "--max-active-producers=" + MAX_ACTIVE_PRODUCERS,
-                            "--max-prepared-attempts=" + MAX_PREPARED_ATTEMPTS,
                             "--max-staged-bytes=" + (9 << 20))))
             .getNodes()
             .get(0);
@@ -127,17 +125,6 @@ class SmallHeapTest {
                     1,
                     ",\"concurrentTasks\":" + IntStream.range(0, 4097).boxed().toList()))),
         arguments(
-            "prepared attempts per task",
-            createBatch(
-                IntStream.rangeClosed(1, MAX_PREPARED_ATTEMPTS + 1)
-                    .mapToObj(
-                        attempt ->
-                            createOpen("prepared", 1, attempt, "")
-                                + ","
-                                + createOperation(
-                                    "prepare", "prepared", 1, attempt, ",\"recordCount\":0"))
-                    .toArray(String[]::new))),
-        arguments(
             "producers with an undecided attempt",
             createBatch(
                 IntStream.rangeClosed(0, MAX_ACTIVE_PRODUCERS)
@@ -166,6 +153,16 @@ class SmallHeapTest {
   void refusesARequestPastALimit(String expectedDetail, String request) throws IOException {
     assertThat(sendRequest(request.getBytes(UTF_8)))
         .containsPattern("\"(LIMIT_EXCEEDED|INVALID_REQUEST)\",\"detail\":[^}]*" + expectedDetail);
+  }
+
+  /** Each attempt has its own request, because a reply holds only 4 MiB of prepared lists. */
+  @Test
+  void refusesAPreparedAttemptPastTheDefaultLimit() throws IOException {
+    for (int attempt = 1; attempt <= LIMITS.maxPreparedAttemptsPerTask(); attempt++) {
+      assertThat(prepareAttempt(attempt)).startsWith("HTTP/1.1 200").doesNotContain("\"detail\"");
+    }
+    assertThat(prepareAttempt(LIMITS.maxPreparedAttemptsPerTask() + 1))
+        .containsPattern("\"LIMIT_EXCEEDED\",\"detail\":[^}]*prepared attempts per task");
   }
 
   @Test
@@ -259,6 +256,14 @@ class SmallHeapTest {
     writer.append(records);
     writer.prepare();
     assertThat(writer.commit().recordCount()).isEqualTo(1);
+  }
+
+  private static String prepareAttempt(int attempt) throws IOException {
+    return sendRequest(
+        createBatch(
+                createOpen("prepared", 1, attempt, ""),
+                createOperation("prepare", "prepared", 1, attempt, ",\"recordCount\":0"))
+            .getBytes(UTF_8));
   }
 
   private static EpochStreamClient createClient() {

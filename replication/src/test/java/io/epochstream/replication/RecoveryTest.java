@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.replication.GroupStatus.Role;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -41,12 +42,30 @@ class RecoveryTest {
     cluster.waitUntil("a leader is elected", () -> cluster.findLeader(0).isPresent());
   }
 
-  /** Node 1 has the best log but no state, and node 2 cannot lead without node 3. */
   @Test
   void laggingReplicaTakesItsSnapshotFromANodeWithState() {
     TestCluster cluster = new TestCluster(1, 3, 1);
-    // A suspended node 3 could not take the place of node 1; see SuspensionTest.
     cluster.settings = cluster.settings.withSuspensionDelay(Duration.ofHours(1));
+    replaceLeaderWithLaggingVoter(cluster);
+
+    cluster.waitUntil("a leader is elected", () -> cluster.findLeader(0).isPresent());
+    cluster.awaitProgress();
+    assertThat(cluster.getChecker(0).installedSnapshotCount).isOne();
+  }
+
+  @Test
+  void suspendedReplicaTakesItsSnapshotFromANodeWithState() throws Exception {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    replaceLeaderWithLaggingVoter(cluster);
+    cluster.runMillis(30_000);
+
+    KnownIssues.expectFailure(
+        "A suspended node cannot replace a second failed node",
+        () -> assertThat(cluster.findLeader(0)).isPresent());
+  }
+
+  /** Node 1 has the best log but no state, and node 2 cannot lead without node 3. */
+  private static void replaceLeaderWithLaggingVoter(TestCluster cluster) {
     cluster.start().runMillis(100);
     cluster.getNode(3).crash();
     cluster.runMillis(20_000);
@@ -57,10 +76,6 @@ class RecoveryTest {
     cluster.network.heal();
     cluster.getNode(1).boot();
     cluster.restartNode(3);
-
-    cluster.waitUntil("a leader is elected", () -> cluster.findLeader(0).isPresent());
-    cluster.awaitProgress();
-    assertThat(cluster.getChecker(0).installedSnapshotCount).isOne();
   }
 
   @Test

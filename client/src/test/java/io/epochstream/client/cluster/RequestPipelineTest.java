@@ -11,10 +11,14 @@ import static io.epochstream.client.cluster.TestMessages.createOpen;
 import static io.epochstream.client.cluster.TestMessages.createRefusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,6 +87,21 @@ class RequestPipelineTest {
 
     leader.sendResponses(OPENED);
     assertThat(leader.getUnansweredRequests()).containsExactlyInAnyOrder(APPEND, otherOpen);
+  }
+
+  /** A leader that accepts the later open refuses the resent one as {@code FENCED}. */
+  @Test
+  void openDoesNotOvertakeTheRefusedOpenOfAnEarlierTask() throws Exception {
+    AttemptId laterAttempt =
+        new AttemptId(STREAM, OPEN.attempt().producer(), new Epoch(1, 2, 1), "writer");
+    shard.sendRequests(OPEN, new Command.Open(laterAttempt, 1, List.of(), 0, "text/plain", ""));
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+    List<Request> overtakingRequests = leader.getUnansweredRequests();
+
+    KnownIssues.expectFailure(
+        "Under overload, a pipelined open can overtake an earlier one",
+        () -> assertThat(overtakingRequests).isEmpty());
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
@@ -58,6 +59,19 @@ class TailFailureTest extends HttpConnectionFixture {
 
     assertThat(readText()).contains("event: failure", "UNAVAILABLE", "too little CPU time");
     assertThat(sendText("GET /v1/events?stream=s HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
+  }
+
+  /** A node cannot tell a stall of both its peers from its own partition. */
+  @Test
+  void establishedTailSurvivesAStallOfThePeersForTwoSeconds() throws Exception {
+    openTail();
+    advancePolls(20);
+    gateway.setIsolationCheck(() -> true);
+    advancePolls(39);
+    String events = readText();
+
+    KnownIssues.expectFailure(
+        "A stall of two nodes ends the tails on the third", () -> assertThat(events).isEmpty());
   }
 
   @Test

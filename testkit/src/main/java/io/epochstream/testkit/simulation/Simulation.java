@@ -33,6 +33,9 @@ public final class Simulation {
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
+  /** The busy load exceeds a smaller memory budget, and is refused for as long as it lasts. */
+  private static final long MIN_BUSY_BUDGET_BYTES = 16 << 10;
+
   /** After a link has failed for 3 s, TCP's next retransmission can be 3.2 s away. */
   private static final Duration WAIT_LIMIT = Duration.ofMillis(3500);
 
@@ -160,8 +163,8 @@ public final class Simulation {
       // load.
       maxRecordBytes = LARGE_RECORD_BYTES;
     }
-    if (agentCount < BUSY_AGENT_COUNT) {
-      // The busy load exceeds the smaller memory budgets, and is refused for as long as it lasts.
+    if (agentCount < BUSY_AGENT_COUNT
+        || cluster.settings.node().replica().memoryBudgetBytes() >= MIN_BUSY_BUDGET_BYTES) {
       cluster.waits.enforceLimit(WAIT_LIMIT);
     }
     ClusterChannel readerChannel =

@@ -3,14 +3,17 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +65,28 @@ class PartitionHealingTest {
     cluster.awaitCondition("the follower's readiness", follower::isReady);
 
     assertThat(measureMaxLatency(Duration.ofSeconds(1))).isLessThan(LATENCY_LIMIT);
+  }
+
+  /** The leader does not change, so only a retransmission or a timeout ends the wait. */
+  @Test
+  void clientThatReturnsFromAPartitionReachesItsLeader() throws Exception {
+    createStream();
+    List<String> side = List.of(CLIENT_HOST);
+    Duration maxLatency = Duration.ZERO;
+    for (int partitionMs : List.of(700, 1600, 2400, 3200)) {
+      setLossProbability(side, 1);
+      client.loop.execute(
+          () -> channel.send(new Query.Describe(ScriptedClient.STREAM), response -> {}));
+      cluster.runFor(Duration.ofMillis(partitionMs));
+      setLossProbability(side, 0);
+      maxLatency = Comparators.max(maxLatency, measureMaxLatency(Duration.ofSeconds(8)));
+    }
+    Duration latency = maxLatency;
+
+    assertThat(latency).isLessThan(Duration.ofMillis(3500));
+    KnownIssues.expectFailure(
+        "A client waits for TCP's backoff after a partition",
+        () -> assertThat(latency).isLessThan(Duration.ofMillis(500)));
   }
 
   private void createStream() {

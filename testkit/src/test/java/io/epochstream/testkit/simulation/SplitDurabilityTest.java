@@ -10,8 +10,10 @@ import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.shard.ShardReplica;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SplitDurabilityTest {
   private static final int PARENT_ID = 1;
   private static final int CHILD_ID = 2;
+  private static final Duration DEFAULT_SUSPENSION_DELAY =
+      ReplicationSettings.DEFAULTS.suspensionDelay();
 
   /** Enough to release the log entries before them. */
   private static final int RECORD_COUNT = 60;
@@ -66,18 +70,36 @@ class SplitDurabilityTest {
           assertThat(client.readTailOffset()).isEqualTo(RECORD_COUNT);
           return findStatus(node, CHILD_ID).filter(status -> status.leaderId() != 0).isPresent();
         };
-    assertThat(runScript(delayMillis, /* replicaCount= */ 1, script)).isTrue();
+    assertThat(runScript(delayMillis, /* replicaCount= */ 1, DEFAULT_SUSPENSION_DELAY, script))
+        .isTrue();
   }
 
   @Test
   void replicaAppliesALoggedSplitBeforeASnapshot() {
-    assertThat(runScript(1, SplitDurabilityTest::recoversChild)).isTrue();
+    assertThat(recoversChildWithoutSuspension()).isTrue();
+  }
+
+  @Test
+  void suspendedVoterReplacesTheVoterThatAcknowledgedASplit() throws Exception {
+    AtomicLong tailOffset = new AtomicLong();
+    runScript(
+        1,
+        cluster -> {
+          ScriptedClient client = new ScriptedClient(cluster);
+          swapFollowersAfterSplit(cluster, client);
+          tailOffset.set(client.readTailOffset());
+          return true;
+        });
+
+    KnownIssues.expectFailure(
+        "A suspended node cannot replace a second failed node",
+        () -> assertThat(tailOffset).hasValue(RECORD_COUNT));
   }
 
   @Test
   void snapshotDestroysTheLastCopyOfTheChildWithoutThatRule() throws Exception {
     PlantedBug.SNAPSHOT_SKIPS_SPLIT.runPlanted(
-        () -> assertThat(runScript(1, SplitDurabilityTest::recoversChild)).isFalse());
+        () -> assertThat(recoversChildWithoutSuspension()).isFalse());
   }
 
   private static boolean restartsWithChild(long seed) {
@@ -94,6 +116,12 @@ class SplitDurabilityTest {
         });
   }
 
+  /** The isolation of C would suspend it by default. */
+  private static boolean recoversChildWithoutSuspension() {
+    return runScript(
+        1, /* replicaCount= */ 3, Duration.ofHours(1), SplitDurabilityTest::recoversChild);
+  }
+
   /**
    * Only A applies the split. B acknowledges it, and C skips it by a snapshot. A then loses its
    * disk. Returns whether the child gets a leader.
@@ -101,8 +129,24 @@ class SplitDurabilityTest {
   private static boolean recoversChild(SimulatedCluster cluster) {
     SimulatedNode nodeA = getVoter(cluster, 0);
     SimulatedNode nodeB = getVoter(cluster, 1);
-    SimulatedNode nodeC = getVoter(cluster, 2);
     ScriptedClient client = new ScriptedClient(cluster);
+    swapFollowersAfterSplit(cluster, client);
+    LongStream.rangeClosed(RECORD_COUNT + 1, 2 * RECORD_COUNT).forEach(client::commitRecord);
+    cluster.runFor(Duration.ofSeconds(6));
+
+    nodeA.replaceStorage(NodeStorage.createEmpty());
+    nodeA.start();
+    nodeB.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(client.readTailOffset()).isEqualTo(2 * RECORD_COUNT);
+    return findStatus(nodeB, CHILD_ID).filter(status -> status.leaderId() != 0).isPresent();
+  }
+
+  /** Commits a split while C is isolated, and then kills B and reconnects C. */
+  private static void swapFollowersAfterSplit(SimulatedCluster cluster, ScriptedClient client) {
+    SimulatedNode nodeA = getVoter(cluster, 0);
+    SimulatedNode nodeB = getVoter(cluster, 1);
+    SimulatedNode nodeC = getVoter(cluster, 2);
     ClusterFixture.setIsolated(cluster, nodeC, true);
     cluster.network.resetConnections(nodeC.getHost(), 1);
     LongStream.rangeClosed(1, RECORD_COUNT).forEach(client::commitRecord);
@@ -114,15 +158,6 @@ class SplitDurabilityTest {
         () -> findStatus(nodeA, PARENT_ID).orElseThrow().commitIndex() == splitIndex);
     nodeB.kill();
     ClusterFixture.setIsolated(cluster, nodeC, false);
-    LongStream.rangeClosed(RECORD_COUNT + 1, 2 * RECORD_COUNT).forEach(client::commitRecord);
-    cluster.runFor(Duration.ofSeconds(6));
-
-    nodeA.replaceStorage(NodeStorage.createEmpty());
-    nodeA.start();
-    nodeB.start();
-    cluster.runFor(Duration.ofSeconds(5));
-    assertThat(client.readTailOffset()).isEqualTo(2 * RECORD_COUNT);
-    return findStatus(nodeB, CHILD_ID).filter(status -> status.leaderId() != 0).isPresent();
   }
 
   /** Leaves the client's stream in the parent. */
@@ -147,18 +182,17 @@ class SplitDurabilityTest {
   }
 
   private static boolean runScript(long seed, Predicate<SimulatedCluster> script) {
-    return runScript(seed, /* replicaCount= */ 3, script);
+    return runScript(seed, /* replicaCount= */ 3, DEFAULT_SUSPENSION_DELAY, script);
   }
 
   private static boolean runScript(
-      long seed, int replicaCount, Predicate<SimulatedCluster> script) {
+      long seed, int replicaCount, Duration suspensionDelay, Predicate<SimulatedCluster> script) {
     NodeSettings node =
         new NodeSettings(
             ReplicaSettings.DEFAULT,
             ReplicationSettings.DEFAULTS
                 .withLogLimits(8 << 10, 8 << 10, 1 << 10)
-                // C replaces B after an isolation that would suspend it by default.
-                .withSuspensionDelay(Duration.ofHours(1)),
+                .withSuspensionDelay(suspensionDelay),
             SimulationSettings.FIXED_PLACEMENT,
             2 << 10);
     try (SimulatedCluster cluster =
