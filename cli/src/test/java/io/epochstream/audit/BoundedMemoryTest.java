@@ -37,6 +37,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -54,9 +55,16 @@ class BoundedMemoryTest {
   private static final int ATTEMPTS_PER_REQUEST = 500;
   private static final int LARGE_ATTEMPTS_PER_REQUEST = 5;
 
-  /** Longer than a node keeps applied changes unwritten. */
+  /** Longer than an idle shard keeps applied changes unwritten. */
   private static final Duration SETTLING_TIME =
       Duration.ofMillis(2 * ReplicaSettings.DEFAULT.writeIntervalMs());
+
+  /**
+   * A shard that the background load keeps changing holds its write batch for 20 s, and the batch's
+   * slabs then stay pooled for up to 40 s. Their size follows the recent write rate, and varies by
+   * 15 MB.
+   */
+  private static final Duration HEAP_SETTLING_TIME = Duration.ofSeconds(65);
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private AuditCluster cluster;
@@ -96,6 +104,7 @@ class BoundedMemoryTest {
   }
 
   @Test
+  @Tag("latency")
   void thousandStalledReadersCostNoMemoryDuringOneGigabyteAndThenResume() throws Exception {
     List<Future<List<Long>>> liveReaders = new ArrayList<>();
     writeTasks(0, 1);
@@ -298,7 +307,10 @@ class BoundedMemoryTest {
               residentBytes,
               requireNonNull(ProcessUsage.readProcess(process, node.getDataDirectory()))
                   .memoryBytes());
-      liveHeapBytes = Math.max(liveHeapBytes, readLiveHeapBytes(process));
+    }
+    Thread.sleep(HEAP_SETTLING_TIME.minus(SETTLING_TIME).toMillis());
+    for (NodeProcess node : cluster.getNodes()) {
+      liveHeapBytes = Math.max(liveHeapBytes, readLiveHeapBytes(node.getProcess().toHandle()));
     }
     System.out.printf(
         "After %s: live heap %d KiB, resident %d KiB%n",

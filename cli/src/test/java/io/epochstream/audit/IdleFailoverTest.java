@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Fails the leader of a cluster whose nodes have slowed their timers. It needs a machine with idle
  * CPUs.
  */
+@Tag("latency")
 @EnabledIfSystemProperty(named = "audit.large", matches = "true")
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class IdleFailoverTest {

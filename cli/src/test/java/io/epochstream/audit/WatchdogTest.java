@@ -8,11 +8,13 @@ import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Blocks only the shard loop of a node process. It needs a machine with idle CPUs. */
+@Tag("latency")
 @EnabledIfSystemProperty(named = "audit.large", matches = "true")
 class WatchdogTest {
   private static final String STREAM = "watchdog";

@@ -1,0 +1,35 @@
+# The large tests in CI
+
+## Problem
+
+`bin/test` did not run the tests behind `-Daudit.large=true`. In a model-run audit on a busy machine, three of their cases failed.
+
+## Causes
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| Two cases of `LogRetentionTest` | They paused the next node before the previous one's [suspension](voter-suspension.md) had ended, and no status showed that end | `settled` now covers it, and the test waits for `settled` |
+| `BoundedMemoryTest`: 5.5 MB of growth against a limit of 4.2 | It measured the slabs of unwritten records, not retained state | It measures the heap after 65 s instead of 10 s |
+
+Two heap dumps during the million attempts had 14.7 and 14.8 MB of slabs, in open write batches and in `SlabPool`. Their size follows the write rate of the last minute.
+The test waited 10 s, but its background load keeps a batch open for 20 s, and a free slab stays pooled for up to 40 s. The same slabs in the first sample could
+have hidden a leak of 13 MB. The limit and the load are unchanged.
+
+## Schedule
+
+The large tests run in a second Maven process beside the others. `LoopbackPorts` reserves ports across processes. The three cases that limit real delays run last, alone.
+
+## Exemptions that followed a failing run
+
+A model that wrote none of them checked each.
+
+| Exemption | Verdict | Stricter case |
+| --- | --- | --- |
+| `RecoveryTest` and `SplitDurabilityTest` disabled suspension | It hid a real outage. Only two of the split tests need it | Both scripts also run with the default delay, as expected failures. The other split tests use the default |
+| `WaitChecker` skipped a client that is cut from its leader | A real fault, since [fixed](unreachable-leader.md) | The exemption is gone |
+| The simulation had no wait limit with 24 workflows | Too wide | It applies only below a memory budget of 16 KiB |
+| That limit is 3.5 s | It allows for real stalls | `PartitionHealingTest` requires 500 ms of a client in TCP's backoff, as an expected failure. It waits 787 ms |
+| `BoundedMemoryTest` accepts an open that its successor overtakes | Real, and it costs a retry. Ordering the opens of a batch would take a round trip for each | An expected failure in `RequestPipelineTest` |
+| The isolation grace fell from 1.95 to 1.15 s | Real. A longer grace misses the readers' failover of 3 s | An expected failure in `TailFailureTest` |
+| `SmallHeapTest` lowered the limit on prepared attempts | No fault | It uses the default of 512 |
+| Three workloads were lightened | No reason was found: short runs with the earlier values had full goodput and no violation. The largest ran at scale 0.1 | The earlier values are restored |
