@@ -28,9 +28,15 @@ final class ClusterRelocateCommand implements Callable<Integer> {
       description = "A node's advertised HOST:PORT, and its replacement.")
   Map<HostAndPort, HostAndPort> newAddresses = new LinkedHashMap<>();
 
+  @Option(
+      names = "--allow-unknown-addresses",
+      description = "Accept an OLD address of a node that joined while this node was down.")
+  boolean allowsUnknownAddresses;
+
   @Override
   public Integer call() throws IOException {
-    NodeIdentity identity = ClusterRelocation.relocateDirectory(dataDirectory, newAddresses);
+    NodeIdentity identity =
+        ClusterRelocation.relocateDirectory(dataDirectory, newAddresses, allowsUnknownAddresses);
     System.out.printf(
         "%s is now node %d of cluster %s. Start it with --advertise=%s --machine=%s%n",
         dataDirectory,

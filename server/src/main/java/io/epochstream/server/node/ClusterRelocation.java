@@ -10,6 +10,7 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.protocol.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,15 +24,30 @@ import java.util.UUID;
  * changes.
  */
 public final class ClusterRelocation {
+  /** Holds the cluster id that a repetition of the latest relocation would derive. */
+  private static final String FILE_NAME = "relocation";
+
   private ClusterRelocation() {}
 
-  /** Rewrites the identity and the map in {@code path}. An interrupted call can be repeated. */
+  /**
+   * Rewrites the identity and the map in {@code path}. An interrupted call can be repeated, and
+   * repeating a finished one before the node's next start changes nothing.
+   *
+   * @param allowsUnknownAddresses whether {@code newAddresses} may name a node that the map lacks,
+   *     even if it omits one that the map has. That combination is otherwise taken for a typing
+   *     error
+   */
   public static NodeIdentity relocateDirectory(
-      Path path, Map<HostAndPort, HostAndPort> newAddresses) throws IOException {
+      Path path, Map<HostAndPort, HostAndPort> newAddresses, boolean allowsUnknownAddresses)
+      throws IOException {
     try (DataDirectory directory = DataDirectory.openExisting("--data-dir", path)) {
       NodeIdentity identity = directory.readIdentity();
       ClusterMapFile.Contents mapFile = ClusterMapFile.Contents.readFrom(directory.getDisk());
       String clusterId = deriveClusterId(identity.clusterId(), newAddresses);
+      if (identity.previousStamp() != null
+          && Arrays.equals(directory.getDisk().readFile(FILE_NAME), clusterId.getBytes(UTF_8))) {
+        return identity;
+      }
       // The map is written first, so it already has the new id after an interrupted call.
       boolean hasNewMap = mapFile != null && mapFile.clusterId().equals(clusterId);
       if (!hasNewMap && mapFile != null) {
@@ -39,8 +55,14 @@ public final class ClusterRelocation {
       }
       ClusterMap map = ClusterMapFile.readMap(directory.getDisk());
       if (!hasNewMap) {
+        if (!allowsUnknownAddresses) {
+          checkAddresses(map, newAddresses.keySet());
+        }
         replaceAddresses(map, newAddresses);
       }
+      directory
+          .getDisk()
+          .replaceFile(FILE_NAME, deriveClusterId(clusterId, newAddresses).getBytes(UTF_8));
       return new NodeIdentity(
               clusterId,
               replaceAddress(identity.node(), newAddresses),
@@ -60,15 +82,21 @@ public final class ClusterRelocation {
     return UUID.nameUUIDFromBytes((oldId + changes).getBytes(UTF_8)).toString();
   }
 
-  private static void replaceAddresses(ClusterMap map, Map<HostAndPort, HostAndPort> newAddresses) {
+  /** The map lacks the nodes that joined while this node was down. */
+  private static void checkAddresses(ClusterMap map, Set<HostAndPort> namedAddresses) {
     List<HostAndPort> oldAddresses = listAddresses(map);
-    for (HostAndPort address : newAddresses.keySet()) {
+    boolean namesAllMembers =
+        map.streamMembers().allMatch(node -> namedAddresses.contains(node.info().address()));
+    for (HostAndPort address : namedAddresses) {
       checkArgument(
-          oldAddresses.contains(address),
-          "--address names %s, but the cluster's nodes are at %s",
+          namesAllMembers || oldAddresses.contains(address),
+          "--address names %s, but the nodes that this directory knows are at %s. If that node joined while this one was down, add --allow-unknown-addresses",
           address,
           oldAddresses);
     }
+  }
+
+  private static void replaceAddresses(ClusterMap map, Map<HostAndPort, HostAndPort> newAddresses) {
     for (NodeRecord node : List.copyOf(map.getNodes())) {
       map.mergeRecord(
           new NodeRecord(

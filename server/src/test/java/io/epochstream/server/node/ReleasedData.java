@@ -33,7 +33,8 @@ public final class ReleasedData {
                     node -> node.info().address(),
                     node -> HostAndPort.fromParts("127.0.0.1", LoopbackPorts.reserveFreePort())));
     for (Path nodeDirectory : nodeDirectories) {
-      ClusterRelocation.relocateDirectory(nodeDirectory, newAddresses);
+      ClusterRelocation.relocateDirectory(
+          nodeDirectory, newAddresses, /* allowsUnknownAddresses= */ false);
     }
   }
 
