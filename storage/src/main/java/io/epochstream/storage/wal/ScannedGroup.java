@@ -59,6 +59,10 @@ public final class ScannedGroup {
     return slots.isEmpty() ? 0 : slots.lastKey();
   }
 
+  public long getLastTerm() {
+    return estimateTerm(getLastIndex());
+  }
+
   /** Returns the term at {@code index}, or else the nearest known one before it, or else 0. */
   public long estimateTerm(long index) {
     Map.Entry<Long, Slot> nearest = slots.floorEntry(index);

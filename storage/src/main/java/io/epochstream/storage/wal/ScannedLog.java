@@ -54,6 +54,9 @@ public final class ScannedLog implements Closeable {
     files.add(file);
     Segment segment = Segment.readHeader(fileName, file);
     if (segment == null) {
+      segment = Segment.recoverHeader(fileName, file, owner);
+    }
+    if (segment == null) {
       gapCount++;
       return;
     }

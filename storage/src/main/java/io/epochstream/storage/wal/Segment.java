@@ -99,6 +99,36 @@ final class Segment {
     return segment;
   }
 
+  /**
+   * Returns the segment in {@code file}, whose header is damaged, with the salt of its first block.
+   * Returns null if that block is damaged too, or if neither the header's stamp nor its checksum
+   * shows that {@code owner} wrote it. A later block may be from an earlier use of the file.
+   */
+  static @Nullable Segment recoverHeader(String fileName, DiskFile file, StorageOwner owner) {
+    ByteBuffer block = readChecksummed(file, HEADER_BYTES, BLOCK_HEADER_BYTES, file.getSize());
+    if (block == null) {
+      return null;
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    file.read(0, header);
+    long basePosition = Long.parseLong(fileName.substring(0, POSITION_DIGITS));
+    long storedStamp =
+        header.getInt(Integer.BYTES) == UNSTAMPED_FORMAT_VERSION
+                && header.getLong(Long.BYTES) == basePosition
+            ? StorageOwner.NO_STAMP
+            : header.getLong(Long.BYTES);
+    for (long stamp : new long[] {owner.stamp(), owner.previousStamp()}) {
+      Segment segment = new Segment(basePosition, block.getLong(0), stamp, null);
+      if (storedStamp == stamp
+          || computeChecksum(segment.encodeHeader())
+              == header.getInt(HEADER_BYTES - Integer.BYTES)) {
+        segment.cachedFile = file;
+        return segment;
+      }
+    }
+    return null;
+  }
+
   long getOwnerStamp() {
     return ownerStamp;
   }

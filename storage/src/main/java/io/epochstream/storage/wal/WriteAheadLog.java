@@ -84,7 +84,7 @@ public final class WriteAheadLog implements AutoCloseable {
     this.segmentBytes = segmentBytes;
 
     ownerStamp = owner.stamp();
-    endFile = new LogEndFile(disk, loop, readExecutor, ownerStamp);
+    endFile = new LogEndFile(disk, ownerStamp);
     writer = new BlockWriter(disk, segmentBytes);
     spareFiles = new SpareFiles(disk, readExecutor);
     pacer = new CommitPacer(loop, this::startWrite);
@@ -465,11 +465,10 @@ public final class WriteAheadLog implements AutoCloseable {
     writing = true;
     writeStartNanos = loop.nanoTime();
     writeExecutor.submit(
-        () -> writer.writeBlock(block),
+        () -> endFile.writePosition(writer.writeBlock(block)),
         endPosition -> {
           writing = false;
           durablePosition = endPosition;
-          endFile.setPosition(endPosition);
           if (writeOverdue) {
             startWrite();
           }

@@ -235,6 +235,8 @@ class WriteAheadLogTest {
     appendDurably(1, 1);
     long endPosition = log.getAppendedPosition();
     assertThat(Segment.listFileNames(disk)).hasSize(2);
+    // As after a power loss, only the segments show the damage.
+    disk.replaceFile(LogEndFile.FILE_NAME, new byte[0]);
     long position = 0;
     for (String name : Segment.listFileNames(disk)) {
       for (int offset = 0; offset < disk.readFile(name).length; offset++, position++) {

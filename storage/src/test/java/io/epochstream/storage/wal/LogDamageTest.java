@@ -1,0 +1,88 @@
+package io.epochstream.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.fakes.MemoryDisk;
+import io.epochstream.testsupport.KnownIssues;
+import io.epochstream.testsupport.ManualLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Flips bits at the two ends of a log. */
+class LogDamageTest {
+  private static final StorageOwner OWNER = StorageOwner.of("cluster", 1);
+
+  private final MemoryDisk disk = new MemoryDisk();
+  private final ManualLoop loop = new ManualLoop();
+
+  @Test
+  void damagedHeaderCostsTheSalvageNoBlockAndAdmitsNoForeignOne() {
+    try (OfflineLogWriter writer = new OfflineLogWriter(disk, OWNER)) {
+      writer.appendEntry(1, createEntry(1));
+    }
+
+    for (int offset = 0; offset < Segment.HEADER_BYTES; offset++) {
+      MemoryDisk damaged = disk.copy();
+      flipBit(damaged, offset);
+      try (ScannedLog own = new ScannedLog(damaged, OWNER);
+          ScannedLog foreign = new ScannedLog(damaged, StorageOwner.of("cluster", 2))) {
+        assertThat(own.getGroup(1).getIndexes()).containsExactly(1L);
+        assertThat(foreign.getGroupIds()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void damagedLastBlockAfterAProcessCrashIsCorruption() {
+    MemoryDisk crashed = damageAcknowledgedBlock();
+
+    assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void damagedLastBlockAfterAPowerLossIsCorruption() throws Exception {
+    MemoryDisk crashed = damageAcknowledgedBlock();
+    // The file is never synced, so a power loss may leave it empty.
+    crashed.replaceFile(LogEndFile.FILE_NAME, new byte[0]);
+
+    KnownIssues.expectFailure(
+        "Damage to the log's last blocks after a power loss goes unnoticed",
+        () ->
+            assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class));
+  }
+
+  /** Returns the files as of the acknowledgement of a second block, which is damaged in them. */
+  private MemoryDisk damageAcknowledgedBlock() {
+    WriteAheadLog log = openLog(disk);
+    log.appendEntry(1, createEntry(1));
+    loop.runUntilIdle();
+    List<MemoryDisk> copies = new ArrayList<>();
+    long endPosition = log.appendEntry(1, createEntry(2));
+    log.whenDurable(endPosition, () -> copies.add(disk.copy()));
+    loop.runUntilIdle();
+    flipBit(copies.get(0), (int) endPosition - 1);
+    return copies.get(0);
+  }
+
+  private WriteAheadLog openLog(Disk logDisk) {
+    BlockingExecutor executor = loop.createExecutor(loop);
+    return WriteAheadLog.open(logDisk, OWNER, loop, executor, executor, 1 << 20);
+  }
+
+  private static LogEntry createEntry(long index) {
+    return new LogEntry(index, 1, (byte) 0, new byte[] {1, 2, 3});
+  }
+
+  private static void flipBit(Disk target, int offset) {
+    String fileName = Segment.listFileNames(target).get(0);
+    byte[] contents = target.readFile(fileName);
+    contents[offset] ^= 1;
+    target.replaceFile(fileName, contents);
+  }
+}
