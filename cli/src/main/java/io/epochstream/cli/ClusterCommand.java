@@ -176,8 +176,21 @@ final class ClusterCommand {
                 ? "no replica is blocked"
                 : replicas
                     + (acceptDataLoss
-                        ? ". They now start without those nodes' data."
+                        ? describeForcedRecovery(result.path("replicas"))
                         : ". Start those nodes, after 'cluster salvage' if they are damaged, or repeat with --accept-data-loss.")));
+  }
+
+  private static String describeForcedRecovery(JsonNode replicas) {
+    List<Integer> shardIds =
+        replicas
+            .valueStream()
+            .filter(replica -> replica.path("lacksSource").asBoolean())
+            .map(replica -> replica.path("shardId").asInt())
+            .toList();
+    return shardIds.isEmpty()
+        ? ". They now start without those nodes' data."
+        : ". Shards %s cannot start, because no node that answered has their state; run 'cluster salvage' or restore a backup. Any others now start."
+            .formatted(shardIds);
   }
 
   private static String describeBlockedReplica(JsonNode replica) {

@@ -63,6 +63,16 @@ public final class ControllerReplica implements ReplicatedStateMachine {
     return value == null ? 0 : MetadataCodec.decodeValue(value, Row.class).appliedIndex();
   }
 
+  /** Replaces the state in {@code target} with that in {@code source}, if any. Blocks. */
+  public static void copyState(KeyValueStore source, KeyValueStore target) {
+    byte[] value = source.get(Table.STATE, ROW_KEY);
+    target.write(
+        List.of(
+            value == null
+                ? new Mutation.Delete(Table.STATE, ROW_KEY)
+                : new Mutation.Put(Table.STATE, ROW_KEY, value)));
+  }
+
   /** Reads the state from the store. Blocks. */
   public void loadState() {
     byte[] value = store.get(Table.STATE, ROW_KEY);

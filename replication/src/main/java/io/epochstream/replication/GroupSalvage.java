@@ -1,15 +1,21 @@
 package io.epochstream.replication;
 
+import com.google.common.collect.Comparators;
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.wal.HardState;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.OfflineLogWriter;
 import io.epochstream.storage.wal.ScannedGroup;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,23 +23,48 @@ import org.jspecify.annotations.Nullable;
  * state and is a prefix of some leader's log, so {@link Recovery} can treat it as an old disk's.
  */
 public final class GroupSalvage {
+  private static final Comparator<ScannedGroup> BY_LAST_POSITION =
+      Comparator.comparing(group -> new LogPosition(group.getLastTerm(), group.getLastIndex()));
+
   private final int groupId;
-  private final ScannedGroup local;
+  private final List<ScannedGroup> localGroups;
+
+  /** The most up-to-date first, because another may hold entries that the group has discarded. */
   private final List<ScannedGroup> sources;
 
-  /**
-   * The range of a rebuilt log.
-   *
-   * @param startIndex the applied index that the replica needs, from its store or from a peer
-   * @param lastSeenIndex the highest index in the damaged local log
-   */
-  public record Result(long startIndex, long lastIndex, long lastSeenIndex) {}
+  private final Configuration knownConfiguration;
 
-  /** {@code logs} has this node's log first. Those of its peers fill the gaps. */
-  public GroupSalvage(int groupId, List<ScannedLog> logs) {
+  /**
+   * The range of a log that can be rebuilt.
+   *
+   * @param start has the applied index that the replica needs, from its store or from a peer
+   */
+  public record Plan(SnapshotMarker start, LogPosition last) {
+    /** Returns false if the replica is deleted, or has begun to install a snapshot. */
+    public boolean acceptsState() {
+      return GroupMetadata.decode(start.metadata()).state() == GroupMetadata.State.COMPLETE;
+    }
+  }
+
+  /**
+   * Prepares to rebuild {@code groupId} from this node's {@code localLogs}, newest first.
+   *
+   * @param peerLogs fill the gaps
+   * @param knownMembership used if the log has lost the membership, as is {@code knownGeneration}
+   */
+  public GroupSalvage(
+      int groupId,
+      List<ScannedLog> localLogs,
+      List<ScannedLog> peerLogs,
+      Membership knownMembership,
+      long knownGeneration) {
     this.groupId = groupId;
-    sources = logs.stream().map(log -> log.getGroup(groupId)).toList();
-    local = sources.get(0);
+    localGroups = localLogs.stream().map(log -> log.getGroup(groupId)).toList();
+    sources =
+        Stream.concat(localGroups.stream(), peerLogs.stream().map(log -> log.getGroup(groupId)))
+            .sorted(BY_LAST_POSITION.reversed())
+            .toList();
+    knownConfiguration = new Configuration(knownMembership).withGeneration(knownGeneration);
   }
 
   /**
@@ -66,47 +97,92 @@ public final class GroupSalvage {
   }
 
   /**
-   * Writes the group to {@code output}. Blocks.
+   * Plans the log that continues the state in {@code store}, beside which {@code log} was written.
+   * Blocks.
    *
-   * @param appliedIndex the index of the stored state, or 0
-   * @param knownMembership used if the log has lost the membership, as is {@code knownGeneration}
+   * @param appliedIndex the index of that state, or 0 to start at the first marker of {@code log}
    */
-  public Result writeGroup(
-      long appliedIndex,
-      Membership knownMembership,
-      long knownGeneration,
-      OfflineLogWriter output) {
+  public Plan createPlan(ScannedLog log, KeyValueReader store, long appliedIndex) {
+    ScannedGroup local = log.getGroup(groupId);
     NavigableMap<Long, SnapshotMarker> markers = local.getMarkers();
     SnapshotMarker start =
-        createMarker(
-            appliedIndex > 0 || markers.isEmpty() ? appliedIndex : markers.firstKey(),
-            new Configuration(knownMembership).withGeneration(knownGeneration));
-    output.startGroup(groupId, start);
-    LogPosition last = new LogPosition(start.term(), start.index());
-    for (LogEntry entry = readSuccessor(last); entry != null; entry = readSuccessor(last)) {
-      output.appendEntry(groupId, entry);
-      last = new LogPosition(entry.term(), entry.index());
-    }
-    HardState hardState = local.getHardState();
-    output.saveHardState(
-        groupId,
-        hardState.term() >= last.term()
-            ? hardState
-            : new HardState(last.term(), HardState.NO_VOTE));
-    return new Result(start.index(), last.index(), local.getLastIndex());
+        appliedIndex > 0
+            ? createMarker(
+                local, appliedIndex, AppliedHistory.readMarker(store, groupId, appliedIndex))
+            : createMarker(local, markers.isEmpty() ? 0 : markers.firstKey(), null);
+    return new Plan(start, readEntries(start, entry -> {}));
   }
 
-  private SnapshotMarker createMarker(long index, Configuration known) {
+  /** Visits the entries of {@code plan} that its state machine proposed. Blocks. */
+  public void forEachDataEntry(Plan plan, Consumer<LogEntry> visitor) {
+    readEntries(
+        plan.start(),
+        entry -> {
+          if (entry.kind() == ReplicaLog.DATA_ENTRY) {
+            visitor.accept(entry);
+          }
+        });
+  }
+
+  /** Writes the log to {@code output}, and its {@link AppliedHistory} to {@code store}. Blocks. */
+  public void writeGroup(Plan plan, OfflineLogWriter output, KeyValueStore store) {
+    output.startGroup(groupId, plan.start());
+    readEntries(plan.start(), entry -> output.appendEntry(groupId, entry));
+    HardState hardState =
+        localGroups.stream()
+            .map(ScannedGroup::getHardState)
+            .reduce(HardState.INITIAL, (best, next) -> next.term() > best.term() ? next : best);
+    output.saveHardState(
+        groupId,
+        hardState.term() >= plan.last().term()
+            ? hardState
+            : new HardState(plan.last().term(), HardState.NO_VOTE));
+    store.write(
+        List.of(
+            AppliedHistory.createMutation(
+                groupId, plan.acceptsState() ? List.of(plan.start()) : List.of())));
+  }
+
+  /** Returns the position of the last entry. */
+  private LogPosition readEntries(SnapshotMarker start, Consumer<LogEntry> visitor) {
+    LogPosition last = new LogPosition(start.term(), start.index());
+    for (LogEntry entry = readSuccessor(last); entry != null; entry = readSuccessor(last)) {
+      visitor.accept(entry);
+      last = new LogPosition(entry.term(), entry.index());
+    }
+    return last;
+  }
+
+  /** {@code history} is exact. Without it, a gap in {@code local} can hide a later term. */
+  private SnapshotMarker createMarker(
+      ScannedGroup local, long index, @Nullable SnapshotMarker history) {
     Map.Entry<Long, SnapshotMarker> previous = local.getMarkers().floorEntry(index);
     GroupMetadata metadata =
         previous != null
             ? GroupMetadata.decode(previous.getValue().metadata())
-            : new GroupMetadata(GroupMetadata.State.COMPLETE, known, 0, LogPosition.ORIGIN);
+            : new GroupMetadata(
+                GroupMetadata.State.COMPLETE, knownConfiguration, 0, LogPosition.ORIGIN);
+    if (history != null) {
+      GroupMetadata stored = GroupMetadata.decode(history.metadata());
+      boolean isDeleted =
+          previous != null
+              && previous.getKey() == index
+              && metadata.state() == GroupMetadata.State.DELETED;
+      return new SnapshotMarker(
+          index,
+          history.term(),
+          new GroupMetadata(
+                  isDeleted ? GroupMetadata.State.DELETED : GroupMetadata.State.COMPLETE,
+                  stored.configuration(),
+                  index,
+                  Comparators.max(stored.split(), metadata.split()))
+              .encode());
+    }
     LogEntry change =
         local.readLastEntry(
             ReplicaLog.MEMBERSHIP_ENTRY, previous == null ? 0 : previous.getKey(), index);
     long term =
-        sources.stream()
+        Stream.concat(Stream.of(local), sources.stream())
             .filter(source -> source.hasTerm(index))
             .findFirst()
             .orElse(local)

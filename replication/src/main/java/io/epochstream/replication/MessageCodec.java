@@ -8,6 +8,7 @@ import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeBytes;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
+import com.google.common.collect.Range;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.replication.PeerMessage.Append;
@@ -154,6 +155,8 @@ final class MessageCodec {
           header.nonce(),
           header.stateIndex(),
           header.minStateIndex(),
+          header.hashRange().lowerEndpoint(),
+          header.hashRange().upperEndpoint(),
           header.split().term(),
           header.split().index(),
           header.marker().term(),
@@ -235,6 +238,7 @@ final class MessageCodec {
               readVarLong(input),
               readVarLong(input),
               readVarLong(input),
+              readHashRange(input),
               readPosition(input),
               readPosition(input),
               Configuration.read(input));
@@ -324,6 +328,15 @@ final class MessageCodec {
     for (long value : values) {
       writeVarLong(output, value);
     }
+  }
+
+  private static Range<Long> readHashRange(ByteBuf input) {
+    long startHash = readVarLong(input);
+    long endHash = readVarLong(input);
+    if (endHash < startHash) {
+      throw new MalformedDataException("endHash " + endHash + " is below startHash " + startHash);
+    }
+    return Range.closedOpen(startHash, endHash);
   }
 
   private static LogPosition readPosition(ByteBuf input) {

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import com.google.common.collect.Range;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.List;
 
@@ -154,6 +155,7 @@ sealed interface PeerMessage {
       long nonce,
       long stateIndex,
       long minStateIndex,
+      Range<Long> hashRange,
       LogPosition split,
       LogPosition marker,
       Configuration configuration)

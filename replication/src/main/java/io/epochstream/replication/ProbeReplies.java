@@ -139,7 +139,8 @@ record ProbeReplies(
 
   /**
    * Returns whether {@code nodeId} has neither answered nor been suspended. A suspension is no
-   * evidence if a voter knows nothing of the group, because that voter may have ended it.
+   * evidence if a voter knows nothing of the group, because that voter may have ended it, or if the
+   * voters were restored.
    */
   boolean isReplyMissing(int nodeId) {
     if (hasAnswered(nodeId)) {
@@ -148,7 +149,18 @@ record ProbeReplies(
     ProbeReply best = findBestReply();
     return !best.getQuorum().hasCommittedSuspension(nodeId)
         || isSuperseded(best)
+        || lacksOriginalVoter(best.membership())
         || best.membership().voters().stream().anyMatch(this::isGroupUnknownTo);
+  }
+
+  /** Returns whether a voter that has answered runs on copied files, and none on original ones. */
+  private boolean lacksOriginalVoter(Membership membership) {
+    List<LogLoss.Cause> causes =
+        membership.voters().stream()
+            .filter(this::hasAnswered)
+            .map(nodeId -> getLoss(nodeId).cause())
+            .toList();
+    return causes.contains(LogLoss.Cause.COPIED) && !causes.contains(LogLoss.Cause.NONE);
   }
 
   /**

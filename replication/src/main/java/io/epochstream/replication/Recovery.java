@@ -1,6 +1,7 @@
 package io.epochstream.replication;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.ProbeReply;
@@ -53,6 +54,10 @@ final class Recovery {
   private List<Integer> seedNodeIds;
   private final Runnable callback;
   private final Map<Integer, ProbeReply> replies = new TreeMap<>();
+
+  /** The nodes of the latest complete round of probes, if none of them had a state. */
+  private List<Integer> nodeIdsWithoutState = List.of();
+
   private @Nullable StateTransfer transfer;
   private boolean mayHaveLostState;
   private boolean forced;
@@ -264,12 +269,22 @@ final class Recovery {
     if (log.getDivergedNodeId() != 0) {
       return List.of(log.getDivergedNodeId());
     }
-    return transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
+    List<Integer> nodeIds =
+        transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
+    // Without the delay, this would list a child whose peers are about to apply the split.
+    return nodeIds.isEmpty() && lacksSource() && (forced || elapsedNanos >= WARNING_DELAY_NANOS)
+        ? nodeIdsWithoutState
+        : nodeIds;
+  }
+
+  /** Returns whether neither this replica nor any peer that has answered has a state. */
+  boolean lacksSource() {
+    return !driver.hasState() && findSnapshotSourceId() == 0;
   }
 
   private List<Integer> listBlockingLossIds() {
     ProbeReplies received = getReplies();
-    if (forced) {
+    if (forced && !lacksSource()) {
       return List.of();
     } else if (received.isSuperseded(received.findBestReply())) {
       return received.latestVoters().nodeIds();
@@ -335,6 +350,10 @@ final class Recovery {
         !received.getReply(bestId).hasState()
             && !log.getLastPosition().isAtLeast(received.getReply(snapshotSourceId).last());
     int sourceId = driver.hasState() && !copiesStateFirst ? bestId : snapshotSourceId;
+    nodeIdsWithoutState =
+        sourceId == 0
+            ? List.copyOf(Sets.union(replies.keySet(), Set.of(node.nodeId())))
+            : List.of();
     if (sourceId == 0) {
       // No replica holds the group. It is never created implicitly.
       discardReplies();

@@ -8,6 +8,7 @@ import io.epochstream.replication.GroupStatus.Role;
 import io.epochstream.replication.PeerMessage.RaftMessage;
 import io.epochstream.replication.PeerMessage.TransferReply;
 import io.epochstream.replication.PeerMessage.TransferRequest;
+import io.epochstream.storage.Mutation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,6 +52,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
       NodeContext node,
       ReplicaLog log,
       ReplicatedStateMachine stateMachine,
+      Consumer<Mutation> historyWriter,
       Consumer<ShardLeader> leaderListener,
       Consumer<Membership> membershipListener) {
     this.membershipListener = membershipListener;
@@ -58,7 +60,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     this.log = log;
     this.stateMachine = stateMachine;
     this.leaderListener = leaderListener;
-    driver = new StateMachineDriver(node.loop(), log, stateMachine, this::onApplyProgress);
+    driver =
+        new StateMachineDriver(
+            node.loop(), log, stateMachine, historyWriter, this::onApplyProgress);
     source = new TransferSource(node, log, driver);
     publishedLeader = new ShardLeader(log.getGroupId(), 0, 0);
   }
@@ -277,6 +281,10 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   boolean isCurrentVoter() {
     return consensus != null && consensus.isCurrentVoter();
+  }
+
+  boolean lacksSource() {
+    return recovery != null && recovery.lacksSource();
   }
 
   boolean mayHoldLastCopy() {

@@ -11,6 +11,7 @@ import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -314,6 +315,29 @@ final class ReplicaLog {
     configurations.clear();
     configurations.put(position.index(), configuration);
     cache.clear();
+  }
+
+  /** Returns the {@link AppliedHistory} from the marker through the committed {@code lastIndex}. */
+  List<SnapshotMarker> listHistory(long lastIndex) {
+    long markerIndex = getMarkerIndex();
+    TreeSet<Long> indexes = new TreeSet<>(configurations.headMap(lastIndex, true).keySet());
+    long termEndIndex = lastIndex;
+    while (termEndIndex > markerIndex) {
+      LogPosition earlier =
+          findPossibleMatch(new LogPosition(getTerm(termEndIndex) - 1, termEndIndex));
+      termEndIndex = earlier == null ? markerIndex : Math.max(markerIndex, earlier.index());
+      indexes.add(termEndIndex + 1);
+    }
+    return indexes.stream()
+        .map(
+            index ->
+                new SnapshotMarker(
+                    index,
+                    getTerm(index),
+                    new GroupMetadata(
+                            State.COMPLETE, getConfigurationAt(index), index, splitPosition)
+                        .encode()))
+        .toList();
   }
 
   private SnapshotMarker createMarker(LogPosition position, Configuration configuration) {

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import com.google.common.collect.Range;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -19,6 +20,15 @@ public interface ReplicatedStateMachine {
    */
   default long getMinStateIndex() {
     return 0;
+  }
+
+  /**
+   * Returns the hashes that the state may hold, from the lower bound inclusive to the upper bound
+   * exclusive. The replica installs no snapshot that starts at another hash or ends at a higher
+   * one.
+   */
+  default Range<Long> getHashRange() {
+    return Range.closedOpen(0L, 0L);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
+import io.epochstream.storage.Mutation;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class ReplicationService {
   private final StarvationDetector starvation = new StarvationDetector();
   private final LeadershipTransferScheduler leadershipTransfers;
   private BiConsumer<Integer, Membership> membershipListener = (shardId, membership) -> {};
+  private Consumer<Mutation> historyWriter = mutation -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
   private IntFunction<CommittedVoters> publishedVoterSource = groupId -> CommittedVoters.NONE;
   private LongSupplier operationCountSource = () -> 0;
@@ -127,6 +129,14 @@ public final class ReplicationService {
     node.transport().startWatchdog(watchdogLoop, watchdogNetwork, starvation::readTimes);
   }
 
+  /**
+   * Sets the writer of each group's {@link AppliedHistory}, before any group starts. It must apply
+   * its argument to the store in order with the writes of the state machines.
+   */
+  public void setHistoryWriter(Consumer<Mutation> writer) {
+    historyWriter = writer;
+  }
+
   /** Sets the source of the disk space that a longer log could use. The default is unlimited. */
   public void setSpareDiskSource(LongSupplier spareBytes) {
     checkpointer.setSpareDiskSource(spareBytes);
@@ -189,10 +199,16 @@ public final class ReplicationService {
    * Starts the group that a split entry creates, with the parent's configuration at that entry.
    * Every replica of the parent calls this when it applies the entry, also in a replay.
    *
+   * @param inheritsTerm whether the child's first term counts the parent's forced recoveries. A
+   *     child whose split such a recovery has lost then shares no term with a later one of that id
    * @param stateMachine the child's state, whose applied index is {@code splitIndex}
    */
   public ReplicaGroup startChildGroup(
-      int parentShardId, long splitIndex, int childShardId, ReplicatedStateMachine stateMachine) {
+      int parentShardId,
+      long splitIndex,
+      int childShardId,
+      boolean inheritsTerm,
+      ReplicatedStateMachine stateMachine) {
     Replica parent = replicas.get(parentShardId);
     checkArgument(parent != null, "parent shard %s is not started", parentShardId);
     Configuration inherited = parent.getLog().getConfigurationAt(splitIndex);
@@ -203,14 +219,16 @@ public final class ReplicationService {
     Replica child = addReplica(childShardId, stateMachine);
     boolean stored = node.wal().getGroupIds().contains(childShardId);
     if (!stored) {
+      long parentTerm = inheritsTerm ? parent.getLog().getTerm(splitIndex) : 0;
+      long term = parentTerm - parentTerm % Recovery.FORCED_TERM_INCREMENT + 1;
       child
           .getLog()
           .reset(
-              new LogPosition(1, splitIndex),
-              new Configuration(membership, inherited.suspendedIds(), 1)
+              new LogPosition(term, splitIndex),
+              new Configuration(membership, inherited.suspendedIds(), term)
                   .withGeneration(inherited.generation()),
               State.COMPLETE);
-      child.getLog().saveTerm(1, node.nodeId());
+      child.getLog().saveTerm(term, node.nodeId());
     }
     if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
       node.loop().execute(() -> child.start(membership.voters()));
@@ -337,6 +355,15 @@ public final class ReplicationService {
     return getStartedLog(shardId).getQuorum().isMetBy(node::isReachable);
   }
 
+  /**
+   * Returns whether the replica of {@code shardId} has found no state to continue from, so that
+   * even {@link #forceRecovery} cannot start it.
+   */
+  public boolean lacksSource(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica != null && replica.lacksSource();
+  }
+
   /** Returns whether the replica of {@code shardId} may hold commits that its group lacks. */
   public boolean mayHoldLastCopy(int shardId) {
     Replica replica = replicas.get(shardId);
@@ -377,6 +404,19 @@ public final class ReplicationService {
             : committed.term() > log.getTerm(log.getBaseIndex());
     return (contradicts || log.getConfiguration().generation() < minGeneration)
         && !Recovery.isForcedSince(committed.term(), log.getCurrentTerm());
+  }
+
+  /**
+   * Returns whether a forced recovery lies between the last entry of the started {@code shardId}
+   * and {@code term}.
+   */
+  public boolean isForcedSinceLastEntry(int shardId, long term) {
+    return Recovery.isForcedSince(getStartedLog(shardId).getLastPosition().term(), term);
+  }
+
+  /** Returns whether a forced recovery lies between {@code earlierTerm} and {@code laterTerm}. */
+  public static boolean isForcedSince(long earlierTerm, long laterTerm) {
+    return Recovery.isForcedSince(earlierTerm, laterTerm);
   }
 
   /** Stops a replica, whose commits {@code leaderId} has lost, until {@link #forceRecovery}. */
@@ -495,6 +535,7 @@ public final class ReplicationService {
             node,
             new ReplicaLog(node.wal(), shardId),
             stateMachine,
+            historyWriter,
             leaderListener,
             membership -> membershipListener.accept(shardId, membership));
     replicas.put(shardId, replica);

@@ -1,10 +1,13 @@
 package io.epochstream.replication;
 
+import com.google.common.collect.Range;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.ReplicatedStateMachine.SnapshotInstaller;
 import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.storage.Mutation;
 import io.epochstream.storage.wal.LogEntry;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Feeds committed entries to a state machine, and tracks whether its state is complete. */
@@ -21,7 +24,12 @@ final class StateMachineDriver {
   private final ReplicaLog log;
   private final ReplicatedStateMachine stateMachine;
   private final Runnable progressListener;
+  private final Consumer<Mutation> historyWriter;
   private long appliedIndex;
+
+  /** The last term in the {@link AppliedHistory}, or 0 if none was written since {@link #start}. */
+  private long historyTerm;
+
   private boolean hasState;
   private boolean reading;
   private boolean retryScheduled;
@@ -39,7 +47,9 @@ final class StateMachineDriver {
       EventLoop loop,
       ReplicaLog log,
       ReplicatedStateMachine stateMachine,
+      Consumer<Mutation> historyWriter,
       Runnable progressListener) {
+    this.historyWriter = historyWriter;
     this.loop = loop;
     this.log = log;
     this.stateMachine = stateMachine;
@@ -48,6 +58,7 @@ final class StateMachineDriver {
   }
 
   void start() {
+    historyTerm = 0;
     appliedIndex = stateMachine.getAppliedIndex();
     hasState = log.getState() == State.COMPLETE && appliedIndex >= getMinStateIndex();
   }
@@ -60,6 +71,10 @@ final class StateMachineDriver {
   /** Returns the index of the split that set the state machine's range, or 0. */
   long getRangeIndex() {
     return stateMachine.getMinStateIndex();
+  }
+
+  Range<Long> getHashRange() {
+    return stateMachine.getHashRange();
   }
 
   /** Returns whether a committed entry, which may be a split, has yet to be applied. */
@@ -107,6 +122,9 @@ final class StateMachineDriver {
       lastCurrentNanos = loop.nanoTime();
     }
     previousCommitIndex = log.getCommitIndex();
+    if (hasState && historyTerm == 0 && appliedIndex > 0 && appliedIndex <= previousCommitIndex) {
+      writeHistory(appliedIndex);
+    }
     while (hasState && !reading && !retryScheduled && appliedIndex < log.getCommitIndex()) {
       LogEntry entry = log.getCache().get(appliedIndex + 1);
       if (stateMachine.getApplyBacklogBytes() > MAX_BACKLOG_BYTES) {
@@ -177,7 +195,13 @@ final class StateMachineDriver {
   }
 
   SnapshotInstaller installSnapshot() {
+    historyWriter.accept(AppliedHistory.createMutation(log.getGroupId(), List.of()));
     return stateMachine.installSnapshot();
+  }
+
+  private void writeHistory(long index) {
+    historyTerm = log.getTerm(index);
+    historyWriter.accept(AppliedHistory.createMutation(log.getGroupId(), log.listHistory(index)));
   }
 
   private void scheduleRetry() {
@@ -209,6 +233,9 @@ final class StateMachineDriver {
   }
 
   private void applyEntry(LogEntry entry) {
+    if (entry.term() != historyTerm || entry.kind() == ReplicaLog.MEMBERSHIP_ENTRY) {
+      writeHistory(entry.index());
+    }
     appliedIndex = entry.index();
     stateMachine.apply(
         entry.index(), entry.kind() == ReplicaLog.DATA_ENTRY ? entry.payload() : EMPTY_PAYLOAD);

@@ -203,6 +203,13 @@ final class StateTransfer {
       finish(Result.FAILED);
       return;
     }
+    if (!received.hashRange().lowerEndpoint().equals(driver.getHashRange().lowerEndpoint())
+        || !driver.getHashRange().encloses(received.hashRange())) {
+      // The local range is from a split that a forced recovery has lost. The node replaces this
+      // replica once the cluster map has the group's range.
+      finish(Result.FAILED);
+      return;
+    }
     if (received.minStateIndex() > driver.getRangeIndex()
         && driver.applyLoggedSplit(received.split())) {
       finish(Result.FAILED);

@@ -177,6 +177,7 @@ final class TransferSource {
                     nonce,
                     reader.getIndex(),
                     driver.getRangeIndex(),
+                    driver.getHashRange(),
                     log.getSplitPosition(),
                     marker,
                     configuration)));

@@ -98,7 +98,9 @@ final class DigestStateMachine implements ReplicatedStateMachine {
         index);
     if (Arrays.equals(entry, SPLIT_ENTRY) && !node.stateMachines.containsKey(CHILD_GROUP_ID)) {
       DigestStateMachine child = node.addStateMachine(CHILD_GROUP_ID, state);
-      child.group = node.service.startChildGroup(groupId, index, CHILD_GROUP_ID, child);
+      child.group =
+          node.service.startChildGroup(
+              groupId, index, CHILD_GROUP_ID, /* inheritsTerm= */ true, child);
     }
     if (leading && entry.length > 0) {
       Proposal proposal = proposals.remove();

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Range;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendRejection;
@@ -67,7 +68,14 @@ class PeerInputTest {
           new LogMismatch(-1, POSITION),
           new Unavailable(-1),
           new OpenSnapshot(-1),
-          new SnapshotHeader(-1, 305, 301, new LogPosition(2, 301), POSITION, CONFIGURATION),
+          new SnapshotHeader(
+              -1,
+              305,
+              301,
+              Range.closedOpen(7L, 1L << 32),
+              new LogPosition(2, 301),
+              POSITION,
+              CONFIGURATION),
           new FetchPage(-1, 7),
           new SnapshotPage(-1, 7, new byte[] {4, 5}));
 

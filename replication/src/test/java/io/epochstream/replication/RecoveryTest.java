@@ -228,6 +228,7 @@ class RecoveryTest {
   @ValueSource(booleans = {false, true})
   void forcedRecoveryResumesAndReplacesTheDivergedReplica(boolean empty) {
     TestCluster cluster = loseSecondCopy(empty);
+    cluster.getChecker(0).allowReplay(1);
     cluster.getChecker(0).forgetEntriesAfter(cluster.getNode(3).getStatus(0).appliedIndex());
 
     assertThat(cluster.getNode(3).service.forceRecovery(0)).isFalse();

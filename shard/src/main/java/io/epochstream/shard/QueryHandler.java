@@ -296,6 +296,10 @@ final class QueryHandler {
           }
           // Only a trim or a delete during the read can have removed the first record.
           Response cause = checkOffset(stream.getState(), info.incarnation(), query.offset());
+          if (cause == null && reader.hasReachedLostRow()) {
+            callback.accept(refuseLostRecord(stream.name, "offset " + query.offset()));
+            return;
+          }
           checkState(
               cause != null, "the store lacks offset %s of stream %s", query.offset(), stream.name);
           // A read of any incarnation takes effect between the delete and the next create.
@@ -339,9 +343,21 @@ final class QueryHandler {
         reads,
         () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, buffered),
         records -> {
+          if (records.getRecordCount() == 0 && reader.hasReachedLostRow()) {
+            callback.accept(refuseLostRecord(stream.name, "sequence " + query.sequence()));
+            return;
+          }
           boolean isReclaimed = records.getRecordCount() == 0 && query.sequence() < recordCount;
           callback.accept(isReclaimed ? refuseDecided(query) : new Response.StagedRecords(records));
         });
+  }
+
+  /** The code is final, because clients resend after a retryable one and hide its detail. */
+  private static Response refuseLostRecord(String stream, String position) {
+    return new Response.Refused(
+        ErrorCode.STREAM_CONFLICT,
+        "stream \"%s\" has lost the record at %s to disk damage; an operator must trim or delete the stream"
+            .formatted(stream, position));
   }
 
   private static Response refuseDecided(Query.ReadStaged query) {

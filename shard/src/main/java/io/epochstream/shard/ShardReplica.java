@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -18,6 +19,7 @@ import io.epochstream.shard.store.ShardRow;
 import io.epochstream.shard.store.SnapshotPageReader;
 import io.epochstream.shard.store.SnapshotPageWriter;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   private @Nullable RangeListener rangeListener;
   private boolean installing;
+  private boolean inheritsTerm;
 
   private ShardReplica(ShardContext context, ShardRow row, boolean storeReady) {
     this.context = context;
@@ -117,6 +120,17 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     return row.rangeIndex();
   }
 
+  /** Returns {@link SplitEntry#inheritsTerm} for the child that a {@link RangeListener} gets. */
+  public boolean inheritsTerm() {
+    return inheritsTerm;
+  }
+
+  /** Returns the id of the shard that the log entry {@code entry} splits off, if it is a split. */
+  public static OptionalInt findChildShardId(byte[] entry) {
+    SplitEntry split = SplitEntry.decode(entry);
+    return split == null ? OptionalInt.empty() : OptionalInt.of(split.childShardId());
+  }
+
   public boolean isLeader() {
     return leader != null;
   }
@@ -153,7 +167,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
         "splitHash %s is not inside %s",
         splitHash,
         getRoute());
-    return leader != null && leader.proposeSplit(new SplitEntry(childShardId, splitHash));
+    return leader != null
+        && leader.proposeSplit(new SplitEntry(childShardId, splitHash, /* inheritsTerm= */ true));
   }
 
   @Override
@@ -235,6 +250,11 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   @Override
   public long getMinStateIndex() {
     return getRangeIndex();
+  }
+
+  @Override
+  public Range<Long> getHashRange() {
+    return Range.closedOpen(getRoute().startHash(), getRoute().endHash());
   }
 
   @Override
@@ -351,6 +371,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     ShardRow parentRow =
         new ShardRow(split.getParentRoute(getRoute()), index, index, state.shard.copy());
     ShardReplica child = new ShardReplica(context, childRow, /* storeReady= */ false);
+    child.inheritsTerm = split.inheritsTerm();
     row = parentRow;
     ShardSplit.start(
         context, this, child, requireNonNull(rangeListener, "the replica has no range listener"));

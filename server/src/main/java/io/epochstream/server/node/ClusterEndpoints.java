@@ -27,7 +27,8 @@ final class ClusterEndpoints {
 
   record StateChange(int nodeId, NodeRecord.State state) {}
 
-  record BlockedReplica(int shardId, List<Integer> awaitedNodeIds, List<Integer> lostNodeIds) {}
+  record BlockedReplica(
+      int shardId, List<Integer> awaitedNodeIds, List<Integer> lostNodeIds, boolean lacksSource) {}
 
   record RecoveryResult(int nodeId, boolean forced, List<BlockedReplica> replicas) {}
 
@@ -98,7 +99,10 @@ final class ClusterEndpoints {
                   .map(
                       status ->
                           new BlockedReplica(
-                              status.shardId(), status.awaitedNodeIds(), status.lostNodeIds()))
+                              status.shardId(),
+                              status.awaitedNodeIds(),
+                              status.lostNodeIds(),
+                              node.getReplication().lacksSource(status.shardId())))
                   .toList();
           if (forced) {
             replicas.forEach(replica -> node.getReplication().forceRecovery(replica.shardId()));

@@ -49,6 +49,7 @@ final class DataDirectory implements AutoCloseable {
     lock = DirectoryLock.acquire(option, path);
     try {
       getQuarantine().completeEntries();
+      DirectorySalvage.completeInstallation(path);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;

@@ -1,13 +1,10 @@
 package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Range;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -19,50 +16,90 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupSalvage;
 import io.epochstream.replication.Membership;
+import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.ShardDeletion;
 import io.epochstream.shard.store.ShardRow;
-import io.epochstream.shard.store.StoredStream;
-import io.epochstream.storage.CorruptStorageException;
-import io.epochstream.storage.CorruptionMarker;
+import io.epochstream.shard.store.SnapshotPageReader;
+import io.epochstream.shard.store.SnapshotPageWriter;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.KeyValueStore;
-import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.StorageOwner;
-import io.epochstream.storage.Table;
-import io.epochstream.storage.segment.SegmentRepair;
-import io.epochstream.storage.segment.SegmentSettings;
-import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.OfflineLogWriter;
 import io.epochstream.storage.wal.ScannedLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the log and the store of a stopped node from the intact parts of damaged ones. It works
  * on a copy, and the damaged files stay unchanged in the node's {@link Quarantine}.
+ *
+ * <p>The node may have run since any earlier damage or salvage, with all its groups or only some.
+ * So each group takes the stored state from which the logs reach furthest, whether that is in the
+ * current files or in quarantine.
  */
 public final class DirectorySalvage {
   private static final String OUTPUT_NAME = "salvage.tmp";
+
+  /** The name of a complete output, which must replace the current files. */
+  private static final String READY_NAME = "salvage.ready";
+
+  /** The name of that output once the current files are in quarantine. */
+  private static final String INSTALLING_NAME = "salvage.installing";
+
+  private static final Comparator<Candidate> BY_QUALITY =
+      Comparator.comparing((Candidate candidate) -> candidate.plan().last())
+          .thenComparing(Candidate::hasState)
+          .thenComparing(candidate -> candidate.listDamagedStreams().isEmpty());
 
   private final Request request;
   private final Consumer<String> report;
   private final NodeIdentity identity;
   private final ClusterMap map;
-  private final Path sourceDirectory;
   private final Path outputDirectory;
 
-  /** The applied index of each group that has a state in the salvaged store. */
-  private final Map<Integer, Long> appliedIndexes = new TreeMap<>();
+  /** Newest first. */
+  private final List<SalvageSource> sources = new ArrayList<>();
+
+  private final List<ScannedLog> peerLogs = new ArrayList<>();
+  private final Map<Integer, Candidate> selections = new TreeMap<>();
+
+  /** The shards that the node rebuilds from their logs by repeating splits. */
+  private final Set<Integer> replayedShardIds = new HashSet<>();
+
+  /** One way to rebuild a group. With {@code hasState} it keeps the state in {@code source}. */
+  private record Candidate(
+      int groupId, SalvageSource source, GroupSalvage.Plan plan, boolean hasState) {
+    @Nullable ShardRow findRow() {
+      return source.getRows().get(groupId);
+    }
+
+    List<String> listDamagedStreams() {
+      return hasState ? source.listDamagedStreams(groupId) : List.of();
+    }
+
+    boolean hasStateIn(ShardRoute range) {
+      ShardRow row = findRow();
+      return hasState
+          && row != null
+          && row.route().startHash() < range.endHash()
+          && range.startHash() < row.route().endHash();
+    }
+  }
 
   /**
    * An operator's parameters.
@@ -78,166 +115,344 @@ public final class DirectorySalvage {
       boolean keepsDamagedShards,
       boolean installsResult) {}
 
-  private DirectorySalvage(
-      Request request, DataDirectory directory, Path sourceDirectory, Consumer<String> report) {
+  private DirectorySalvage(Request request, DataDirectory directory, Consumer<String> report) {
     this.request = request;
     this.report = report;
-    this.sourceDirectory = sourceDirectory;
     identity = directory.readIdentity();
     map = ClusterMapFile.readMap(directory.getDisk());
     outputDirectory = request.dataDirectory().resolve(OUTPUT_NAME);
   }
 
-  /** Salvages the latest damaged files in quarantine, or else the current ones. Blocks. */
+  /** Salvages the current files and those in quarantine. Blocks. */
   public static void salvageDirectory(Request request, Consumer<String> report) throws IOException {
-    try (DataDirectory directory =
-        DataDirectory.openExisting("--data-dir", request.dataDirectory())) {
-      Quarantine quarantine = directory.getQuarantine();
-      Optional<Path> damagedEntry =
-          Streams.findLast(quarantine.listEntries(Quarantine.Kind.DAMAGED).stream());
-      DirectorySalvage salvage =
-          new DirectorySalvage(
-              request, directory, damagedEntry.orElse(request.dataDirectory()), report);
-      report.accept("Reading " + salvage.sourceDirectory);
-      salvage.deleteOutput();
+    Path path = request.dataDirectory();
+    try (DataDirectory directory = DataDirectory.openExisting("--data-dir", path)) {
+      DirectorySalvage salvage = new DirectorySalvage(request, directory, report);
+      deleteDirectory(salvage.outputDirectory);
       try {
-        salvage.salvageStore();
-        salvage.salvageLog();
+        salvage.writeOutput();
         if (request.installsResult()) {
-          Path entry =
-              quarantine.addEntry(
-                  damagedEntry.isPresent() ? Quarantine.Kind.REPLACED : Quarantine.Kind.DAMAGED,
-                  "replaced by 'cluster salvage'");
-          DataDirectory.moveLogAndStore(salvage.outputDirectory, request.dataDirectory());
-          LostLogFile.deleteFrom(directory.getDisk());
-          quarantine.markSalvaged(damagedEntry.orElse(entry));
+          renameDirectory(salvage.outputDirectory, READY_NAME);
+          completeInstallation(path);
         }
       } finally {
-        salvage.deleteOutput();
+        deleteDirectory(salvage.outputDirectory);
       }
     }
   }
 
-  private void salvageStore() throws IOException {
-    Path sourceStore = sourceDirectory.resolve(DataDirectory.STORE_NAME);
-    Path outputStore = outputDirectory.resolve(DataDirectory.STORE_NAME);
-    Disk disk = new FileDisk(outputStore);
-    Disk sourceDisk = new FileDisk(sourceStore);
-    for (String name : sourceDisk.listFiles()) {
-      if (!name.equals(CorruptionMarker.FILE_NAME)) {
-        sourceDisk.copyFile(name, disk);
+  /**
+   * Installs the output of a salvage in the locked {@code dataDirectory}, if there is any. Each
+   * step can be repeated after a crash. Blocks.
+   */
+  static void completeInstallation(Path dataDirectory) throws IOException {
+    Path readyOutput = dataDirectory.resolve(READY_NAME);
+    if (Files.exists(readyOutput)) {
+      Quarantine quarantine = new Quarantine(dataDirectory);
+      List<Path> damagedEntries = quarantine.listEntries(Quarantine.Kind.DAMAGED);
+      for (Path entry : damagedEntries) {
+        quarantine.markSalvaged(entry);
       }
+      quarantine.addEntry(
+          damagedEntries.isEmpty() ? Quarantine.Kind.SALVAGED : Quarantine.Kind.REPLACED,
+          "replaced by 'cluster salvage'");
+      renameDirectory(readyOutput, INSTALLING_NAME);
     }
-    StorageOwner owner = readOwner(identity, sourceDirectory);
-    try (KeyValueStore index = RocksDbStore.open(outputStore, RocksDbStore.Settings.DEFAULT)) {
-      for (Table table : Table.values()) {
-        // Reading a row verifies its checksum.
-        index.scan(table, new byte[0], new byte[] {(byte) 0xFF}, (key, value) -> true);
-      }
-      List<byte[]> lostKeys = SegmentRepair.repairSegments(index, disk, owner);
-      try (KeyValueStore store = SegmentedStore.open(index, disk, owner, SegmentSettings.DEFAULT)) {
-        List<String> streams =
-            lostKeys.stream()
-                .flatMap(key -> StoredStream.findOwnerName(store, key).stream())
-                .distinct()
-                .toList();
-        ShardRow.readAll(store).forEach(row -> salvageShard(store, row, streams));
-        long controllerIndex = ControllerReplica.readAppliedIndex(store);
-        if (controllerIndex > 0) {
-          appliedIndexes.put(ClusterMap.CONTROLLER_GROUP_ID, controllerIndex);
-        }
-        store.flush();
-      }
-    } catch (CorruptStorageException e) {
-      report.accept(
-          "The store's index is unusable, so only the log is salvaged: " + e.getMessage());
-      appliedIndexes.clear();
-      deleteOutput();
+    Path output = dataDirectory.resolve(INSTALLING_NAME);
+    if (Files.exists(output)) {
+      DataDirectory.moveLogAndStore(output, dataDirectory);
+      Disk disk = new FileDisk(dataDirectory);
+      LostLogFile.deleteFrom(disk);
+      deleteDirectory(output);
+      disk.syncDirectory();
     }
   }
 
-  private void salvageShard(KeyValueStore store, ShardRow row, List<String> damagedStreams) {
-    ShardRoute route = row.route();
-    List<String> streams =
-        damagedStreams.stream()
-            .filter(
-                name ->
-                    Range.closedOpen(route.startHash(), route.endHash())
-                        .contains(StreamHash.hashName(name)))
-            .toList();
-    if (streams.isEmpty() || request.keepsDamagedShards() || map.getReplicationFactor() == 1) {
-      appliedIndexes.put(route.id(), row.appliedIndex());
-      streams.forEach(
-          name ->
-              report.accept(
-                  "Stream %s has lost records. Delete it, because reading them stops the node"
-                      .formatted(new TextNode(name))));
-    } else {
-      new ShardDeletion(store, row, /* keepsRange= */ true).runToCompletion();
-      report.accept(
-          "Shard %d has lost records of %d streams, so its stored state is left out"
-              .formatted(route.id(), streams.size()));
-    }
-  }
-
-  private void salvageLog() throws IOException {
+  private void writeOutput() throws IOException {
+    SalvageSource base;
     try (Closer resources = Closer.create()) {
-      ScannedLog localLog = resources.register(scanLog(identity, sourceDirectory));
-      report.accept("Damaged or missing ranges in the log: " + localLog.getGapCount());
-      if (localLog.getGapCount() > 0) {
-        report.accept(
-            "They may have held acknowledged writes beyond the indexes below, which are lost unless a peer has them");
-      }
-      List<ScannedLog> logs = new ArrayList<>(List.of(localLog));
-      for (Path peerDirectory : request.peerDirectories()) {
-        DataDirectory peer = DataDirectory.openExisting("--peer-dir", peerDirectory);
-        resources.register(peer::close);
-        NodeIdentity peerIdentity = peer.readIdentity();
-        checkArgument(
-            peerIdentity.clusterId().equals(identity.clusterId()),
-            "--peer-dir %s belongs to another cluster",
-            peerDirectory);
-        for (Path directory :
-            Iterables.concat(
-                Lists.reverse(peer.getQuarantine().listEntries()), List.of(peerDirectory))) {
-          logs.add(resources.register(scanLog(peerIdentity, directory)));
-        }
-      }
+      openSources(resources);
+      openPeerLogs(resources);
+      sources.forEach(this::selectCandidates);
+      List<ShardRoute> replayedRanges = selectReplays();
+      base = Collections.max(sources, Comparator.comparingLong(this::countSelectedStates));
+      mergeStores(base, replayedRanges);
       OfflineLogWriter output =
           resources.register(
               new OfflineLogWriter(new FileDisk(outputDirectory), identity.toStorageOwner()));
-      for (int groupId :
-          new TreeSet<>(Sets.union(localLog.getGroupIds(), appliedIndexes.keySet()))) {
-        if (appliedIndexes.containsKey(groupId)
-            || !localLog.getGroup(groupId).getMarkers().isEmpty()) {
-          salvageGroup(groupId, logs, output);
-        } else {
-          report.accept(
-              "Shard %d has lost the start of its log, and is left out".formatted(groupId));
-        }
+      for (Candidate selection : selections.values()) {
+        createGroupSalvage(selection.groupId()).writeGroup(selection.plan(), output, base.store);
+      }
+      base.store.flush();
+      sources.stream()
+          .flatMap(source -> listGroupIds(source).stream())
+          .distinct()
+          .sorted()
+          .forEach(this::reportGroup);
+    }
+    new FileDisk(base.storeCopyPath).syncDirectory();
+    renameDirectory(base.storeCopyPath, DataDirectory.STORE_NAME);
+  }
+
+  private void openSources(Closer resources) throws IOException {
+    for (Path directory : listSourceDirectories(request.dataDirectory())) {
+      report.accept("Reading " + directory);
+      SalvageSource source =
+          resources.register(
+              new SalvageSource(
+                  directory,
+                  readOwner(identity, directory),
+                  outputDirectory.resolve("store-" + sources.size()),
+                  report));
+      sources.add(source);
+      report.accept("Damaged or missing ranges in the log: " + source.log.getGapCount());
+      if (source.log.getGapCount() > 0) {
+        report.accept(
+            "They may have held acknowledged writes beyond the indexes below, which are lost unless a peer has them");
       }
     }
   }
 
-  private void salvageGroup(int groupId, List<ScannedLog> logs, OfflineLogWriter output) {
-    long appliedIndex = appliedIndexes.getOrDefault(groupId, 0L);
+  private void openPeerLogs(Closer resources) throws IOException {
+    for (Path peerDirectory : request.peerDirectories()) {
+      DataDirectory peer = DataDirectory.openExisting("--peer-dir", peerDirectory);
+      resources.register(peer::close);
+      NodeIdentity peerIdentity = peer.readIdentity();
+      checkArgument(
+          peerIdentity.clusterId().equals(identity.clusterId()),
+          "--peer-dir %s belongs to another cluster",
+          peerDirectory);
+      for (Path directory : listSourceDirectories(peerDirectory)) {
+        peerLogs.add(resources.register(scanLog(peerIdentity, directory)));
+      }
+    }
+  }
+
+  private static List<Path> listSourceDirectories(Path dataDirectory) {
+    return Stream.concat(
+            Stream.of(dataDirectory), new Quarantine(dataDirectory).listNewestFirst().stream())
+        .toList();
+  }
+
+  private static Set<Integer> listGroupIds(SalvageSource source) {
+    Set<Integer> groupIds = new TreeSet<>(source.log.getGroupIds());
+    groupIds.addAll(source.getRows().keySet());
+    if (source.getAppliedIndex(ClusterMap.CONTROLLER_GROUP_ID) > 0) {
+      groupIds.add(ClusterMap.CONTROLLER_GROUP_ID);
+    }
+    return groupIds;
+  }
+
+  /** Visits a parent before its children, whose ranges it may cover in another source. */
+  private void selectCandidates(SalvageSource source) {
+    for (int groupId : listGroupIds(source)) {
+      boolean keepsState =
+          source.listDamagedStreams(groupId).isEmpty()
+              || request.keepsDamagedShards()
+              || map.getReplicationFactor() == 1;
+      Candidate candidate =
+          createCandidate(groupId, source, keepsState ? source.getAppliedIndex(groupId) : 0);
+      Candidate previous = selections.get(groupId);
+      if (candidate != null
+          && (previous == null || BY_QUALITY.compare(candidate, previous) > 0)
+          && !overlapsSelectedState(candidate)) {
+        selections.put(groupId, candidate);
+      }
+    }
+  }
+
+  /** Returns null if {@code source} has neither a state nor the start of a log. */
+  private @Nullable Candidate createCandidate(
+      int groupId, SalvageSource source, long appliedIndex) {
+    GroupSalvage.Plan plan =
+        createGroupSalvage(groupId).createPlan(source.log, source.store, appliedIndex);
+    boolean hasStart =
+        plan.last().index() > 0 || !source.log.getGroup(groupId).getMarkers().isEmpty();
+    return hasStart
+        ? new Candidate(groupId, source, plan, appliedIndex > 0 && plan.acceptsState())
+        : null;
+  }
+
+  private boolean overlapsSelectedState(Candidate candidate) {
+    ShardRow row = candidate.findRow();
+    return candidate.hasState()
+        && row != null
+        && selections.values().stream()
+            .anyMatch(
+                other -> other.groupId() != candidate.groupId() && other.hasStateIn(row.route()));
+  }
+
+  /**
+   * A shard that has split can only be replayed with the range that it had at index 0, and a child
+   * only from its parent's split. Selects that for each founding shard whose logs allow it and that
+   * lacks a state or has a descendant without one, and returns their ranges at index 0.
+   */
+  private List<ShardRoute> selectReplays() {
+    List<ShardRoute> ranges = new ArrayList<>();
+    if (selections.values().stream().allMatch(Candidate::hasState)) {
+      return ranges;
+    }
+    for (ShardDescriptor shard : map.getShards()) {
+      Map<Integer, Candidate> replays = new TreeMap<>();
+      if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID && shard.rangeIndex() > 0) {
+        Set<Integer> childIds = addReplays(shard.id(), 0, replays);
+        // The founding shards have consecutive ids in hash order, and precede all children.
+        ShardDescriptor next = map.findShard(shard.id() + 1);
+        boolean isLast =
+            next == null || next.startHash() < shard.startHash() || childIds.contains(next.id());
+        ShardRoute range =
+            new ShardRoute(
+                shard.id(),
+                shard.startHash(),
+                next == null || isLast ? StreamHash.END : next.startHash(),
+                List.of());
+        if (replays.keySet().stream().anyMatch(groupId -> !hasSelectedState(groupId))
+            && selections.values().stream()
+                .allMatch(
+                    other -> !other.hasStateIn(range) || replays.containsKey(other.groupId()))) {
+          selections.putAll(replays);
+          replayedShardIds.addAll(replays.keySet());
+          ranges.add(range);
+        }
+      }
+    }
+    return ranges;
+  }
+
+  /**
+   * Adds {@code shardId} and its descendants to {@code replays}, as far as their logs are complete.
+   * Returns the ids of the children that the log of {@code shardId} splits off.
+   */
+  private Set<Integer> addReplays(int shardId, long startIndex, Map<Integer, Candidate> replays) {
+    Set<Integer> childIds = new HashSet<>();
+    Candidate selection = selections.get(shardId);
+    sources.stream()
+        .map(source -> createCandidate(shardId, source, 0))
+        .filter(Objects::nonNull)
+        .filter(
+            replay ->
+                selection != null
+                    && replay.plan().acceptsState()
+                    && replay.plan().start().index() == startIndex
+                    && replay.plan().last().compareTo(selection.plan().last()) >= 0
+                    && replay.plan().last().index() >= getRangeIndex(shardId))
+        .findFirst()
+        .ifPresent(
+            replay -> {
+              replays.put(shardId, replay);
+              createGroupSalvage(shardId)
+                  .forEachDataEntry(
+                      replay.plan(),
+                      entry ->
+                          ShardReplica.findChildShardId(entry.payload())
+                              .ifPresent(
+                                  childId -> {
+                                    childIds.add(childId);
+                                    addReplays(childId, entry.index(), replays);
+                                  }));
+            });
+    return childIds;
+  }
+
+  private long getRangeIndex(int shardId) {
+    ShardDescriptor shard = map.findShard(shardId);
+    return shard == null ? 0 : shard.rangeIndex();
+  }
+
+  private boolean hasSelectedState(int groupId) {
+    Candidate selection = selections.get(groupId);
+    return selection != null && selection.hasState();
+  }
+
+  private long countSelectedStates(SalvageSource source) {
+    return selections.values().stream()
+        .filter(selection -> selection.hasState() && selection.source().equals(source))
+        .count();
+  }
+
+  /** Leaves exactly the selected states in the store of {@code base}. */
+  private void mergeStores(SalvageSource base, List<ShardRoute> replayedRanges) {
+    for (ShardRow row : base.getRows().values()) {
+      Candidate selection = selections.get(row.route().id());
+      if (selection == null || !selection.hasState() || !selection.source().equals(base)) {
+        boolean keepsRange =
+            selections.values().stream().noneMatch(other -> other.hasStateIn(row.route()));
+        new ShardDeletion(base.store, row, keepsRange).runToCompletion();
+      }
+    }
+    for (ShardRoute range : replayedRanges) {
+      new ShardDeletion(base.store, ShardRow.createInitial(range, 0), /* keepsRange= */ true)
+          .runToCompletion();
+    }
+    for (Candidate selection : selections.values()) {
+      ShardRow row = selection.findRow();
+      if (selection.source().equals(base)) {
+        continue;
+      }
+      if (selection.groupId() == ClusterMap.CONTROLLER_GROUP_ID) {
+        ControllerReplica.copyState(selection.source().store, base.store);
+      } else if (selection.hasState() && row != null) {
+        copyShard(row, selection.source().store, base.store);
+      }
+    }
+  }
+
+  private static void copyShard(ShardRow row, KeyValueStore source, KeyValueStore target) {
+    SnapshotPageWriter writer = new SnapshotPageWriter(target, row);
+    try (SnapshotPageReader reader = new SnapshotPageReader(source, row.route())) {
+      for (byte[] page = reader.readPage(); page.length > 0; page = reader.readPage()) {
+        writer.writePage(page);
+      }
+    }
+    writer.finish(row.appliedIndex());
+  }
+
+  private GroupSalvage createGroupSalvage(int groupId) {
     ShardDescriptor shard = map.findShard(groupId);
-    GroupSalvage.Result result =
-        new GroupSalvage(groupId, logs)
-            .writeGroup(
-                appliedIndex,
-                shard == null ? new Membership(List.of(), List.of()) : shard.membership(),
-                shard == null ? 0 : shard.generation(),
-                output);
+    return new GroupSalvage(
+        groupId,
+        Lists.transform(sources, source -> source.log),
+        peerLogs,
+        shard == null ? new Membership(List.of(), List.of()) : shard.membership(),
+        shard == null ? 0 : shard.generation());
+  }
+
+  private void reportGroup(int groupId) {
+    Candidate selection = selections.get(groupId);
+    if (selection == null) {
+      report.accept("Shard %d has lost the start of its log, and is left out".formatted(groupId));
+      return;
+    }
+    for (String name : selection.listDamagedStreams()) {
+      report.accept(
+          "Stream %s has lost records, and reads of them fail. Trim or delete it"
+              .formatted(new TextNode(name)));
+    }
+    if (!selection.hasState()) {
+      sources.stream()
+          .map(source -> source.listDamagedStreams(groupId).size())
+          .filter(streamCount -> streamCount > 0)
+          .findFirst()
+          .ifPresent(
+              streamCount ->
+                  report.accept(
+                      "Shard %d has lost records of %d streams, so its stored state is left out"
+                          .formatted(groupId, streamCount)));
+    }
+    long lastIndex = selection.plan().last().index();
+    long lastSeenIndex = selection.source().log.getGroup(groupId).getLastIndex();
+    long requiredIndex = Math.max(selection.plan().start().index(), getRangeIndex(groupId));
+    boolean canStart =
+        selection.hasState() || requiredIndex == 0 || replayedShardIds.contains(groupId);
     report.accept(
-        "Shard %d is intact through index %d".formatted(groupId, result.lastIndex())
-            + (result.lastSeenIndex() > result.lastIndex()
+        (canStart
+                ? "Shard %d is intact through index %d".formatted(groupId, lastIndex)
+                : "Shard %d needs the state at index %d from a peer or from a split; its log ends at index %d"
+                    .formatted(groupId, requiredIndex, lastIndex))
+            + (sources.size() > 1 ? ", from " + selection.source().directory : "")
+            + (lastSeenIndex > lastIndex
                 ? "; the entries through %d are lost unless a peer has them"
-                    .formatted(result.lastSeenIndex())
-                : "")
-            + (result.startIndex() > appliedIndex
-                ? "; it needs the state at index %d from a peer or from a split"
-                    .formatted(result.startIndex())
+                    .formatted(lastSeenIndex)
                 : ""));
   }
 
@@ -252,9 +467,14 @@ public final class DirectorySalvage {
     return identity.withPreviousStamp(earlier.toStorageOwner().previousStamp()).toStorageOwner();
   }
 
-  private void deleteOutput() throws IOException {
-    if (Files.exists(outputDirectory)) {
-      MoreFiles.deleteRecursively(outputDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+  private static void renameDirectory(Path directory, String name) throws IOException {
+    Files.move(directory, directory.resolveSibling(name));
+    new FileDisk(requireNonNull(directory.toAbsolutePath().getParent())).syncDirectory();
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
+import io.epochstream.replication.ReplicationService;
 import io.epochstream.shard.RangeListener;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.ShardReplica;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,6 +153,36 @@ final class LocalReplicas {
     }
   }
 
+  /**
+   * Deletes the replicas whose ranges come from a split that a forced recovery has lost, as far as
+   * {@code shard} proves that. A range never widens, so those replicas must be created anew.
+   */
+  void deleteReplicasOfLostSplits(ShardDescriptor shard) {
+    long term = shard.version().term();
+    if (!ReplicationService.isForcedSince(0, term)) {
+      return;
+    }
+    ShardReplica own = shards.get(shard.id());
+    List<ShardReplica> conflicting =
+        own != null
+            ? Stream.of(own).filter(replica -> !canReachRange(replica, shard)).toList()
+            : shards.values().stream()
+                .filter(replica -> isDescendant(replica.getRoute(), shard))
+                .toList();
+    for (ShardReplica replica : conflicting) {
+      if (context.replication().isForcedSinceLastEntry(replica.getRoute().id(), term)) {
+        deleteReplica(replica.getRoute().id());
+      }
+    }
+  }
+
+  /** Returns whether {@code shard} has the range of {@code replica}, or that of a later split. */
+  private static boolean canReachRange(ShardReplica replica, ShardDescriptor shard) {
+    return replica.getRoute().startHash() == shard.startHash()
+        && replica.getRoute().endHash() >= shard.endHash()
+        && replica.getRangeIndex() <= shard.rangeIndex();
+  }
+
   @Nullable ShardReplica findShard(int shardId) {
     return shards.get(shardId);
   }
@@ -242,7 +274,9 @@ final class LocalReplicas {
     ShardRoute route = child.getRoute();
     LOG.info("Shard {} splits off shard {} at hash {}", parentId, route.id(), route.startHash());
     ReplicaGroup group =
-        context.replication().startChildGroup(parentId, splitIndex, route.id(), child);
+        context
+            .replication()
+            .startChildGroup(parentId, splitIndex, route.id(), child.inheritsTerm(), child);
     groups.put(route.id(), group);
     attachShard(child, group);
     publishProvisionalDescriptor(child);

@@ -75,6 +75,12 @@ public final class Node {
             map::findAddress,
             settings.replication(),
             directory::setLeader);
+    replication.setHistoryWriter(
+        mutation ->
+            runBlocking(
+                environment.storeWriteExecutor(),
+                () -> environment.store().write(List.of(mutation)),
+                () -> {}));
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);

@@ -12,6 +12,7 @@ import io.epochstream.controller.metadata.Version;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.ReplicationService;
 import io.epochstream.shard.ShardReplica;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -109,7 +110,8 @@ final class PlanExecutor {
     boolean superseded =
         known != null
             && ((version.term() > status.term() && known.generation() >= generation)
-                || known.rangeIndex() > actual.rangeIndex());
+                || (known.rangeIndex() > actual.rangeIndex()
+                    && !ReplicationService.isForcedSince(version.term(), status.term())));
     if (!superseded && (actual.hasProvisionalVersion() || !actual.equals(known))) {
       context
           .map()

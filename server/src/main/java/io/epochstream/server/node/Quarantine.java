@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -67,18 +69,23 @@ final class Quarantine {
         .toList();
   }
 
+  /** Returns the entries of all kinds, without any other files that an operator has put here. */
+  List<Path> listNewestFirst() {
+    return Arrays.stream(Kind.values())
+        .flatMap(kind -> listEntries(kind).stream())
+        .filter(Files::isDirectory)
+        .sorted(Comparator.comparingInt(Quarantine::parseNumber).reversed())
+        .toList();
+  }
+
+  private static int parseNumber(Path entry) {
+    String digits = CharMatcher.inRange('0', '9').retainFrom(entry.getFileName().toString());
+    return Objects.requireNonNullElse(Ints.tryParse(digits), 0);
+  }
+
   /** Moves the log and the store, which must be closed, to a new entry and returns it. */
   Path addEntry(Kind kind, String reason) throws IOException {
-    int number =
-        1
-            + listEntries().stream()
-                .map(
-                    entry ->
-                        Ints.tryParse(
-                            CharMatcher.inRange('0', '9')
-                                .retainFrom(entry.getFileName().toString())))
-                .filter(Objects::nonNull)
-                .reduce(0, Math::max);
+    int number = 1 + listEntries().stream().mapToInt(Quarantine::parseNumber).max().orElse(0);
     Path entry =
         path.resolve(
             String.format(Locale.ROOT, "%s%04d%s", kind.getPrefix(), number, INCOMPLETE_SUFFIX));

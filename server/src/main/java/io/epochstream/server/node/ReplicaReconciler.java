@@ -184,6 +184,7 @@ final class ReplicaReconciler {
             });
     boolean missing = false;
     for (ShardDescriptor group : List.copyOf(assignedGroups.values())) {
+      replicas.deleteReplicasOfLostSplits(group);
       if (replicas.findGroup(group.id()) == null) {
         if ((isVoter(group) || copyStartNanos.size() < MAX_CONCURRENT_COPIES)
             && replicas.startEmptyReplica(group)) {

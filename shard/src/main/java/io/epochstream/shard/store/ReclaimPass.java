@@ -5,6 +5,7 @@ import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -90,7 +91,13 @@ public final class ReclaimPass {
     scanCount += rows.size();
     long offset = fromOffset;
     for (int i = 0; i < rows.size() && offset < toOffset; i++) {
-      ByteBuf input = ValueFormat.openValue(rows.get(i).value());
+      ByteBuf input = Unpooled.EMPTY_BUFFER;
+      if (ValueFormat.isLostRow(rows.get(i).value())) {
+        // Only the row named its chunks, so they remain until the stream is deleted.
+        offset = RowKind.getNumber(rows.get(i).key(), 1);
+      } else {
+        input = ValueFormat.openValue(rows.get(i).value());
+      }
       while (input.isReadable()) {
         CommitRow commit = CommitRow.readFrom(input);
         boolean hasChunks = RecordRows.readRecords(input).recordCount() < commit.recordCount();

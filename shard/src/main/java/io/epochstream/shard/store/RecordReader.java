@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * One blocking read of about {@code maxBytes} of records, from the store and from copies of what
  * was unwritten when the read began. The result is always a gapless prefix of the requested range.
- * It is empty if the first record has been reclaimed in the meantime.
+ * It is empty if the first record has been reclaimed in the meantime, or is lost.
  */
 public final class RecordReader {
   /** What a range costs besides its records, which bounds the scans of one read. */
@@ -24,6 +24,7 @@ public final class RecordReader {
   private final StreamId stream;
   private long remainingBytes;
   private int rowCount;
+  private boolean reachedLostRow;
 
   private final List<CommittedRecords> ranges = new ArrayList<>();
   private long nextOffset;
@@ -60,9 +61,12 @@ public final class RecordReader {
           .scan(
               reader,
               (key, value) ->
-                  countRow(
-                      addCommitRow(
-                          ValueFormat.openValue(value), BufferedRecords.NONE, storedEndOffset)));
+                  checkIntact(value)
+                      && countRow(
+                          addCommitRow(
+                              ValueFormat.openValue(value),
+                              BufferedRecords.NONE,
+                              storedEndOffset)));
     }
     for (BufferedRow row : bufferedRows) {
       ByteBuf input = row.commits().writeTo(Unpooled.buffer(row.commits().getSizeBytes()));
@@ -71,6 +75,16 @@ public final class RecordReader {
       }
     }
     return ranges;
+  }
+
+  /** Returns whether the read ended at a row that {@link RecordRows#markLostRows} has written. */
+  public boolean hasReachedLostRow() {
+    return reachedLostRow;
+  }
+
+  private boolean checkIntact(byte[] value) {
+    reachedLostRow |= ValueFormat.isLostRow(value);
+    return !reachedLostRow;
   }
 
   /** Returns {@code continues}, unless the row was the last one that this read may visit. */
@@ -122,7 +136,7 @@ public final class RecordReader {
     if (nextSequence < endSequence) {
       stream
           .getChunkRange(attemptNumber, fromSequence)
-          .scan(reader, (key, value) -> countRow(addChunk(key, value)));
+          .scan(reader, (key, value) -> checkIntact(value) && countRow(addChunk(key, value)));
     }
     endSequence = toSequence;
     long sequence = buffered.firstSequence();

@@ -2,6 +2,9 @@ package io.epochstream.shard.store;
 
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
@@ -28,6 +31,30 @@ public final class RecordRows {
   public static final int ROW_BYTES = 64 << 10;
 
   private RecordRows() {}
+
+  /**
+   * Replaces the unreadable rows {@code keys} with markers, which snapshots copy and at which a
+   * {@link RecordReader} stops. Blocks.
+   */
+  public static void markLostRows(KeyValueStore store, List<byte[]> keys) {
+    store.write(
+        keys.stream().<Mutation>map(key -> new Mutation.Delete(Table.CHUNKS, key)).toList());
+    store.write(
+        keys.stream()
+            .<Mutation>map(key -> new Mutation.Put(Table.CHUNKS, key, ValueFormat.encodeLostRow()))
+            .toList());
+  }
+
+  /** Returns the keys that {@link #markLostRows} has marked. Reads all records, and blocks. */
+  public static List<byte[]> listLostRows(KeyValueReader store) {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(
+        Table.CHUNKS,
+        RowKind.COMMIT.createKey(0),
+        RowKind.CHUNK.createKey(StreamHash.END),
+        (key, value) -> !ValueFormat.isLostRow(value) || keys.add(key));
+    return keys;
+  }
 
   /** The result is a view of the array that {@code input} wraps. */
   static RecordRun readRecords(ByteBuf input) {

@@ -10,7 +10,18 @@ import java.util.function.Consumer;
 final class ValueFormat {
   private static final byte VERSION = 2;
 
+  /** The whole value of a commit row or a chunk whose records a salvage could not restore. */
+  private static final byte LOST_ROW = 0;
+
   private ValueFormat() {}
+
+  static byte[] encodeLostRow() {
+    return new byte[] {LOST_ROW};
+  }
+
+  static boolean isLostRow(byte[] value) {
+    return value.length == 1 && value[0] == LOST_ROW;
+  }
 
   static byte[] encodeValue(int expectedBytes, Consumer<ByteBuf> writer) {
     ByteBuf output = startValue(Unpooled.buffer(expectedBytes + 16));

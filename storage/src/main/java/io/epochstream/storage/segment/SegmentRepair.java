@@ -159,6 +159,8 @@ public final class SegmentRepair {
       if (rows != null) {
         offset += blockBytes;
         if (!rows.hasRemaining()) {
+          // An earlier repair has padded any rows that the index locates here.
+          blockOffsets.subSet(offset - blockBytes, offset).clear();
           stamps.add(BlockCodec.getStamp(blocks, offset));
         }
       } else {

@@ -1,0 +1,15 @@
+# A split that a forced recovery lost crashed every node
+
+An independent model-run test of the operator's tools forced two nodes that were restored from before a split. The third returned
+and exited, and then the other two exited at every start.
+
+**Cause.** The returning replica kept the narrow range of the lost split, and installed a wider snapshot. The split was repeated with the
+same child id. Every child started in term 1, so two histories had different entries at equal terms and indexes.
+
+**Fix.** A child's first term includes its parent's forced increments. Split entries of version 3 say so, and older ones apply as before.
+A replica refuses a snapshot outside its range. A forced leader republishes its range, and a node deletes the replicas that contradict it.
+
+**Cost.** A new version of the split entry. Not covered, by reading: the lost child's id is reused for another range while the returning
+node still runs it, or the lost child has moved to a majority of other nodes.
+
+**Test.** `SalvageTest.nodeWithASplitThatAForcedRecoveryLostRejoins`.

@@ -1,0 +1,85 @@
+package io.epochstream.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.fakes.MemoryDisk;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
+import io.epochstream.storage.wal.LogEntry;
+import io.epochstream.storage.wal.OfflineLogWriter;
+import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.storage.wal.SnapshotMarker;
+import io.epochstream.storage.wal.WriteAheadLog;
+import io.epochstream.testsupport.ManualLoop;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GroupSalvageTest {
+  private static final int GROUP_ID = 1;
+  private static final StorageOwner OWNER = StorageOwner.of("cluster", 1);
+  private static final Configuration INITIAL =
+      new Configuration(new Membership(List.of(1, 2, 3), List.of()));
+
+  private final MemoryKeyValueStore store = new MemoryKeyValueStore();
+
+  @Test
+  void storeSuppliesTheTermAndTheMembershipThatTheLogHasLost() {
+    ManualLoop loop = new ManualLoop();
+    ReplicaLog log =
+        new ReplicaLog(
+            WriteAheadLog.open(
+                new MemoryDisk(),
+                OWNER,
+                loop,
+                loop.createExecutor(loop),
+                loop.createExecutor(loop),
+                1 << 20),
+            GROUP_ID);
+    log.reset(LogPosition.ORIGIN, INITIAL, GroupMetadata.State.COMPLETE);
+    Configuration changed =
+        INITIAL.createSuccessor(new Membership(List.of(1, 2, 3, 4), List.of()), List.of(), 4);
+    log.append(createEntry(1, 2));
+    log.append(createEntry(2, 4));
+    log.append(new LogEntry(3, 4, ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(changed)));
+    log.append(createEntry(4, 4));
+    log.append(createEntry(5, 7));
+    store.write(List.of(AppliedHistory.createMutation(GROUP_ID, log.listHistory(5))));
+
+    ScannedLog damaged = scanLog();
+    for (int index = 1; index <= 5; index++) {
+      SnapshotMarker start =
+          createSalvage(damaged, List.of()).createPlan(damaged, store, index).start();
+      assertThat(start.term()).isEqualTo(log.getTerm(index));
+      assertThat(GroupMetadata.decode(start.metadata()).configuration())
+          .isEqualTo(index < 3 ? INITIAL : changed);
+    }
+  }
+
+  @Test
+  void gapIsFilledFromTheLogThatReplacedDiscardedEntries() {
+    ScannedLog local = scanLog(1);
+    List<ScannedLog> peerLogs = List.of(scanLog(1, 1, 1, 1), scanLog(1, 9, 9));
+
+    assertThat(createSalvage(local, peerLogs).createPlan(local, store, 1).last())
+        .isEqualTo(new LogPosition(9, 3));
+  }
+
+  private static GroupSalvage createSalvage(ScannedLog local, List<ScannedLog> peerLogs) {
+    return new GroupSalvage(GROUP_ID, List.of(local), peerLogs, INITIAL.membership(), 0);
+  }
+
+  /** Returns a log with one entry per element of {@code terms}, from index 1 on. */
+  private static ScannedLog scanLog(long... terms) {
+    MemoryDisk disk = new MemoryDisk();
+    try (OfflineLogWriter writer = new OfflineLogWriter(disk, OWNER)) {
+      for (int i = 0; i < terms.length; i++) {
+        writer.appendEntry(GROUP_ID, createEntry(i + 1, terms[i]));
+      }
+    }
+    return new ScannedLog(disk, OWNER);
+  }
+
+  private static LogEntry createEntry(long index, long term) {
+    return new LogEntry(index, term, ReplicaLog.DATA_ENTRY, new byte[0]);
+  }
+}
