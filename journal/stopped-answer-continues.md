@@ -10,6 +10,10 @@ between activities writes no chunk at all, and had the same effect.
 reason. It recognizes it by a last step whose calls are all answered and that no `finish` chunk follows. Reacting only to `abort` would
 have missed the stops without a chunk.
 
+That rule alone was not enough. A later model-run test stopped an answer just after `start-step`, which the SDK does not publish, and after
+the page had answered a call, which the stream does not show. An `abort` after any tool chunk now counts too. The same test saw
+`onToolCall` run a call that the stop had ended, so such a call is now only displayed.
+
 **Cost.** An answer that is written by hand needs a `finish` chunk to be continued after a worker's tool result.
 
 **Test.** `stopped-answers.test.js`, and `examples.test.js` for the version that npm installs.

@@ -5,7 +5,7 @@ import {
   tool,
 } from "ai";
 import { convertArrayToReadableStream, MockLanguageModelV4 } from "ai/test";
-import { expect, inject, test } from "vitest";
+import { expect, inject, test, vi } from "vitest";
 import { z } from "zod";
 import { writeAnswer } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
@@ -21,7 +21,7 @@ const FINISH = { type: "finish" };
 const FINAL_ANSWER = [START_STEP, { type: "text-start", id: "0" }, { type: "text-end", id: "0" }, FINISH];
 
 /** Returns a chat that continues answers automatically, and whose requests get `answers` in turn. */
-function createAutomaticChat(answers) {
+function createAutomaticChat(answers, chatOptions) {
   const streams = [];
   const startAnswer = async () => {
     const stream = `stopped/${crypto.randomUUID()}`;
@@ -32,7 +32,10 @@ function createAutomaticChat(answers) {
   const sendAutomaticallyWhen = (state) =>
     lastAssistantMessageIsCompleteWithToolCalls(state) ||
     lastAssistantMessageIsCompleteWithApprovalResponses(state);
-  return { chat: createPlainChat({ client, startAnswer }, { sendAutomaticallyWhen }), streams };
+  return {
+    chat: createPlainChat({ client, startAnswer }, { sendAutomaticallyWhen, ...chatOptions }),
+    streams,
+  };
 }
 
 /** Returns what `writeAnswer` writes if the user stops the answer while a tool runs. */
@@ -97,6 +100,35 @@ test("a stop before the activity writes does not resend the approval", async () 
   await chat.addToolApprovalResponse({ id: "approval", approved: true });
   await expect.poll(() => streams.length >= 2 && chat.status).toBe("ready");
   expect(streams).toHaveLength(2);
+});
+
+test("a stop before a step's first token starts no other answer", async () => {
+  const { chat, streams } = createAutomaticChat([[START_STEP, CALL, OUTPUT, START_STEP, { type: "abort" }]]);
+  await chat.sendMessage({ text: "?" });
+  expect(streams).toHaveLength(1);
+});
+
+test("a stop starts no other answer after the page has answered a call", async () => {
+  const workerCall = { ...CALL, toolCallId: "worker" };
+  const stoppedResult = { type: "tool-output-error", toolCallId: "worker", errorText: "stopped" };
+  const { chat, streams } = createAutomaticChat(
+    [[START_STEP, CALL, workerCall, stoppedResult, { type: "abort" }]],
+    {
+      onToolCall: ({ toolCall: { toolCallId } }) =>
+        void (toolCallId === "call" && chat.addToolOutput({ tool: "pay", toolCallId, output: "paid" })),
+    },
+  );
+  await chat.sendMessage({ text: "?" });
+  expect(getToolStates(chat)).toEqual(["output-available", "output-error"]);
+  expect(streams).toHaveLength(1);
+});
+
+test("the page does not run a call that a stop has ended", async () => {
+  const onToolCall = vi.fn();
+  const { chat } = createAutomaticChat([await stopDuringTool()], { onToolCall });
+  await chat.sendMessage({ text: "?" });
+  expect(onToolCall).not.toHaveBeenCalled();
+  expect(chat.lastMessage.parts.at(-1)).toMatchObject({ state: "output-error", input: {} });
 });
 
 test("a finished answer is still continued automatically", async () => {

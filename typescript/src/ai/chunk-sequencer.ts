@@ -1,6 +1,6 @@
 import { getAttemptKey, type StreamEvent } from "../events.js";
 import { StreamState } from "../stream-state.js";
-import { type Chunk, isContentChunk, isDataChunk } from "./chunks.js";
+import { type Chunk, convertSettledCall, isContentChunk, isDataChunk } from "./chunks.js";
 import { CommittedMessage } from "./committed-message.js";
 import { Preview } from "./preview.js";
 
@@ -37,8 +37,14 @@ export class ChunkSequencer {
       }
       this.#preview = undefined;
     }
-    for (const chunk of this.#state.committed.slice(committedCount)) {
-      const converted = [...this.#convertCommittedChunk(chunk)];
+    const newChunks = this.#state.committed.slice(committedCount);
+    const stoppedCallIds = findStoppedCalls(newChunks);
+    for (const chunk of newChunks) {
+      const converted = [...this.#convertCommittedChunk(chunk)].flatMap((call) =>
+        call.type === "tool-input-available" && stoppedCallIds.has(call.toolCallId)
+          ? convertSettledCall(call)
+          : call,
+      );
       yield* completedPreview?.hasAppended(chunk) ? [] : converted;
     }
     for (const chunks of this.#state.provisional.values()) {
@@ -84,4 +90,12 @@ export class ChunkSequencer {
       yield isDataChunk(chunk) ? { ...chunk } : chunk;
     }
   }
+}
+
+/** Returns the ids of the calls that a stopped attempt has ended. `onToolCall` must not run them. */
+function findStoppedCalls(chunks: Chunk[]): Set<string> {
+  const stoppedChunks = chunks.slice(0, chunks.findLastIndex(({ type }) => type === "abort") + 1);
+  return new Set(
+    stoppedChunks.flatMap((chunk) => (chunk.type === "tool-output-error" ? chunk.toolCallId : [])),
+  );
 }

@@ -20,15 +20,16 @@ export class CommittedMessage {
   readonly #undoChunks = new Map<string, Chunk[] | null>();
   readonly #callIdsByApproval = new Map<string, string>();
   #hasOpenPartInEarlierStep = false;
-  /** Whether a `finish` chunk follows the last tool chunk. */
-  #isFinished = false;
+  /** The last chunk that ended the message after its last tool chunk. Undefined if it has no tool chunk. */
+  #endAfterCalls: "finish" | "abort" | "none" | undefined;
 
   /**
-   * Whether an answer that ends here was stopped after a step whose calls all have results or approvals.
-   * The SDK's predicates for `sendAutomaticallyWhen` would continue it.
+   * Whether an answer that ends here was stopped in a state that `sendAutomaticallyWhen` could continue.
+   * A stop before or between activities writes no `abort`.
    */
   get isStoppedAfterCalls(): boolean {
-    return !this.#isFinished && this.#unansweredCalls.size === 0 && this.#stepChunks.some(isToolChunk);
+    const hasOnlyAnsweredCalls = this.#unansweredCalls.size === 0 && this.#stepChunks.some(isToolChunk);
+    return this.#endAfterCalls === "abort" || (this.#endAfterCalls === "none" && hasOnlyAnsweredCalls);
   }
 
   /** Whether `getStepChunks` restores the message after a `reset-step` in its last step. */
@@ -53,7 +54,11 @@ export class CommittedMessage {
   }
 
   addChunk(chunk: Chunk): void {
-    this.#isFinished = chunk.type === "finish" || (this.#isFinished && !isToolChunk(chunk));
+    if (isToolChunk(chunk)) {
+      this.#endAfterCalls = "none";
+    } else if (this.#endAfterCalls && (chunk.type === "finish" || chunk.type === "abort")) {
+      this.#endAfterCalls = chunk.type;
+    }
     if (chunk.type === "reset-step") {
       this.#openParts.clear();
     }
