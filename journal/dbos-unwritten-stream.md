@@ -8,6 +8,8 @@ An independent model-run test of the DBOS adapter failed a workflow before its f
 it, and so does the caller that enqueues a workflow. The example derives the stream from the workflow id, because a fork repeats the
 arguments and wrote into the original's stream.
 
+A later model-run test cut the worker off from the cluster until the workflow had failed, so the worker now repeats a failed creation.
+
 **Cost.** Three requests per workflow.
 
 **Test.** `dbos.test.js`.

@@ -133,12 +133,15 @@ test.concurrent("the example agent withdraws its first answer", async (context) 
   context.expect(stdout).toMatch(/^The.* \[withdraw]\nThe capital is Canberra\..* \[end]\n$/s);
 });
 
-test.concurrent("a workflow that fails before its first step gets an end marker", async (context) => {
-  const { reader, startWorker, startResolver } = await createFixture(context, "earlyFailure");
-  await startWorker().waitForMessage("returned");
-  startResolver({ sweepIdleThresholdMs: 100 });
-  await reader.expectTranscript("end:failed");
-});
+test.concurrent.for([undefined, "fail first opens"])(
+  "a workflow that fails before its first step gets an end marker, with fault %s",
+  async (fault, context) => {
+    const { reader, startWorker, startResolver } = await createFixture(context, "earlyFailure");
+    await startWorker("step", fault).waitForMessage("returned");
+    startResolver({ sweepIdleThresholdMs: 100 });
+    await reader.expectTranscript("end:failed");
+  },
+);
 
 test.concurrent("a workflow that is canceled in its queue gets an end marker", async (context) => {
   const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "serial");

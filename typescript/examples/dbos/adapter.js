@@ -13,6 +13,7 @@ const END_REASONS = {
   CANCELLED: "canceled",
   MAX_RECOVERY_ATTEMPTS_EXCEEDED: "failed",
 };
+const CREATION_RETRY_DELAY_MS = 1000;
 const CONCURRENT_OPEN_CODES = ["FENCED", "STREAM_CLOSED", "WRITER_CONFLICT"];
 
 /** Decides attempts from the checkpoints in DBOS's system database. */
@@ -113,10 +114,16 @@ export async function openWorkflowStream(client, dbos, stream) {
   if (workflow === undefined) {
     throw new Error("openWorkflowStream must be called in a DBOS workflow");
   }
-  // An error here would fail the workflow without a retry. The first step also creates the stream.
-  await createWorkflowStream(client, dbos, stream, workflow.workflowID).catch((error) =>
-    DBOS.logger.warn(`Stream ${stream} was not created before the first step: ${error}`),
-  );
+  // An error here would fail the workflow without a retry, so the resends continue in the background.
+  /** @returns {Promise<void>} */
+  const createStream = () =>
+    createWorkflowStream(client, dbos, stream, workflow.workflowID).catch((error) => {
+      DBOS.logger.warn(`Stream ${stream} was not created before the first step: ${error}`);
+      if (error instanceof EpochStreamError && error.isRetryable) {
+        setTimeout(() => void createStream(), CREATION_RETRY_DELAY_MS).unref();
+      }
+    });
+  await createStream();
   const source = new DbosOutcomeSource(dbos);
   // currentAttempt restarts at each recovery, and recoveryAttempts restarts at resumeWorkflow, which
   // dequeues the workflow again. Both are read only once, so a zombie keeps its own number.

@@ -1,7 +1,7 @@
 // A DBOS process for dbos.test.js. Its records start with `label`, and it injects `fault` into its first step.
 import { once } from "node:events";
 import { DBOS, DBOSClient } from "@dbos-inc/dbos-sdk";
-import { EpochStreamClient } from "epochstream";
+import { EpochStreamClient, EpochStreamError } from "epochstream";
 import { openWorkflowStream } from "../../examples/dbos/adapter.js";
 
 const { systemDatabaseUrl, urls, stream, scenario, label, fault, maxRecoveryAttempts } = JSON.parse(
@@ -12,7 +12,11 @@ const dbos = await DBOSClient.create({ systemDatabaseUrl });
 const RETRIES = { retriesAllowed: true, intervalSeconds: 0.01 };
 
 const openAttempt = client.openAttempt.bind(client);
+let failureCount = fault === "fail first opens" ? 2 : 0;
 client.openAttempt = async (options) => {
+  if (failureCount-- > 0) {
+    throw new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail: "injected" });
+  }
   const writer = await openAttempt(options);
   const prepare = writer.prepare.bind(writer);
   writer.prepare = async (options) => {
