@@ -5,8 +5,8 @@ requests got 502 for 5 s.
 
 **Cause.** nginx counted its read timeout as a failure of each node.
 
-**Fix.** A request that names `timeoutMs` or `keepAliveMs` has a read timeout of 310 s. Others keep 60 s.
+**Fix.** A request whose `timeoutMs` or `keepAliveMs` is 50 s or more has a read timeout of 310 s. Others keep 60 s.
 
-**Cost.** Such a request waits longer for a paused node, unless its client gives up first, as the TypeScript reader does.
+**Cost.** Such a request waits longer for a paused node.
 
 **Test.** `nginx.test.js`.

@@ -119,13 +119,16 @@ test("the shipped configuration lets a wait outlast its default read timeout", a
   const proxyUrl = await startShippedNginx(context, inject("nodeUrls"), shortenDefaultTimeout);
   const stream = "nginx/long-poll";
   await commitRecords(client, stream, [0, 1, 1], ["record"]);
-  const pollStream = async (parameter) =>
-    (await fetch(`${proxyUrl}/v1/stream/${stream}?offset=now&live=long-poll&${parameter}=2500`)).status;
+  const pollStream = async (query) =>
+    (await fetch(`${proxyUrl}/v1/stream/${stream}?offset=now&live=long-poll&${query}`)).status;
   const tail = await fetch(`${proxyUrl}/v1/events?stream=${stream}&keepAliveMs=120000`);
-  expect(await Promise.all(["timeoutMs", "timeoutMs", "%74imeoutMs"].map(pollStream))).toEqual([
-    204, 204, 204,
-  ]);
+  const statuses = Promise.all(
+    ["timeoutMs=50000", "%74imeoutMs=120000", "timeoutMs=%31%320000"].map(pollStream),
+  );
+  // A shorter wait keeps the default timeout.
+  expect(await pollStream("timeoutMs=49999")).toBe(504);
   await commitRecords(client, stream, [0, 2, 1], [], { close: true });
+  expect(await statuses).toEqual([204, 204, 204]);
   expect(await tail.text()).toContain("event: end");
 });
 
