@@ -8,6 +8,7 @@ An independent model-run test of the TypeScript client read about one 64-bit id 
 **Fix.** Every integer outside the safe range goes to `parseNumber`. The Java client passes records on as bytes.
 
 **Cost.** A `number` between 2^53 and 10^21 that was appended comes back as a `bigint`. The existing test's example of a value that stays
-a `number` changed from 1e20 to 1e21 for that reason.
+a `number` changed from 1e20 to 1e21 for that reason. Writing such a number with an exponent would keep its type, but was rejected:
+readers in other languages would get a fraction where they now get an integer.
 
 **Test.** `text.test.js`, "every integer beyond the safe range is a bigint".

@@ -146,16 +146,31 @@ export class AttemptWriter<T = unknown> {
 
   #scheduleBatch() {
     const batch = { records: [] as string[], sizeBytes: 0 };
-    const fields = JSON.stringify({ ...this.id, sequence: this.#recordCount }).slice(1, -1);
+    const sequence = this.#recordCount;
     this.#lastRequest = this.#lastRequest.then(async () => {
       if (this.#openBatch === batch) {
         this.#openBatch = undefined;
       }
-      await this.#batcher.sendAppend(`${fields},"records":[${batch.records.join(",")}]`);
+      await this.#sendRecords(sequence, batch.records);
       this.#unacknowledgedBytes -= batch.sizeBytes;
     });
     this.#lastRequest.catch(() => (this.#state = "failed"));
     return batch;
+  }
+
+  /** Splits a request that exceeds the limit of a node or a proxy. */
+  async #sendRecords(sequence: number, records: string[]): Promise<void> {
+    const fields = JSON.stringify({ ...this.id, sequence }).slice(1, -1);
+    try {
+      await this.#batcher.sendAppend(`${fields},"records":[${records.join(",")}]`);
+    } catch (error) {
+      if (!(error instanceof EpochStreamError && error.problem.status === 413) || records.length === 1) {
+        throw error;
+      }
+      const halfCount = records.length >> 1;
+      await this.#sendRecords(sequence, records.slice(0, halfCount));
+      await this.#sendRecords(sequence + halfCount, records.slice(halfCount));
+    }
   }
 
   async #sendOpen(): Promise<PreparedAttempt[]> {

@@ -33,7 +33,9 @@ const TIMEOUT_GROWTH = 1.25;
 /** A timeout starts at this multiple of the last latency, so a slow cluster gets no extra resends. */
 const LATENCIES_PER_TIMEOUT = 3;
 const MIN_UPLOAD_BYTES_PER_MS = 100;
-const MAX_UPLOAD_TIMEOUT_GROWTH = 10;
+/** An upload may be this many times slower while its node answers probes. */
+const MAX_UPLOAD_SLOWDOWN = 10;
+const PROBE_INTERVAL_MS = 1_000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2_000;
 
@@ -144,17 +146,19 @@ export class NodePool {
     let error: EpochStreamError | undefined;
     let maybeApplied = false;
     for (let failureCount = 0; ; failureCount++) {
-      const growth = TIMEOUT_GROWTH ** failureCount;
-      const timeoutMs = Math.min(firstTimeoutMs * growth, MAX_REQUEST_TIMEOUT_MS);
+      const timeoutMs = Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS);
       const timer = new RequestTimer();
       let target: Target | undefined;
       try {
         target = await this.getTarget();
         const headers = createHeaders(target, { "Content-Type": "application/json", ...extraHeaders });
-        // `fetch` does not report an upload's progress.
-        timer.restart(timeoutMs + uploadMs * Math.min(growth, MAX_UPLOAD_TIMEOUT_GROWTH));
         const startMs = performance.now();
-        const response = await fetch(target.url + path, { method, headers, body, signal: timer.signal });
+        const restartTimer = () => timer.restart(Math.min(timeoutMs + uploadMs, MAX_REQUEST_TIMEOUT_MS));
+        restartTimer();
+        const probeDeadlineMs = Math.min(deadlineMs, startMs + uploadMs * MAX_UPLOAD_SLOWDOWN);
+        const stopProbes = startProbes(target.url, probeDeadlineMs, restartTimer);
+        const request = { method, headers, body, signal: timer.signal };
+        const response = await fetch(target.url + path, request).finally(stopProbes);
         if (!response.ok || !isNodeResponse(response)) {
           throw await readResponseError(response);
         }
@@ -180,6 +184,31 @@ export class NodePool {
       await waitForBackoff(failureCount);
     }
   }
+}
+
+/**
+ * Calls `onResponse` whenever the node answers a small request, until the returned function is called.
+ * `fetch` does not report an upload's progress, so only this tells a slow link from a paused node.
+ */
+function startProbes(url: string, deadlineMs: number, onResponse: () => void): () => void {
+  if (performance.now() + PROBE_INTERVAL_MS >= deadlineMs) {
+    return () => {};
+  }
+  const controller = new AbortController();
+  const { signal } = controller;
+  const sendProbes = async () => {
+    while (!signal.aborted && performance.now() + PROBE_INTERVAL_MS < deadlineMs) {
+      await waitForDelay(PROBE_INTERVAL_MS, signal);
+      const response = await fetch(`${url}/healthz`, { signal });
+      await response.text();
+      if (response.ok && !signal.aborted) {
+        onResponse();
+      }
+    }
+  };
+  // The request's own timeout reports a failure.
+  sendProbes().catch(() => {});
+  return () => controller.abort();
 }
 
 /** Like `response.text()`, but calls `onProgress` at the start and after each chunk. */

@@ -12,7 +12,7 @@ afterEach(() => {
 });
 
 function mockFetch(respond) {
-  return vi.spyOn(globalThis, "fetch").mockImplementation((_, request) => respond(request));
+  return vi.spyOn(globalThis, "fetch").mockImplementation((url, request) => respond(request, url));
 }
 
 function waitUnlessAborted(delayMs, signal) {
@@ -40,10 +40,48 @@ function createSlowPage(text, intervalMs, signal) {
   return new Response(body, { headers: { "Content-Type": "application/json" } });
 }
 
-test("an upload of 3 MB may take 20 s", async () => {
-  mockFetch(({ signal }) => waitUnlessAborted(20_000, signal).then(() => Response.json("stored")));
-  const reply = new NodePool({ urls }).postJson("/v1/attempts/append", "x".repeat(3_000_000));
+test.each([3_000_000, 1_000_000])("an upload of %d bytes may take 20 s", async (sizeBytes) => {
+  mockFetch(({ signal }, url) =>
+    waitUnlessAborted(url.endsWith("/healthz") ? 100 : 20_000, signal).then(() => Response.json("stored")),
+  );
+  const reply = new NodePool({ urls }).postJson("/v1/attempts/append", "x".repeat(sizeBytes));
   expect(await settleInVirtualTime(reply)).toBe("stored");
+});
+
+test("a large upload leaves a paused node within 10 s", async () => {
+  mockFetch(({ signal }, url) =>
+    waitUnlessAborted(url.startsWith(urls) ? 600_000 : 0, signal).then(() => Response.json("stored")),
+  );
+  const onReply = vi.fn();
+  new NodePool({ urls: [urls, "http://127.0.0.1:2"] })
+    .postJson("/append", "x".repeat(4_000_000))
+    .then(onReply);
+  await vi.advanceTimersByTimeAsync(10_200);
+  expect(onReply).toHaveBeenCalledWith("stored");
+});
+
+test("merged appends are split if the node's request limit is lower", async () => {
+  const stored = [];
+  mockFetch(async ({ body }) => {
+    if (body.length > 16_384) {
+      return new Response("", { status: 413 });
+    }
+    const { sequence, records } = JSON.parse(body);
+    records?.forEach((record, index) => (stored[sequence + index] = record));
+    return Response.json({ prepared: [] });
+  });
+  const writer = await new EpochStreamClient({ urls }).openAttempt({
+    stream: "s",
+    epoch: [0, 1, 1],
+    startedAtMs: 1,
+  });
+  const records = Array.from({ length: 2000 }, (_, index) => `${index}`.padEnd(200));
+  records.forEach((record) => writer.append(record));
+  expect(await settleInVirtualTime(writer.flush())).toBeUndefined();
+  expect(stored).toEqual(records);
+
+  await writer.append("x".repeat(20_000));
+  expect(await settleInVirtualTime(writer.flush())).toMatchObject({ problem: { status: 413 } });
 });
 
 test("a page that keeps arriving has no time limit, and a stalled one is resent", async () => {

@@ -63,7 +63,7 @@ export function getScheduledTask(event: HistoryEvent): number | undefined {
   return header && decodeHeader(header).task;
 }
 
-export function getClosedActivity(event: HistoryEvent) {
+export function getClosedActivity(event: HistoryEvent): { scheduledEventId?: unknown } | null | undefined {
   return (
     event.activityTaskCompletedEventAttributes ??
     event.activityTaskFailedEventAttributes ??
