@@ -55,6 +55,10 @@ record NodeContext(
     return memberId == nodeId || transport.isAlive(memberId);
   }
 
+  boolean isMutuallyReachable(int memberId) {
+    return memberId == nodeId || transport.isMutuallyReachable(memberId);
+  }
+
   boolean hasFailed(int memberId) {
     return transport.getUnreachableNanos(memberId) > settings.failureTimeout().toNanos();
   }

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * order and without loss within a session, and are dropped outside one. No session outlives a boot
  * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
  *
- * <p>A frame is whether the sender leads the recipient in some group, the sender's clock, the echo
- * of the recipient's clock plus the time it was held (0 if none), the sender's wall clock, its
- * {@link FrameCounts}, and any number of (group id, message) pairs. A heartbeat is a frame without
- * messages.
+ * <p>A frame is whether the sender leads the recipient in some group, whether the recipient has
+ * timed out at the sender, the sender's clock, the echo of the recipient's clock plus the time it
+ * was held (0 if none), the sender's wall clock, its {@link FrameCounts}, and any number of (group
+ * id, message) pairs. A heartbeat is a frame without messages.
  *
  * <p>Only the loss of a leader must be noticed without a request. Other nodes send slow heartbeats,
  * and one fast heartbeat after each message that they receive.
@@ -30,6 +30,11 @@ final class PeerLink {
    * A node counts as a leader for this long after an append, which covers the keepalive interval.
    */
   private static final long LEADING_NANOS = 2 * FollowerProgress.KEEPALIVE_NANOS;
+
+  /**
+   * Covers the heartbeat with which a paused node answers a timeout report, and the peer's reply.
+   */
+  private static final long TIMEOUT_REPORT_GRACE_NANOS = 4 * HEARTBEAT_NANOS;
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
@@ -49,6 +54,18 @@ final class PeerLink {
   private long lastFrameNanos;
   private long remainingLeadingNanos;
   private boolean fastHeartbeatDue = true;
+  private boolean receivedFrame;
+
+  /** Whether the latest sent frame said that the peer has timed out. */
+  private boolean sentTimeoutReport;
+
+  /** Whether the latest received frame said that this node has timed out. */
+  private boolean receivedTimeoutReport;
+
+  /**
+   * For how long {@link #receivedTimeoutReport} has been set, counted in ticks that the loop ran.
+   */
+  private long timeoutReportNanos;
 
   /** The peer's clock in its latest frame minus the local clock on arrival, or 0 before that. */
   private long clockOffsetNanos;
@@ -80,6 +97,16 @@ final class PeerLink {
     return handshake.bootId() == other.bootId() && handshake.sequence() > other.sequence();
   }
 
+  /** Returns whether the peer has sent a frame, which proves that it received the handshake. */
+  boolean hasReceivedFrame() {
+    return receivedFrame;
+  }
+
+  /** Returns whether the peer keeps reporting that it receives no frames from this node. */
+  boolean hasOutboundFailure() {
+    return timeoutReportNanos > TIMEOUT_REPORT_GRACE_NANOS + detector.getRoundTripNanos();
+  }
+
   boolean isWritable() {
     return connection.getPendingBytes() < WRITABLE_LIMIT_BYTES;
   }
@@ -106,6 +133,7 @@ final class PeerLink {
   void readFrameHeader(ByteBuf input, PeerClock peerClock) {
     long now = loop.nanoTime();
     boolean peerLeads = input.readBoolean();
+    receivedTimeoutReport = input.readBoolean();
     clockOffsetNanos = input.readLong() - now;
     long echoNanos = input.readLong();
     long wallClockMs = input.readLong();
@@ -120,6 +148,7 @@ final class PeerLink {
       roundTripSampleNanos = now - echoNanos;
       peerClock.recordSample(wallClockMs, roundTripSampleNanos);
     }
+    receivedFrame = true;
     detector.recordFrame();
     detector.setHeartbeatInterval(peerLeads ? HEARTBEAT_NANOS : SLOW_HEARTBEAT_NANOS);
     fastHeartbeatDue |= input.isReadable();
@@ -134,6 +163,9 @@ final class PeerLink {
       remainingLeadingNanos -= FailureDetector.TICK_NANOS;
       fastHeartbeatDue = true;
     }
+    timeoutReportNanos =
+        receivedTimeoutReport ? timeoutReportNanos + FailureDetector.TICK_NANOS : 0;
+    fastHeartbeatDue |= receivedTimeoutReport || sentTimeoutReport != detector.isTimedOut();
     long intervalNanos = fastHeartbeatDue ? HEARTBEAT_NANOS : SLOW_HEARTBEAT_NANOS;
     if (loop.nanoTime() - lastFrameNanos >= intervalNanos - FailureDetector.TICK_NANOS / 2
         && frame == null) {
@@ -150,10 +182,12 @@ final class PeerLink {
     long now = loop.nanoTime();
     lastFrameNanos = now;
     fastHeartbeatDue = false;
+    sentTimeoutReport = detector.isTimedOut();
     ByteBuf header =
         connection
             .allocateFrame()
             .writeBoolean(remainingLeadingNanos > 0)
+            .writeBoolean(sentTimeoutReport)
             .writeLong(now)
             .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
             .writeLong(loop.currentTimeMillis());

@@ -158,6 +158,14 @@ final class PeerTransport {
     return peer != null && peer.link != null && !peer.detector.isTimedOut();
   }
 
+  /**
+   * Returns whether {@code peerId} is alive, and does not report the loss of this node's frames.
+   */
+  boolean isMutuallyReachable(int peerId) {
+    Peer peer = peers.get(peerId);
+    return peer != null && isAlive(peerId) && !peer.outboundFailed;
+  }
+
   /** Returns whether {@code peerId} has been alive long enough for every node to have dialed it. */
   boolean isStablyAlive(int peerId) {
     Peer peer = peers.get(peerId);
@@ -248,6 +256,9 @@ final class PeerTransport {
         peer.replaceLink(null);
       } else {
         peer.link.runTick();
+        if (peer.link.hasReceivedFrame()) {
+          peer.outboundFailed = peer.link.hasOutboundFailure();
+        }
       }
     }
     tickInterval.recordTick(peersResponsive);
@@ -305,6 +316,7 @@ final class PeerTransport {
     long nextDialNanos = loop.nanoTime();
     long unusedNanos;
     boolean linkFailed;
+    boolean outboundFailed;
     long reachableNanos;
     long unreachableNanos;
     boolean closedLastSession;

@@ -392,10 +392,10 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         && membership.hasQuorum(node.transport()::isAlive);
   }
 
-  /** Returns whether this node is a member that hears from no majority of the voters. */
+  /** Returns whether this node is a member that exchanges frames with no majority of voters. */
   boolean isQuorumUnreachable() {
     Membership membership = log.getMembership();
-    return membership.contains(node.nodeId()) && !membership.hasQuorum(node::isReachable);
+    return membership.contains(node.nodeId()) && !membership.hasQuorum(node::isMutuallyReachable);
   }
 
   GroupStatus getStatus() {

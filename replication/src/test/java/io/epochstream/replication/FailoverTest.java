@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** All durations are simulated time. */
@@ -44,6 +45,36 @@ class FailoverTest {
     assertThat(cluster.nodes)
         .map(node -> node.service.isIsolated())
         .containsExactly(true, false, false);
+  }
+
+  /** Node 1 leads. The other follower expects a heartbeat from node 3 only once per second. */
+  @ParameterizedTest
+  @CsvSource({"1,500", "3,1500"})
+  void nodeThatOnlyReceivesIsIsolated(int nodeId, long limitMs) {
+    cluster.start().runMillis(500);
+    TestNode node = cluster.getNode(nodeId);
+    cluster.nodes.forEach(peer -> cluster.network.block(nodeId, peer.id));
+
+    assertThat(cluster.waitUntil("the isolation", node.service::isIsolated)).isLessThan(limitMs);
+    for (int elapsedMs = 0; elapsedMs < 5000; elapsedMs += 10) {
+      cluster.runMillis(10);
+      assertThat(cluster.nodes).filteredOn(peer -> peer.service.isIsolated()).containsExactly(node);
+    }
+    cluster.network.heal();
+    cluster.waitUntil("the end of the isolation", () -> !node.service.isIsolated());
+  }
+
+  /** After the pause, the node reads frames in which its peers report that it has timed out. */
+  @ParameterizedTest
+  @CsvSource({"1,500", "1,2000", "3,2000"})
+  void nodeThatResumesFromAPauseIsNotIsolated(int nodeId, long pauseMs) {
+    cluster.start().runMillis(500);
+    cluster.getNode(nodeId).loop.pause(pauseMs * MILLISECOND);
+
+    for (int elapsedMs = 0; elapsedMs < pauseMs + 2000; elapsedMs++) {
+      cluster.runMillis(1);
+      assertThat(cluster.nodes).noneMatch(node -> node.service.isIsolated());
+    }
   }
 
   @Test
