@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamReader;
+import io.epochstream.client.UnavailableException;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
@@ -22,7 +23,7 @@ final class JavaReader {
   /** Returns the events from offset 0 through the end marker. */
   static List<Event> readEvents(EpochStreamClient client, String stream, TailView view) {
     List<Event> events = new ArrayList<>();
-    try (StreamReader reader = client.openReader(stream, view, TailPosition.START)) {
+    try (StreamReader reader = startReader(client, stream, view)) {
       reader.forEachRemaining(
           event -> {
             if (!(event instanceof TailEvent.CaughtUp)) {
@@ -31,6 +32,26 @@ final class JavaReader {
           });
     }
     return events;
+  }
+
+  /**
+   * Returns a reader that has an event. One that has not started within 5 s fails by design, which
+   * happens while new nodes are short of CPU time.
+   */
+  private static StreamReader startReader(EpochStreamClient client, String stream, TailView view) {
+    long deadlineNanos = System.nanoTime() + HttpApi.TIMEOUT.toNanos();
+    while (true) {
+      StreamReader reader = client.openReader(stream, view, TailPosition.START);
+      try {
+        assertThat(reader.hasNext()).isTrue();
+        return reader;
+      } catch (UnavailableException e) {
+        reader.close();
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static Event translateEvent(TailEvent event) {

@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,9 @@ class RandomWorkflowTest extends TemporalTestBase {
   private static final String PARALLEL_RECORD = "parallel activity";
 
   private final List<String> expectedRecords = new ArrayList<>();
+
+  /** Whether the last step that blocks ends in an {@link EarlyResumption}. */
+  private boolean endsInEarlyResumption;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("audit.seed", 1);
@@ -64,6 +68,11 @@ class RandomWorkflowTest extends TemporalTestBase {
                   Async.procedure(() -> TestWorker.runActivity(PARALLEL_RECORD));
               steps.subList(parallelIndex, STEP_COUNT).forEach(Runnable::run);
               parallel.get();
+              if (endsInEarlyResumption) {
+                // The SDK fails a task for good if its workflow completes in an early resumption
+                // and a signal follows in the same task.
+                Workflow.sleep(1);
+              }
             });
     expectedRecords.add("end:completed");
 
@@ -88,11 +97,29 @@ class RandomWorkflowTest extends TemporalTestBase {
         .isEqualTo(expectedRecords);
   }
 
+  @Test
+  void workflowThatCompletesInAnEarlyResumptionKeepsItsLastRecord() {
+    worker.addScript("waiting child", () -> Workflow.await(() -> false));
+    startWorkflow(
+        () -> {
+          cancelChild(ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED);
+          EpochStream.write("last");
+        });
+
+    assertThat(readStream()).containsExactly("last", "end:completed");
+  }
+
   private Runnable createStep(Random random, int index) {
     int failureCount = random.nextInt(4) == 0 ? 1 : 0;
     var types = ChildWorkflowCancellationType.values();
     var type = types[random.nextInt(types.length)];
-    return switch (random.nextInt(8)) {
+    int kind = random.nextInt(8);
+    if (kind != 3 && kind != 4) {
+      endsInEarlyResumption =
+          kind > 5
+              || (kind == 5 && type == ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED);
+    }
+    return switch (kind) {
       case 0 -> addWritingStep("activity " + index, failureCount, TestWorker::runActivity);
       case 1 ->
           addWritingStep(
