@@ -8,6 +8,6 @@ node served that cluster's record.
 **Fix.** If the end is damaged, the last intact stamp must be one that this store has used, and every remaining row must have its indexed
 key. Every read compares the key too, which also detects a misdirected write.
 
-**Cost.** After a relocation, a segment that has lost its end is kept only if an intact segment shows the earlier stamp.
+**Cost.** The first version [erased relocated segments](relocated-segment-salvage.md).
 
 **Test.** `SegmentDamageTest`.

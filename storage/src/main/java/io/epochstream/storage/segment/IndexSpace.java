@@ -18,7 +18,12 @@ enum IndexSpace {
   /** One row with an empty key: the stamp of the store's owner. */
   OWNER('o'),
   /** By the row's key: its weight, if it is in the {@link SizeSample}. */
-  SAMPLES('s');
+  SAMPLES('s'),
+  /**
+   * By stamp, without a value: a former owner of the store. A row with an empty key states that no
+   * former owner is missing, which is unknown in a store that release 0.2.0 has opened.
+   */
+  FORMER_OWNERS('t');
 
   private final byte id;
 

@@ -3,9 +3,9 @@ package io.epochstream.storage.segment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.StorageOwner;
 import io.netty.buffer.Unpooled;
@@ -55,16 +55,18 @@ public final class SegmentRepair {
         NavigableSet<Integer> offsets =
             blockOffsets.getOrDefault(segment.segmentId(), new TreeSet<>());
         List<Long> stamps = new ArrayList<>();
-        int damageEndOffset = padDamagedBlocks(contents, offsets, codec, stamps);
+        int damageEndOffset = padDamagedBlocks(contents, offsets, owner, codec, stamps);
+        long lastStamp = stamps.isEmpty() ? StorageOwner.NO_STAMP : stamps.get(stamps.size() - 1);
         boolean isForeign =
             damageEndOffset < contents.length
                 ? !hasAcceptedEnd(contents, owner)
                 : !offsets.isEmpty()
-                    && !(ownStamps.get().contains(Iterables.getLast(stamps, StorageOwner.NO_STAMP))
+                    && !((mayBeFormerOwner(index, disk, segment, lastStamp)
+                            || ownStamps.get().contains(lastStamp))
                         && hasIndexedRows(index, segment, contents, offsets, codec));
         if (isForeign) {
           Arrays.fill(contents, (byte) 0);
-          damageEndOffset = padDamagedBlocks(contents, offsets, codec, stamps);
+          damageEndOffset = padDamagedBlocks(contents, offsets, owner, codec, stamps);
         }
         if (damageEndOffset > 0) {
           disk.replaceFile(name, contents);
@@ -94,6 +96,17 @@ public final class SegmentRepair {
     return owner.acceptsStamp(BlockCodec.getStamp(ByteBuffer.wrap(contents), contents.length));
   }
 
+  /** If the index may lack {@code stamp}, the file's exact length is the evidence instead. */
+  private static boolean mayBeFormerOwner(
+      KeyValueStore index, Disk disk, SegmentUsage segment, long stamp) {
+    if (StoreRecovery.hasAllFormerOwners(index)) {
+      return StoreRecovery.isFormerOwner(index, stamp);
+    }
+    try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
+      return StoreRecovery.isFormerOwner(index, stamp) || file.getSize() == segment.fileBytes();
+    }
+  }
+
   /** Includes the stamps from before a relocation, which precede the owner's in its files. */
   private static Set<Long> listOwnStamps(
       KeyValueStore index, Disk disk, StorageOwner owner, BlockCodec codec) {
@@ -101,7 +114,7 @@ public final class SegmentRepair {
     for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
       byte[] contents = readSegment(disk, segment);
       if (BlockCodec.getStamp(ByteBuffer.wrap(contents), contents.length) == owner.stamp()) {
-        padDamagedBlocks(contents, new TreeSet<>(), codec, stamps);
+        padDamagedBlocks(contents, new TreeSet<>(), owner, codec, stamps);
       }
     }
     return stamps;
@@ -141,6 +154,7 @@ public final class SegmentRepair {
   private static int padDamagedBlocks(
       byte[] contents,
       NavigableSet<Integer> blockOffsets,
+      StorageOwner owner,
       BlockCodec codec,
       Collection<Long> stamps) {
     ByteBuffer blocks = ByteBuffer.wrap(contents);
@@ -168,6 +182,10 @@ public final class SegmentRepair {
         damageEndOffset =
             Objects.requireNonNullElse(
                 blockOffsets.ceiling(offset + BlockCodec.HEADER_BYTES), contents.length);
+        if (damageEndOffset - offset >= BlockCodec.HEADER_BYTES + Long.BYTES) {
+          // A later repair reads the end of each padding block as a stamp.
+          blocks.putLong(damageEndOffset - Long.BYTES, owner.stamp());
+        }
         BlockCodec.setHeader(
             Unpooled.wrappedBuffer(contents).writerIndex(damageEndOffset), offset, 0);
         offset = damageEndOffset;

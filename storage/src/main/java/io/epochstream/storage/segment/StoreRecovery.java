@@ -20,6 +20,7 @@ import java.util.Set;
 /** Checks that the index and the segment files of a store are complete and have one owner. */
 final class StoreRecovery {
   private static final byte[] EMPTY_KEY = {};
+  private static final byte[] EMPTY_VALUE = {};
   private static final byte[] END_KEY = {(byte) 0xFF};
 
   private StoreRecovery() {}
@@ -47,11 +48,25 @@ final class StoreRecovery {
     List<Mutation> indexChanges = new ArrayList<>();
     outdatedSegments.forEach(
         segment -> indexChanges.add(appendStamp(disk, segment, owner.stamp()).toMutation()));
+    byte[] storedStamp = IndexSpace.OWNER.get(index, EMPTY_KEY);
+    if (storedStamp == null) {
+      indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(EMPTY_KEY, EMPTY_VALUE));
+    } else if (Longs.fromByteArray(storedStamp) != owner.stamp()) {
+      indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(storedStamp, EMPTY_VALUE));
+    }
     indexChanges.add(IndexSpace.OWNER.createPut(EMPTY_KEY, Longs.toByteArray(owner.stamp())));
     index.write(indexChanges);
     // The store deletes what the index does not refer to, so the index must not go back afterwards.
     index.flush();
     return SegmentUsage.readAll(index);
+  }
+
+  static boolean isFormerOwner(KeyValueStore index, long stamp) {
+    return IndexSpace.FORMER_OWNERS.get(index, Longs.toByteArray(stamp)) != null;
+  }
+
+  static boolean hasAllFormerOwners(KeyValueStore index) {
+    return IndexSpace.FORMER_OWNERS.get(index, EMPTY_KEY) != null;
   }
 
   private static void checkIndex(KeyValueStore index, StorageOwner owner, boolean hasSegmentFiles) {

@@ -39,12 +39,13 @@ class SegmentDamageTest {
   /** Writes one block of 10,000 bytes for each key. */
   private static SegmentedStore writeRows(SegmentedStore store, String... keys) {
     for (String key : keys) {
-      store.write(
-          List.of(
-              new Mutation.Put(
-                  Table.CHUNKS, key.getBytes(UTF_8), key.repeat(10_000).getBytes(UTF_8))));
+      store.write(List.of(createRow(key)));
     }
     return store;
+  }
+
+  private static Mutation createRow(String key) {
+    return new Mutation.Put(Table.CHUNKS, key.getBytes(UTF_8), key.repeat(10_000).getBytes(UTF_8));
   }
 
   private static byte[] readRow(SegmentedStore store, String key) {
@@ -99,6 +100,53 @@ class SegmentDamageTest {
     openStore(index, disk, new StorageOwner(OWNER.stamp(), OTHER_OWNER.stamp()));
     disk.openFile(FILE_NAME).truncate(25_000);
     assertThat(repairSegments(OWNER)).containsExactly("c", "d");
+  }
+
+  @Test
+  void repairKeepsOnlySegmentThatLostTheStampsOfTwoRelocations() {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a", "b");
+    long intermediateStamp = StorageOwner.of("intermediate", 1).stamp();
+    openStore(index, disk, new StorageOwner(intermediateStamp, OTHER_OWNER.stamp()));
+    openStore(index, disk, new StorageOwner(OWNER.stamp(), intermediateStamp));
+    disk.openFile(FILE_NAME).truncate(15_000);
+    assertThat(repairSegments(OWNER)).containsExactly("b");
+  }
+
+  /** Release 0.2.0 stored only the current stamp in the index. */
+  @Test
+  void repairKeepsRelocatedSegmentWhoseEarlierStampIsUnknown() {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a", "b");
+    openStore(index, disk, new StorageOwner(OWNER.stamp(), OTHER_OWNER.stamp()));
+    index.write(
+        List.of(new Mutation.DeleteRange(Table.CHUNKS, new byte[] {'t'}, new byte[] {'u'})));
+    openStore(index, disk, OWNER);
+    flipBit(disk.readFile(FILE_NAME).length - 1);
+    assertThat(repairSegments(OWNER)).isEmpty();
+    assertThat(readRow(openStore(index, disk, OWNER), "b")).hasSize(10_000);
+  }
+
+  @Test
+  void repairRejectsDamagedFileOfAnotherOwnerWithEqualKeys() {
+    writeRows(openStore(index, disk, OWNER), "a", "b");
+    disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a", "b"));
+    flipBit(disk.readFile(FILE_NAME).length - 1);
+    assertThat(repairSegments(OWNER)).containsExactly("a", "b");
+  }
+
+  @Test
+  void paddingOfAnEarlierRepairIsNoForeignStamp() {
+    SegmentedStore store = writeRows(openStore(index, disk, OWNER), "a");
+    store.write(List.of(createRow("b"), createRow("c")));
+    flipBit(15_000);
+    assertThat(repairSegments(OWNER)).containsExactly("b");
+    disk.openFile(FILE_NAME).truncate(25_000);
+    assertThat(repairSegments(OWNER)).containsExactly("b", "c");
+  }
+
+  private void flipBit(int offset) {
+    byte[] contents = disk.readFile(FILE_NAME);
+    contents[offset] ^= 1;
+    disk.replaceFile(FILE_NAME, contents);
   }
 
   @Test
