@@ -28,6 +28,7 @@ final class PressureExchange {
   private final EventLoop loop;
   private final PeerTransport transport;
   private final Map<Integer, Report> reportsByPeer = new HashMap<>();
+  private final CatchUpQuota catchUpQuota;
   private Pressure localPressure = Pressure.NONE;
   private BooleanSupplier exhaustionCheck = () -> false;
 
@@ -35,6 +36,11 @@ final class PressureExchange {
     this.nodeId = nodeId;
     this.loop = loop;
     this.transport = transport;
+    catchUpQuota = new CatchUpQuota(loop);
+  }
+
+  CatchUpQuota getCatchUpQuota() {
+    return catchUpQuota;
   }
 
   /** Must be called several times within {@link #REPORT_LIFETIME_NANOS}. */

@@ -294,6 +294,12 @@ final class RaftConsensus implements Leadership.Listener {
       listener.onStateChange();
       return; // A rejection would make the leader resend, or demand a state transfer.
     }
+    CatchUpQuota quota = node.pressure().getCatchUpQuota();
+    if (quota.isExceeded()) {
+      hasCaughtUp = false;
+      listener.onStateChange();
+      return;
+    }
     if (!log.contains(append.previous())) {
       rejectAppend(append);
       return;
@@ -302,6 +308,7 @@ final class RaftConsensus implements Leadership.Listener {
       listener.onTransferRequired(peerId);
       return;
     }
+    quota.addBytes(EntryCache.sumSizeBytes(append.entries()));
     long matchIndex = append.previous().index() + append.entries().size();
     hasCommittedEntries = matchIndex >= append.commitIndex();
     hasCaughtUp |= hasCommittedEntries;

@@ -38,7 +38,8 @@ public interface ReplicatedStateMachine {
 
   /**
    * Returns the size of the entries that {@link #apply} has queued but not finished. While it is
-   * large, the caller leaves further entries in its log and asks again later.
+   * large, the caller leaves further entries in its log and asks again later. A state machine that
+   * has no memory for further entries returns a large value too.
    */
   default long getApplyBacklogBytes() {
     return 0;

@@ -147,6 +147,11 @@ public final class ReplicationService {
     node.pressure().setExhaustionCheck(check);
   }
 
+  /** Sets the check for a disk that is so full that even a needed replica stops catching up. */
+  public void setCriticalDiskCheck(BooleanSupplier check) {
+    node.pressure().getCatchUpQuota().setCriticalDiskCheck(check);
+  }
+
   /** Sets the source of the number of applied operations. The node is idle while it is constant. */
   public void setOperationCountSource(LongSupplier source) {
     operationCountSource = source;

@@ -61,6 +61,9 @@ final class StateTransfer {
   /** Whether the session has changed since the latest page. */
   private boolean sourceMayHaveRestarted;
 
+  /** Whether {@link #request} is unsent, because the disk has no space for its reply. */
+  private boolean awaitsSpace;
+
   private long waitNanos;
   private boolean finished;
 
@@ -106,6 +109,8 @@ final class StateTransfer {
     }
     if (request != null && waitNanos > timeoutNanos) {
       finish(Result.FAILED);
+    } else if (request != null && awaitsSpace && !finished) {
+      sendIfSpaceRemains(request);
     }
   }
 
@@ -142,6 +147,7 @@ final class StateTransfer {
       startInstallation(received);
     } else if (reply instanceof SnapshotPage page) {
       sourceMayHaveRestarted = false;
+      node.pressure().getCatchUpQuota().addBytes(page.page().length);
       requireNonNull(download).addPage(page.page());
     } else {
       finish(Result.FAILED);
@@ -162,6 +168,7 @@ final class StateTransfer {
         // A new leader truncated the source's log below the target.
         finish(Result.FAILED);
       } else if (log.merge(batch.entries(), driver.getAppliedIndex())) {
+        node.pressure().getCatchUpQuota().addBytes(EntryCache.sumSizeBytes(batch.entries()));
         LogPosition matched = log.getPosition(previous.index() + batch.entries().size());
         adoptLastTerm();
         log.advanceCommitIndex(Math.min(batch.commitIndex(), matched.index()));
@@ -273,7 +280,14 @@ final class StateTransfer {
   private void sendRequest(TransferRequest next) {
     request = next;
     waitNanos = 0;
-    node.transport().send(sourceId, log.getGroupId(), next);
+    sendIfSpaceRemains(next);
+  }
+
+  private void sendIfSpaceRemains(TransferRequest next) {
+    awaitsSpace = node.pressure().getCatchUpQuota().isExceeded();
+    if (!awaitsSpace) {
+      node.transport().send(sourceId, log.getGroupId(), next);
+    }
   }
 
   private Runnable unlessFinished(Runnable step) {

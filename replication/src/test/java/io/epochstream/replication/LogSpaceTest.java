@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk space that a node's log takes while a replica makes no progress. */
 class LogSpaceTest {
@@ -59,6 +61,37 @@ class LogSpaceTest {
     assertThat(survivor.wal.getLastIndex(0)).isEqualTo(stalled.lastIndex());
     cluster.restartNode(2);
     cluster.restartNode(3);
+    cluster.awaitProgress();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void catchUpOnACriticalDiskWaitsForSpace(boolean restarts) {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    cluster.settings = ReplicationSettings.DEFAULTS;
+    cluster.entryBytes = 64 << 10;
+    cluster.start();
+    TestNode fullNode = cluster.getNode(3);
+    exhaustDisk(cluster, 3);
+    long startBytes = fullNode.wal.getSizeBytes();
+    cluster.waitUntil(
+        "a backlog of twice the quota",
+        () -> cluster.getNode(1).wal.getSizeBytes() > startBytes + 2 * CatchUpQuota.QUOTA_BYTES);
+    cluster.proposing = false;
+
+    if (restarts) {
+      cluster.restartNode(3);
+    } else {
+      cluster.getNode(2).crash();
+    }
+    fullNode.service.setCriticalDiskCheck(() -> true);
+    cluster.runMillis(40_000);
+
+    assertThat(fullNode.wal.getSizeBytes() - startBytes)
+        .isLessThan(CatchUpQuota.QUOTA_BYTES * 5 / 4);
+    fullNode.service.setCriticalDiskCheck(() -> false);
+    cluster.entryBytes = 64;
+    cluster.proposing = true;
     cluster.awaitProgress();
   }
 

@@ -73,6 +73,7 @@ public final class ShardContext {
   private long tickTimeMs;
   private volatile double delayShare;
   private boolean pollingDisk;
+  private long freeBytes = Long.MAX_VALUE;
   private long spareDiskBytes = Long.MAX_VALUE;
 
   /**
@@ -172,6 +173,15 @@ public final class ShardContext {
     return spareDiskBytes < -settings.minFreeDiskBytes() / 2;
   }
 
+  /**
+   * Returns whether a catch-up could use the last free byte: an eighth of the minimum remains after
+   * the unwritten changes, or an exhausted disk receives entries faster than the store writes them.
+   */
+  public boolean isDiskCritical() {
+    return freeBytes - getUnwrittenBytes() < settings.minFreeDiskBytes() / 8
+        || (isDiskExhausted() && isStoreBacklogged());
+  }
+
   /** Returns the free space above {@code minFreeDiskBytes}, as of the latest poll. */
   public long getSpareDiskBytes() {
     return spareDiskBytes;
@@ -224,13 +234,14 @@ public final class ShardContext {
     if (tickCount % RECLAIM_TICKS == 0) {
       spaceReclaimer.ensureRunning();
     }
-    if (tickCount++ % DISK_POLL_TICKS == 0 && !pollingDisk) {
+    if ((tickCount++ % DISK_POLL_TICKS == 0 || isDiskFull()) && !pollingDisk) {
       pollingDisk = true;
       readExecutor.submit(
           // The store may be on a file system of its own.
           () -> Math.min(freeDiskBytes.getAsLong(), store.getFreeBytes()),
           bytes -> {
             pollingDisk = false;
+            freeBytes = bytes;
             // A quarter of the minimum is for unwritten changes. A large budget may need more.
             long minBytes = settings.minFreeDiskBytes();
             spareDiskBytes = bytes - minBytes - Math.max(0, getUnwrittenBytes() - minBytes / 4);

@@ -85,6 +85,7 @@ public final class Node {
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
+    replication.setCriticalDiskCheck(shardContext::isDiskCritical);
     ControlContext context =
         new ControlContext(
             identity.nodeId(),
