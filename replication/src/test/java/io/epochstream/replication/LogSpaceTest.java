@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The disk space that a node's log takes while a replica makes no progress. */
 class LogSpaceTest {
   private static final long RETAINED_BYTES = 64 << 10;
+  private static final List<Integer> SECOND_GROUP_VOTERS = List.of(1, 4, 5);
 
   @Test
   void logForAFullFollowerLeavesHalfOfTheSpareSpace() {
@@ -41,13 +43,8 @@ class LogSpaceTest {
 
   @Test
   void groupWithoutAMajorityKeepsItsEntriesButNoOldSegments() {
-    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    TestCluster cluster = startClusterWithTwoGroups();
     TestNode survivor = cluster.getNode(1);
-    cluster.addNode().boot();
-    cluster.addNode().boot();
-    List<Integer> healthyVoters = List.of(1, 4, 5);
-    healthyVoters.forEach(id -> cluster.getNode(id).startGroup(1, healthyVoters, true));
-    cluster.awaitProgress();
 
     cluster.getNode(2).crash();
     cluster.getNode(3).crash();
@@ -57,7 +54,7 @@ class LogSpaceTest {
     assertThat(stalled.lastIndex()).isGreaterThan(stalled.commitIndex());
     assertThat(peakBytes).isLessThan(2 * RETAINED_BYTES);
     cluster.restartNode(1);
-    survivor.startGroup(1, healthyVoters, false);
+    survivor.startGroup(1, SECOND_GROUP_VOTERS, false);
     assertThat(survivor.wal.getLastIndex(0)).isEqualTo(stalled.lastIndex());
     cluster.restartNode(2);
     cluster.restartNode(3);
@@ -93,6 +90,36 @@ class LogSpaceTest {
     cluster.entryBytes = 64;
     cluster.proposing = true;
     cluster.awaitProgress();
+  }
+
+  @Test
+  void groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog() throws Exception {
+    TestCluster cluster = startClusterWithTwoGroups();
+    TestNode survivor = cluster.getNode(1);
+    cluster.proposing = false;
+    cluster.runMillis(100);
+    cluster.getNode(2).crash();
+    cluster.getNode(3).crash();
+    survivor.loop.execute(() -> survivor.stateMachines.get(0).proposeIfLeading(64 << 20));
+    cluster.proposing = true;
+    cluster.runMillis(10_000);
+    long startBytes = survivor.wal.getSizeBytes();
+
+    cluster.runMillis(30_000);
+
+    KnownIssues.expectFailure(
+        "A stalled shard with a long log fills the disk",
+        () -> assertThat(survivor.wal.getSizeBytes() - startBytes).isLessThan(2 * RETAINED_BYTES));
+  }
+
+  /** Group 0 is on the nodes 1 to 3, and group 1 on {@link #SECOND_GROUP_VOTERS}. */
+  private static TestCluster startClusterWithTwoGroups() {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    cluster.addNode().boot();
+    cluster.addNode().boot();
+    SECOND_GROUP_VOTERS.forEach(id -> cluster.getNode(id).startGroup(1, SECOND_GROUP_VOTERS, true));
+    cluster.awaitProgress();
+    return cluster;
   }
 
   private static void exhaustDisk(TestCluster cluster, int nodeId) {

@@ -8,6 +8,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -181,7 +182,7 @@ class AttemptMemoryLimitTest {
   }
 
   @Test
-  void loggedOpensApplyOnANodeWithASmallerBudget() {
+  void loggedOpensApplyOnANodeWithASmallerBudget() throws Exception {
     TestShard largeShard = new TestShard(1, ReplicaSettings.DEFAULT, 1);
     largeShard.execute(
         IntStream.range(0, MAX_OPEN_COUNT)
@@ -194,6 +195,9 @@ class AttemptMemoryLimitTest {
     smallShard.electLeader(0);
 
     assertThat(smallShard.describeStream("chat").undecidedAttemptCount()).isEqualTo(MAX_OPEN_COUNT);
+    KnownIssues.expectFailure(
+        "One stream that an earlier release overfilled needs a larger heap",
+        () -> assertThat(smallShard.getLeader().context.getCacheBytes()).isLessThan(BUDGET_BYTES));
   }
 
   @Test
