@@ -174,11 +174,11 @@ public final class ShardContext {
   }
 
   /**
-   * Returns whether a catch-up could use the last free byte: an eighth of the minimum remains after
+   * Returns whether a catch-up could use the last free byte: a quarter of the minimum remains after
    * the unwritten changes, or an exhausted disk receives entries faster than the store writes them.
    */
   public boolean isDiskCritical() {
-    return freeBytes - getUnwrittenBytes() < settings.minFreeDiskBytes() / 8
+    return freeBytes - getUnwrittenBytes() < settings.minFreeDiskBytes() / 4
         || (isDiskExhausted() && isStoreBacklogged());
   }
 
