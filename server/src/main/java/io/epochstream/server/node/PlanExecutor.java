@@ -67,6 +67,8 @@ final class PlanExecutor {
               child ->
                   child.startHash() > actual.startHash() && child.startHash() < actual.endHash())
           .min(Comparator.comparingInt(ShardPlan::id))
+          // After a forced recovery, a plan can have the id of a running shard of another range.
+          .filter(child -> replicas.findGroup(child.id()) == null)
           .ifPresent(child -> shard.proposeSplit(child.id(), child.startHash()));
     } else if (Stream.concat(plan.voters().stream(), status.membership().voters().stream())
         .allMatch(nodeId -> context.map().findNode(nodeId) != null)) {
