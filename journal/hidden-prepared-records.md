@@ -8,4 +8,7 @@ attempt's records before a final commit, but `tail --provisional` printed only t
 **Fix.** `GET /v1/attempts/records` exposes the query that the binary protocol already had. `tail --provisional --no-follow` lists the
 stream's prepared attempts, and prints those that the view omitted.
 
+The first version marked an attempt as printed at its first page. An independent model-run test broke the connection in the second, and
+got 11 of 30 records with exit code 0. The command now counts the printed records.
+
 **Test.** `AdminCommandsTest.tailPrintsAllPagesOfSupersededPreparedAttempt`.

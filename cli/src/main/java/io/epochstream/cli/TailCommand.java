@@ -1,5 +1,7 @@
 package io.epochstream.cli;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -14,9 +16,9 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,16 +68,20 @@ final class TailCommand implements Callable<Integer> {
   private @Nullable ContentKind contentKind;
   private String lastEventId = "";
 
-  /** With {@code --no-follow}: the producer and epoch of each attempt that was printed. */
-  private final Set<List<JsonNode>> printedAttempts = new HashSet<>();
+  /** With {@code --no-follow}: the number of printed records, by producer and epoch. */
+  private final Map<List<JsonNode>, Long> printedCounts = new HashMap<>();
 
   /** Resumes after every transient failure, once a node has accepted the request. */
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterApi api = new ClusterApi(options);
+    boolean hasReachedTail = false;
     while (true) {
       try {
-        printResponse(api);
+        if (!hasReachedTail) {
+          printResponse(api);
+          hasReachedTail = true;
+        }
         if (provisional && stopsAtTail) {
           printHiddenAttempts(api);
         }
@@ -134,9 +140,7 @@ final class TailCommand implements Callable<Integer> {
       }
     }
     for (JsonNode attempt : attempts) {
-      if (!printedAttempts.contains(getAttemptKey(attempt))) {
-        printPreparedAttempt(api, (ObjectNode) attempt);
-      }
+      printPreparedAttempt(api, (ObjectNode) attempt);
     }
   }
 
@@ -144,7 +148,8 @@ final class TailCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     String producer = attempt.path("producer").asText();
     Epoch epoch = OutputOptions.MAPPER.treeToValue(attempt.path("epoch"), Epoch.class);
-    for (long sequence = 0; sequence < attempt.path("recordCount").asLong(); ) {
+    for (long sequence = printedCounts.getOrDefault(getAttemptKey(attempt), 0L);
+        sequence < attempt.path("recordCount").asLong(); ) {
       String page;
       try {
         page = api.readAttemptRecords(stream, producer, epoch, sequence);
@@ -158,7 +163,10 @@ final class TailCommand implements Callable<Integer> {
       ObjectNode fields =
           attempt.deepCopy().retain("stream", "producer", "epoch").put("sequence", sequence);
       printEvent(api, "prepared", page, fields);
-      sequence = fields.path("nextSequence").asLong();
+      long nextSequence = fields.path("nextSequence").asLong();
+      checkState(
+          nextSequence > sequence, "stream %s was replaced after its attempts were listed", stream);
+      sequence = nextSequence;
     }
   }
 
@@ -187,7 +195,7 @@ final class TailCommand implements Callable<Integer> {
       printRecords(fields, "", records);
     } else if (type.equals("provisional") || type.equals("prepared")) {
       if (stopsAtTail) {
-        printedAttempts.add(getAttemptKey(fields));
+        printedCounts.put(getAttemptKey(fields), fields.path("sequence").asLong() + records.size());
       }
       Epoch epoch = OutputOptions.MAPPER.treeToValue(fields.path("epoch"), Epoch.class);
       printRecords(

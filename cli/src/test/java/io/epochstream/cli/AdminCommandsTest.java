@@ -3,6 +3,7 @@ package io.epochstream.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.sun.net.httpserver.HttpServer;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
@@ -12,11 +13,17 @@ import io.epochstream.protocol.Response;
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.node.EmbeddedCluster;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,13 +47,17 @@ class AdminCommandsTest {
   }
 
   private static String runCommand(int expectedExitCode, String arguments) {
+    return runCommand(expectedExitCode, arguments, cluster.getUrls().get(0).toString());
+  }
+
+  private static String runCommand(int expectedExitCode, String arguments, String url) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     int exitCode =
         CommandLines.createCommandLine(new Main())
             .setOut(writer)
             .setErr(writer)
-            .execute((arguments + " --url=" + cluster.getUrls().get(0)).split(" "));
+            .execute((arguments + " --url=" + url).split(" "));
     assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
     return output.toString();
   }
@@ -84,15 +95,52 @@ class AdminCommandsTest {
     assertThat(runCommand(1, "stream describe chat/1")).startsWith("error: STREAM_NOT_FOUND");
   }
 
+  /** Starts a proxy that truncates its response to the second request for prepared records. */
+  private static HttpServer startTruncatingProxy() throws IOException {
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    AtomicInteger pageCount = new AtomicInteger();
+    proxy.setExecutor(task -> new Thread(task).start());
+    proxy.createContext(
+        "/",
+        exchange -> {
+          URI path = exchange.getRequestURI();
+          URLConnection upstream = cluster.getUrls().get(0).resolve(path).toURL().openConnection();
+          try (InputStream body = upstream.getInputStream();
+              exchange) {
+            exchange.getResponseHeaders().set("Content-Type", upstream.getContentType());
+            exchange.sendResponseHeaders(200, Math.max(0, upstream.getContentLengthLong()));
+            if (path.getPath().endsWith("/records") && pageCount.incrementAndGet() == 2) {
+              exchange.getResponseBody().write(body.readNBytes(1000));
+              exchange.getResponseBody().flush();
+              throw new IOException("injected disconnect");
+            }
+            byte[] buffer = new byte[8192];
+            for (int length = body.read(buffer); length > 0; length = body.read(buffer)) {
+              exchange.getResponseBody().write(buffer, 0, length);
+              exchange.getResponseBody().flush();
+            }
+          }
+        });
+    proxy.start();
+    return proxy;
+  }
+
   @Test
-  void tailPrintsAllPagesOfSupersededPreparedAttempt() {
+  void tailPrintsAllPagesOfSupersededPreparedAttempt() throws IOException {
     List<String> records =
         IntStream.range(0, 30).mapToObj(index -> '"' + (index + "x").repeat(40_000) + '"').toList();
     String firstWriterId = prepareAttempt("superseded", 1, records);
     String secondWriterId = prepareAttempt("superseded", 2, List.of("2"));
 
-    List<String> lines =
-        runCommand(0, "tail superseded --provisional --no-follow").lines().toList();
+    HttpServer proxy = startTruncatingProxy();
+    List<String> lines;
+    try {
+      String url = "http://localhost:" + proxy.getAddress().getPort();
+      lines = runCommand(0, "tail superseded --provisional --no-follow", url).lines().toList();
+    } finally {
+      proxy.stop(0);
+    }
 
     runCommand(0, "attempt abort superseded --epoch=0,1,1 --writer=" + firstWriterId);
     runCommand(0, "attempt abort superseded --epoch=0,1,2 --writer=" + secondWriterId);
