@@ -14,7 +14,6 @@ Before an `open` with over 2,048 concurrent tasks, the worker keeps only the act
 The header is unchanged, so runs that are already blocked continue. A producer for each such activity was rejected, because it would
 lose their order and leave those runs blocked.
 
-A worker reads such a run's history once, and then one page for each attempt that writes. Other runs cost nothing. Headers still list every
-abandoned activity, with one range for each consecutive group.
+A worker reads such a run's history once, and then one page for each attempt that writes. Other runs cost nothing. [abandoned-header-growth](abandoned-header-growth.md) bounds the header.
 
 `AbandonedActivitiesTest` and `temporal-activities.test.js` also check that a pending abandoned activity stays writable.

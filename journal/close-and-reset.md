@@ -10,10 +10,12 @@ A close cannot be conditional on the reference without a new log format. The res
 does not change: if the runs before it ended by themselves, it closes their stream and claims the next name. That costs two requests to
 Temporal at its first lookup, and one for each earlier run that never used the stream.
 
-A reset of a running workflow terminates it with an identity that starts with `history-`. Temporal does not document that, so
-`resetRunWithoutOutputKeepsTheStreamThatItEnded` and `resetRunKeepsAStreamThatAnAdministratorCloses` guard it.
+A reset of a running workflow terminates it with the identity `history-resetter`. Temporal does not document that, so
+`resetRunWithoutOutputKeepsTheStreamThatItEnded` and `resetRunKeepsAStreamThatAnAdministratorCloses` guard it. The first version tested
+the prefix `history-`, which an independent model-run review found too wide: the server's other terminations have the identity
+`history-service`, and the race remained after them.
 
-The race remains after a termination by the server itself, such as that of a child whose parent has closed, and when the ended run is
-itself a reset that never used the stream.
+It still remains when the ended run is itself a reset that never used the stream. The closer stores that run and reads it back, and the next
+reset run must do its search before that and its `open` between that and the close.
 
 `StreamOwnershipTest` and `temporal-ownership.test.js` delay the close.

@@ -31,10 +31,7 @@ These are counts of requests; the latency was not measured.
 - The resolver reads one history page for each ended workflow without a stream, within the rate of its background scans. A lookup that
   waits for 5 minutes, or behind 20,000 others, is left to the sweep.
 
-## What remains
-
-If a run's stream is deleted, and a reset after its close has a stream, `getStreamName` for the earlier run returns that stream
-instead of throwing. Both belong to one execution. A reset before the close leaves the same references.
+[reset-and-delete-lookups](reset-and-delete-lookups.md) has the corrections to these rules, and what remains.
 
 ## Tests
 

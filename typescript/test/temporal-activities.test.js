@@ -317,7 +317,7 @@ test("the header has the specified text, and version 2 is still read", ({ expect
   expect(decodeHeader(header)).toEqual(position);
   const integers = [position.task, 2, 4, 6, 7].map((value) => value.toString(16).padStart(16, "0"));
   expect(decodeHeader({ data: Buffer.from(`02${integers.join("")}`, "hex") })).toEqual(position);
-  expect(() => decodeHeader({ data: Buffer.from('"4:1:"') })).toThrow("expected version 2 or 3");
+  expect(() => decodeHeader({ data: Buffer.from('"5:1:"') })).toThrow("expected version 2, 3 or 4");
 });
 
 test.concurrent(
@@ -354,3 +354,32 @@ test.concurrent(
     await reader.expectTranscript("activity", "pending", "end:completed");
   },
 );
+
+test.concurrent("the header does not grow with abandoned activities", async (context) => {
+  const { expect, scripts, startWorkflow, createLatch } = await createFixture(context);
+  const [resumed, finished] = [createLatch(), createLatch()];
+  scripts.pending = () => resumed.then(() => write("pending"));
+  scripts.canceled = () => write("canceled").then(() => finished);
+  scripts.closed = () => {};
+  scripts.last = () => finished;
+  const { handle, reader } = await startWorkflow([
+    ["abandonActivities", "pending", 1, true],
+    ["cancelOnSignal", [["activity", "canceled", { cancellationType: "TRY_CANCEL" }]]],
+    ...Array.from({ length: 30 }, () => [["abandonActivities", "closed", 1, false], "closed"]).flat(),
+    "activity",
+    "last",
+  ]);
+  await reader.waitForRecord("canceled");
+  await handle.signal("resume");
+  await reader.waitForCommit("activity");
+  await reader.waitForRecord("withdraw");
+  resumed.release();
+  await reader.waitForCommit("pending");
+  finished.release();
+
+  await reader.expectTranscript("activity", "pending", "end:completed");
+  const byteCounts = (await handle.fetchHistory()).events.map(
+    (event) => event.activityTaskScheduledEventAttributes?.header.fields.epochstream.data.length ?? 0,
+  );
+  expect(Math.max(...byteCounts)).toBeLessThan(128);
+});

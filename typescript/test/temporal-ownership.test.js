@@ -1,6 +1,8 @@
 // No execution gets the stream, the records or the end marker of another one.
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { test } from "vitest";
+import { CandidateSearch } from "../dist/temporal/candidate-search.js";
+import { HistoryReader } from "../dist/temporal/history-reader.js";
 import { write } from "../dist/temporal/index.js";
 import { createFixture, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 import { followStream } from "./support/transcript.js";
@@ -195,3 +197,106 @@ test.concurrent("a delayed close does not split the output of a reset run", asyn
   await expectTranscript(name, "before", "after", "end:completed");
   await expectTranscript(baseName, "before", "end:terminated");
 });
+
+test.concurrent.for([[[]], [[["continueAsNew", [["waitForSignal"]]]]]])(
+  "a reset run with the later steps %j keeps a stream that release 0.2.0 closed",
+  async ([laterSteps], context) => {
+    const { expect, baseName, startExecution, resetRun, getHandle, getStreamName } =
+      await createOwnershipFixture(context);
+    const firstRunId = await startExecution([["waitForSignal"], ...laterSteps]);
+    expect(await getStreamName(firstRunId)).toBe(baseName);
+    const resetRunId = await resetRun(firstRunId);
+    if (laterSteps.length > 0) {
+      await getHandle().signal("resume");
+      await expect.poll(async () => (await getHandle().describe()).runId).not.toBe(resetRunId);
+    }
+    await getHandle().terminate();
+    const { runId } = await getHandle().describe();
+    await admin.closeStream(await admin.describeStream(baseName), "terminated");
+
+    expect(await getStreamName(runId)).toBe(baseName);
+    expect(await getStreamName(await resetRun(firstRunId))).not.toBe(baseName);
+    expect(await getStreamName(runId)).toBe(baseName);
+  },
+);
+
+test.concurrent("a lookup does not depend on the shard of an unused name", async (context) => {
+  const { expect, baseName, startExecution, getStreamName, temporalClient, testId } =
+    await createOwnershipFixture(context);
+  const runId = await startExecution([["waitForSignal"]]);
+  await getStreamName(runId);
+  const describeStream = (name) =>
+    name === baseName ? admin.describeStream(name) : Promise.reject(new Error("the shard is unavailable"));
+  const history = new HistoryReader(() => temporalClient.workflowService);
+  const search = new CandidateSearch({ admin: { describeStream } }, history, STREAM_PREFIX);
+
+  await expect(search.findClaims({ namespace: "default", workflowId: testId, runId })).resolves.toMatchObject(
+    {
+      claims: [{ stream: baseName }],
+    },
+  );
+});
+
+test.concurrent("a run whose stream is deleted does not get the stream of a later reset", async (context) => {
+  const { expect, baseName, startExecution, resetRun, getStreamName, waitForStream } =
+    await createOwnershipFixture(context);
+  const firstRunId = await startExecution(["record"]);
+  await waitForStream(baseName, { closed: true });
+  const runId = await resetRun(firstRunId);
+  const name = await getStreamName(runId);
+  await deleteStream(baseName);
+
+  await expect(getStreamName(firstRunId)).rejects.toMatchObject({ code: "FENCED" });
+  expect(await getStreamName(runId)).toBe(name);
+});
+
+test.concurrent("a reset run gets a new stream after a termination by the server", async (context) => {
+  const { expect, baseName, startExecution, resetRun, getStreamName, waitForStream, temporalClient, testId } =
+    await createOwnershipFixture(context);
+  const firstRunId = await startExecution(["record", ["waitForSignal"]]);
+  await waitForStream(baseName, { nextOffset: 1 });
+  await temporalClient.workflowService.terminateWorkflowExecution({
+    namespace: "default",
+    workflowExecution: { workflowId: testId },
+    identity: "history-service",
+  });
+
+  expect(await getStreamName(await resetRun(firstRunId))).not.toBe(baseName);
+});
+
+test.concurrent(
+  "an execution without output gets a stream after an earlier one is deleted",
+  async (context) => {
+    const { expect, baseName, scripts, startExecution, getHandle, getStreamName, waitForStream } =
+      await createOwnershipFixture(context);
+    scripts.noOutput = () => {};
+    await startExecution(["first"]);
+    await waitForStream(baseName, { closed: true });
+    const runId = await startExecution([["waitForSignal"], ["continueAsNew", ["noOutput"]]]);
+    await deleteStream(baseName);
+    await waitForDelay(FENCE_DURATION_MS);
+    await getHandle().signal("resume");
+    await getHandle().result();
+
+    await expect(getStreamName(runId)).resolves.toBe(baseName);
+    await waitForStream(baseName, { nextOffset: 0, endReason: "completed" });
+  },
+);
+
+test.concurrent(
+  "the resolver ends an execution without output after an earlier one is deleted",
+  async (context) => {
+    const { baseName, scripts, startExecution, getHandle, waitForStream, expectTranscript } =
+      await createOwnershipFixture(context, "resolved");
+    scripts.noOutput = () => {};
+    await startExecution(["first"]);
+    await waitForStream(baseName, { closed: true });
+    await startExecution([["waitForSignal"], "noOutput"]);
+    await deleteStream(baseName);
+    await waitForDelay(FENCE_DURATION_MS);
+    await getHandle().signal("resume");
+    await getHandle().result();
+
+    await expectTranscript(baseName, "end:completed");
+  },
+);

@@ -1,6 +1,12 @@
 import type { EpochStreamClient } from "../client.js";
 import type { StreamDescription } from "../stream-admin.js";
-import { END_REASONS, type HistoryReader, type RunInfo } from "./history-reader.js";
+import {
+  END_REASONS,
+  type HistoryReader,
+  ignoreNotFound,
+  type RunEnd,
+  type RunInfo,
+} from "./history-reader.js";
 import { getClaimState, parseReference, type Run } from "./reference.js";
 import { WaitLimiter } from "./wait-limiter.js";
 
@@ -42,7 +48,7 @@ export class CandidateSearch {
     const isFirstRun = run.runId === firstRunId;
     const lookahead = isFirstRun ? FIRST_RUN_LOOKAHEAD : LATER_RUN_LOOKAHEAD;
     let storedIndex = isFirstRun ? 0 : undefined;
-    const streams: (StreamDescription | undefined)[] = [];
+    const requests: Promise<StreamDescription | undefined>[] = [];
     const claims: StreamDescription[] = [];
     let isFirstNameForeign = false;
     let freeIndex = 0;
@@ -51,12 +57,14 @@ export class CandidateSearch {
       index < freeIndex + lookahead || index <= (storedIndex ??= await this.#readStoredIndex(run));
       index++
     ) {
-      if (index === streams.length) {
-        const length = index === freeIndex ? 2 : Math.max(1, freeIndex + lookahead - index);
-        const requests = Array.from({ length }, (_, offset) => this.#findClaimedStream(run, index + offset));
-        streams.push(...(await Promise.all(requests)));
+      const endIndex = Math.max(index + 1, freeIndex + (index === freeIndex ? 2 : lookahead));
+      while (requests.length < endIndex) {
+        const request = this.#findClaimedStream(run, requests.length);
+        // The search may end before it needs this candidate, whose shard may be unavailable.
+        request.catch(() => {});
+        requests.push(request);
       }
-      const stream = streams[index];
+      const stream = await this.#waitLimiter.awaitResult(requests[index]!);
       if (stream === undefined) {
         continue;
       }
@@ -112,39 +120,70 @@ export class CandidateSearch {
       return true;
     }
     // Only a reset lets a chain run after its end.
-    return (
-      Object.values(END_REASONS).includes(stream.endReason ?? "") &&
-      (await this.#history.describeRun(run)).isRunning
-    );
+    return hasWorkflowEndReason(stream) && (await this.#history.describeRun(run)).isRunning;
   }
 
-  /** Returns whether `run` descends from a reset after the run that `stream` names. */
+  /** Returns whether `run` descends from a reset after the run that ended `stream`. */
   async #followsResetAfterLastRun(stream: StreamDescription, run: Run, index: number): Promise<boolean> {
-    const lastRun = parseReference(stream.reference)?.run;
-    const lastRunNumber = (lastRun && (await this.#history.findRunInfo(lastRun)))?.runNumber ?? 0;
+    const owner = parseReference(stream.reference)!.run;
+    const lastRunNumber = (await this.#history.findRunInfo(owner))?.runNumber ?? 0;
     let info: RunInfo | undefined = await this.#history.getRunInfo(run);
     for (let runCount = 0; info !== undefined && runCount < MAX_PREVIOUS_RUNS; runCount++) {
       if (info.runNumber <= lastRunNumber) {
         return false;
       }
-      if (info.isReset || info.previousRunId === "") {
-        return info.isReset;
+      if (info.isReset) {
+        return !(await this.#wasClosedAfterReset(stream, owner, run)) || this.#usesNextCandidate(run, index);
+      }
+      if (info.previousRunId === "") {
+        return false;
       }
       info = await this.#history.findRunInfo({ ...run, runId: info.previousRunId });
     }
-    // Only a reset makes a chain claim a second name.
-    return isUnrevoked(await this.#findClaimedStream(run, index + 1));
+    return this.#usesNextCandidate(run, index);
+  }
+
+  /** Returns whether a reset run continued `stream` and ended it without storing its reference, as in release 0.2.0. */
+  async #wasClosedAfterReset(stream: StreamDescription, owner: Run, run: Run): Promise<boolean> {
+    return (
+      hasWorkflowEndReason(stream) &&
+      ((await this.#history
+        .findEndBeforeReset(owner, run)
+        .then((end) => end === undefined, ignoreNotFound)) ??
+        false)
+    );
+  }
+
+  /** Only a reset makes a chain claim a second name. */
+  async #usesNextCandidate(run: Run, index: number): Promise<boolean> {
+    const next = await this.#waitLimiter.awaitResult(this.#findClaimedStream(run, index + 1));
+    return (
+      next !== undefined && isUnrevoked(next) && (await this.findEndBeforeOwner(next, run)) === undefined
+    );
+  }
+
+  /** Resolves to the end of `run` and its successors, if `stream` names a later reset. */
+  async findEndBeforeOwner(stream: StreamDescription, run: Run): Promise<RunEnd | undefined> {
+    const owner = parseReference(stream.reference)?.run;
+    const { runNumber } = await this.#history.getRunInfo(run);
+    return owner && ((await this.#history.findRunInfo(owner))?.runNumber ?? 0) > runNumber
+      ? this.#history.findEndBeforeReset(run, owner, MAX_PREVIOUS_RUNS).catch(ignoreNotFound)
+      : undefined;
   }
 
   async #findClaimedStream(run: Run, index: number): Promise<StreamDescription | undefined> {
-    const stream = await this.#describeStream(await this.getCandidateName(run, index));
+    const stream = await this.#client.admin.describeStream(await this.getCandidateName(run, index));
     // An application may create a stream in advance, to set its expiry.
     return stream?.closed || stream?.reference ? stream : undefined;
   }
 }
 
-function isUnrevoked(stream: StreamDescription | undefined): boolean {
-  return stream !== undefined && getClaimState(stream.reference) !== "revoked";
+function hasWorkflowEndReason({ endReason }: StreamDescription): boolean {
+  return Object.values(END_REASONS).includes(endReason ?? "");
+}
+
+function isUnrevoked(stream: StreamDescription): boolean {
+  return getClaimState(stream.reference) !== "revoked";
 }
 
 /** Returns a valid stream name for any `baseName`. The run id keeps a truncated name unique. */

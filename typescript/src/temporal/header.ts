@@ -9,25 +9,49 @@ export const TASKS_PER_ACTIVITY = 2 ** 27;
 export interface TaskPosition {
   task: number;
   concurrentTasks: number[];
+  /** Contains further concurrent tasks, which only the history identifies. */
+  abandonedRange?: Range;
 }
 
-/** Consecutive activity numbers, without `end`. */
-type Range = [first: number, end: number];
+/** Consecutive numbers, without `end`. */
+export type Range = [first: number, end: number];
 
-/** `pendingActivities` must ascend. */
-export function encodeHeader(activityNumber: number, pendingActivities: Iterable<number>): Payload {
+/** Above this count, one range replaces those of the abandoned activities. */
+const MAX_ABANDONED_RANGES = 16;
+
+/** The numbers must ascend. `pendingActivities` includes `abandonedActivities`, which only grows. */
+export function encodeHeader(
+  activityNumber: number,
+  pendingActivities: number[],
+  abandonedActivities: number[] = [],
+): Payload {
+  if (listRanges(abandonedActivities).length <= MAX_ABANDONED_RANGES) {
+    return defaultPayloadConverter.toPayload(`3:${activityNumber}:${formatRanges(pendingActivities)}`);
+  }
+  const abandoned = new Set(abandonedActivities);
+  const ranges = formatRanges(pendingActivities.filter((pending) => !abandoned.has(pending)));
+  return defaultPayloadConverter.toPayload(
+    `4:${activityNumber}:${ranges}:${abandonedActivities[0]}-${abandonedActivities.at(-1)! + 1}`,
+  );
+}
+
+function formatRanges(numbers: number[]): string {
+  return listRanges(numbers)
+    .map((range) => range.join("-"))
+    .join(",");
+}
+
+function listRanges(numbers: number[]): Range[] {
   const ranges: Range[] = [];
-  for (const pending of pendingActivities) {
+  for (const number of numbers) {
     const lastRange = ranges.at(-1);
-    if (lastRange?.[1] === pending) {
+    if (lastRange?.[1] === number) {
       lastRange[1]++;
     } else {
-      ranges.push([pending, pending + 1]);
+      ranges.push([number, number + 1]);
     }
   }
-  return defaultPayloadConverter.toPayload(
-    `3:${activityNumber}:${ranges.map((range) => range.join("-")).join(",")}`,
-  );
+  return ranges;
 }
 
 export function decodeHeader(payload: Payload): TaskPosition {
@@ -35,15 +59,24 @@ export function decodeHeader(payload: Payload): TaskPosition {
     return decodeVersion2(payload.data);
   }
   const json = new TextDecoder().decode(payload.data ?? undefined);
-  const activityNumber = /^"3:(\d+):[\d,-]*"$/.exec(json)?.[1];
+  const [, activityNumber, rangeList = "", first, end] =
+    /^"3:(\d+):([\d,-]*)"$/.exec(json) ?? /^"4:(\d+):([\d,-]*):(\d+)-(\d+)"$/.exec(json) ?? [];
   if (activityNumber === undefined) {
-    throw new TypeError(`the ${HEADER_NAME} header is ${json}, expected version 2 or 3; upgrade epochstream`);
+    throw new TypeError(
+      `the ${HEADER_NAME} header is ${json}, expected version 2, 3 or 4; upgrade epochstream`,
+    );
   }
-  const ranges = [...json.matchAll(/(\d+)-(\d+)/g)].map(([, first, end]): Range => [
+  const ranges = [...rangeList.matchAll(/(\d+)-(\d+)/g)].map(([, first, end]): Range => [
     Number(first),
     Number(end),
   ]);
-  return { task: Number(activityNumber) * TASKS_PER_ACTIVITY, concurrentTasks: ranges.flatMap(listTasks) };
+  return {
+    task: Number(activityNumber) * TASKS_PER_ACTIVITY,
+    concurrentTasks: ranges.flatMap(listTasks),
+    ...(first !== undefined && {
+      abandonedRange: [Number(first) * TASKS_PER_ACTIVITY, Number(end) * TASKS_PER_ACTIVITY],
+    }),
+  };
 }
 
 function decodeVersion2(data: Uint8Array): TaskPosition {

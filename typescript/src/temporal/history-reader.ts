@@ -2,6 +2,7 @@ import type { WorkflowService } from "@temporalio/client";
 import type { google, temporal } from "@temporalio/proto";
 import { PromiseCache } from "./promise-cache.js";
 import { type ClaimState, formatReference, type Run } from "./reference.js";
+import { NO_WRITER, readStamp } from "./stamp.js";
 
 export type HistoryEvent = temporal.api.history.v1.IHistoryEvent;
 
@@ -27,6 +28,17 @@ export interface RunStatus {
   pendingActivities: temporal.api.workflow.v1.IPendingActivityInfo[];
 }
 
+/** The closing event of a run. */
+export interface RunEnd {
+  /** The successor by continue-as-new, retry or cron schedule, or an empty string. */
+  nextRunId: string;
+  /** The end marker's reason, if `nextRunId` is empty. */
+  reason: string;
+  /** Whether a reset terminated the run. */
+  isCausedByReset: boolean;
+  endedAtMs: number;
+}
+
 /** By the number of the `WorkflowExecutionStatus`. */
 export const END_REASONS: Record<number, string> = {
   2: "completed",
@@ -36,8 +48,8 @@ export const END_REASONS: Record<number, string> = {
   7: "timed-out",
 };
 const STATUS_RUNNING = 1;
-/** Starts the identity with which Temporal terminates a run that is reset while it runs. */
-const SERVER_IDENTITY_PREFIX = "history-";
+/** Temporal's other terminations, such as by a parent's close, have other identities. */
+const RESETTER_IDENTITY = "history-resetter";
 const GRPC_NOT_FOUND = 5;
 /** Most reads need only the first page, and events can hold large payloads. */
 export const FIRST_PAGE_SIZE = 4;
@@ -49,6 +61,7 @@ const NAMESPACE_ID_LIFETIME_MS = 1_000;
 export class HistoryReader {
   readonly #getService: () => WorkflowService;
   readonly #runs = new PromiseCache<RunInfo>();
+  readonly #runEnds = new PromiseCache<RunEnd | undefined>();
   readonly #namespaceIds = new PromiseCache<string>();
   readonly #namespaceIdsByRun = new PromiseCache<string>();
 
@@ -120,27 +133,61 @@ export class HistoryReader {
   }
 
   /**
-   * Resolves to the reason with which the runs from `earlierRun` on ended, if they did so by themselves and
-   * `laterRun` is not one of them. Only a reset can then have led to it.
+   * Resolves to the end of the runs from `earlierRun` on, if they ended by themselves and `laterRun` is not
+   * one of them. Only a reset can then have led to it. Reads at most `maxRunCount` runs.
    */
-  async findEndBeforeReset(earlierRun: Run, laterRun: Run): Promise<string | undefined> {
-    for (let run = earlierRun; run.runId !== laterRun.runId;) {
-      const lastEvent = (await this.readEventsInReverse(run).next()).value!;
-      const nextRunId = (
-        lastEvent.workflowExecutionContinuedAsNewEventAttributes ??
-        lastEvent.workflowExecutionCompletedEventAttributes ??
-        lastEvent.workflowExecutionFailedEventAttributes ??
-        lastEvent.workflowExecutionTimedOutEventAttributes
-      )?.newExecutionRunId;
-      if (!nextRunId) {
-        const identity = lastEvent.workflowExecutionTerminatedEventAttributes?.identity;
-        return identity?.startsWith(SERVER_IDENTITY_PREFIX)
-          ? undefined
-          : (await this.describeRun(run)).endReason;
+  async findEndBeforeReset(
+    earlierRun: Run,
+    laterRun: Run,
+    maxRunCount = Infinity,
+  ): Promise<RunEnd | undefined> {
+    for (
+      let run = earlierRun, runCount = 0;
+      runCount < maxRunCount && run.runId !== laterRun.runId;
+      runCount++
+    ) {
+      const end = await this.#findRunEnd(run);
+      if (!end?.nextRunId) {
+        return end?.isCausedByReset ? undefined : end;
       }
-      run = { ...run, runId: nextRunId };
+      run = { ...run, runId: end.nextRunId };
     }
     return undefined;
+  }
+
+  /**
+   * Resolves to the end of the chain of `run`, if its histories prove that it committed no record. The output
+   * of children and of reset runs is in other histories.
+   */
+  async findEndWithoutOutput(run: Run): Promise<RunEnd | undefined> {
+    let hasReachedRun = false;
+    for (let next = { ...run, runId: (await this.getRunInfo(run)).firstRunId }; ;) {
+      const end = await this.#findRunEnd(next);
+      if (end === undefined || end.isCausedByReset) {
+        return undefined;
+      }
+      for await (const event of this.#readEvents(next, "getWorkflowExecutionHistory")) {
+        if (readStamp(event) !== NO_WRITER || event.childWorkflowExecutionStartedEventAttributes) {
+          return undefined;
+        }
+      }
+      hasReachedRun ||= next.runId === run.runId;
+      if (end.nextRunId === "") {
+        return hasReachedRun ? end : undefined;
+      }
+      next = { ...run, runId: end.nextRunId };
+    }
+  }
+
+  /** Resolves to `undefined` while `run` is running. */
+  async #findRunEnd(run: Run): Promise<RunEnd | undefined> {
+    const end = await this.#runEnds.getOrLoad(run.runId, async () =>
+      toRunEnd((await this.readEventsInReverse(run).next()).value!),
+    );
+    if (end === undefined) {
+      this.#runEnds.delete(run.runId);
+    }
+    return end;
   }
 
   /** Returns the id of the newest event that scheduled `activityId`. */
@@ -201,6 +248,27 @@ export class HistoryReader {
       root: root ? { namespace: run.namespace, workflowId: root.workflowId!, runId: root.runId! } : undefined,
     };
   }
+}
+
+function toRunEnd(event: HistoryEvent): RunEnd | undefined {
+  const reason =
+    (event.workflowExecutionCompletedEventAttributes && "completed") ??
+    (event.workflowExecutionFailedEventAttributes && "failed") ??
+    (event.workflowExecutionCanceledEventAttributes && "canceled") ??
+    (event.workflowExecutionTerminatedEventAttributes && "terminated") ??
+    (event.workflowExecutionTimedOutEventAttributes && "timed-out") ??
+    "";
+  const nextRunId =
+    (
+      event.workflowExecutionContinuedAsNewEventAttributes ??
+      event.workflowExecutionCompletedEventAttributes ??
+      event.workflowExecutionFailedEventAttributes ??
+      event.workflowExecutionTimedOutEventAttributes
+    )?.newExecutionRunId ?? "";
+  const isCausedByReset = event.workflowExecutionTerminatedEventAttributes?.identity === RESETTER_IDENTITY;
+  return reason || nextRunId
+    ? { nextRunId, reason, isCausedByReset, endedAtMs: toMilliseconds(event.eventTime!) }
+    : undefined;
 }
 
 export function ignoreNotFound(error: unknown): undefined {

@@ -1,3 +1,4 @@
+import type { Range } from "./header.js";
 import type { HistoryReader } from "./history-reader.js";
 import { getClosedActivity, getScheduledTask } from "./outcome-reader.js";
 import { PromiseCache } from "./promise-cache.js";
@@ -10,9 +11,14 @@ const MAX_UNCHECKED_ACTIVITIES = 2048;
 interface RunActivities {
   lastEventId: number;
   tasksByScheduledEventId: ReadonlyMap<number, number>;
+  cancelRequestedTasks: ReadonlySet<number>;
 }
 
-const NO_ACTIVITIES: RunActivities = { lastEventId: 0, tasksByScheduledEventId: new Map() };
+const NO_ACTIVITIES: RunActivities = {
+  lastEventId: 0,
+  tasksByScheduledEventId: new Map(),
+  cancelRequestedTasks: new Set(),
+};
 
 /**
  * Reads from a run's history which of its activities can still complete. Workflow code cannot tell,
@@ -29,9 +35,14 @@ export class PendingActivityReader {
   /**
    * Resolves to `concurrentTasks` without the activities that cannot complete, if there are many. They were
    * all requested before the calling task started, so one without a Scheduled event was never sent.
+   * Adds the pending activities of `abandonedRange`.
    */
-  async removeClosedActivities(run: Run, concurrentTasks: number[]): Promise<number[]> {
-    if (concurrentTasks.length <= MAX_UNCHECKED_ACTIVITIES) {
+  async removeClosedActivities(
+    run: Run,
+    concurrentTasks: number[],
+    abandonedRange?: Range,
+  ): Promise<number[]> {
+    if (abandonedRange === undefined && concurrentTasks.length <= MAX_UNCHECKED_ACTIVITIES) {
       return concurrentTasks;
     }
     const entry = await this.#runs.getOrLoad(run.runId, () =>
@@ -40,13 +51,21 @@ export class PendingActivityReader {
     const previousRead = entry.latestRead;
     const read = previousRead.then((known) => this.#readNewEvents(run, known));
     entry.latestRead = read.catch(() => previousRead);
-    const pendingTasks = new Set((await read).tasksByScheduledEventId.values());
-    return concurrentTasks.filter((task) => pendingTasks.has(task));
+    const { tasksByScheduledEventId, cancelRequestedTasks } = await read;
+    const listedTasks = new Set(concurrentTasks);
+    const [first, end] = abandonedRange ?? [0, 0];
+    // Abandoning an activity sends no cancellation request, whereas TRY_CANCEL does.
+    return [...tasksByScheduledEventId.values()]
+      .filter(
+        (task) => listedTasks.has(task) || (task >= first && task < end && !cancelRequestedTasks.has(task)),
+      )
+      .sort((left, right) => left - right);
   }
 
   async #readNewEvents(run: Run, known: RunActivities): Promise<RunActivities> {
     const tasksByScheduledEventId = new Map(known.tasksByScheduledEventId);
     const closedEventIds: number[] = [];
+    const cancelRequestedEventIds = new Set<number>();
     let { lastEventId } = known;
     for await (const event of this.#history.readEventsInReverse(run)) {
       const eventId = Number(event.eventId);
@@ -61,11 +80,22 @@ export class PendingActivityReader {
       const task = getScheduledTask(event);
       if (closed) {
         closedEventIds.push(Number(closed.scheduledEventId));
+      } else if (event.activityTaskCancelRequestedEventAttributes) {
+        cancelRequestedEventIds.add(
+          Number(event.activityTaskCancelRequestedEventAttributes.scheduledEventId),
+        );
       } else if (task !== undefined) {
         tasksByScheduledEventId.set(eventId, task);
       }
     }
     closedEventIds.forEach((eventId) => tasksByScheduledEventId.delete(eventId));
-    return { lastEventId, tasksByScheduledEventId };
+    const cancelRequestedTasks = new Set(
+      [...tasksByScheduledEventId]
+        .filter(
+          ([eventId, task]) => cancelRequestedEventIds.has(eventId) || known.cancelRequestedTasks.has(task),
+        )
+        .map(([, task]) => task),
+    );
+    return { lastEventId, tasksByScheduledEventId, cancelRequestedTasks };
   }
 }

@@ -12,7 +12,11 @@ export const NO_WRITER = "none";
 export function readStamp(event: HistoryEvent): string | undefined {
   const activity = event.activityTaskCompletedEventAttributes;
   const identity = (activity ?? event.workflowTaskCompletedEventAttributes)?.identity ?? "";
-  if (activity && identity.endsWith(IDENTITY_SUFFIX)) {
+  if (identity.endsWith(IDENTITY_SUFFIX)) {
+    // The worker's workflow tasks have the same identity, and cannot write.
+    if (!activity) {
+      return NO_WRITER;
+    }
     const stamp = activity.result?.payloads?.[0]?.metadata?.[METADATA_KEY];
     return stamp && new TextDecoder().decode(stamp);
   }

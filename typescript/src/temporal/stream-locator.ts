@@ -1,6 +1,6 @@
 import type { AttemptWriter } from "../attempt-writer.js";
 import type { EpochStreamClient } from "../client.js";
-import { hasCode } from "../error.js";
+import { EpochStreamError, hasCode } from "../error.js";
 import type { Epoch } from "../events.js";
 import type { StreamDescription } from "../stream-admin.js";
 import {
@@ -65,6 +65,49 @@ export class StreamLocator {
   }
 
   /**
+   * Like `locateStream`, but for a chain that ended without output, only a later deletion of the name to claim
+   * refuses the claim. Any other deletion may have been that of another chain's stream, because a tombstone
+   * has no owner.
+   */
+  async locateStreamForReader(run: Run, startedAtMs: number): Promise<string> {
+    try {
+      return await this.locateStream(run, startedAtMs);
+    } catch (error) {
+      const end = hasCode(error, "FENCED")
+        ? await this.#history.findEndWithoutOutput(run).catch(ignoreNotFound)
+        : undefined;
+      if (end === undefined) {
+        throw error;
+      }
+      return this.#claimStream(run, end.endedAtMs, undefined, false);
+    }
+  }
+
+  /** Rejects with `FENCED` if the stream of `run` was deleted, and a search finds that of a reset after its end. */
+  async checkStreamNotReplacedByReset(run: Run): Promise<void> {
+    const {
+      claims: [stream],
+      index: claimIndex,
+    } = await this.#search.findClaims(run);
+    if (stream === undefined || getClaimState(stream.reference) !== "confirmed") {
+      return;
+    }
+    const end = await this.#search.findEndBeforeOwner(stream, run);
+    if (end === undefined) {
+      return;
+    }
+    // Without a deletion, both runs share the stream, because the reset preceded its close.
+    for (let index = Math.max(0, claimIndex - 1); index <= claimIndex; index++) {
+      const name = await this.#search.getCandidateName(run, index);
+      if ((await this.#client.admin.describeStream(name)) === undefined) {
+        const detail = `the stream of run ${run.runId} was deleted`;
+        throw new EpochStreamError({ status: 409, code: "FENCED", detail });
+      }
+      await this.#checkNotDeletedSince(name, end.endedAtMs);
+    }
+  }
+
+  /**
    * Makes the reference of `stream` name its chain's `lastRun`, so that a search can tell whether a reset
    * preceded the close. Resolves to false if the stream was replaced, or a reset run has used it.
    */
@@ -94,7 +137,12 @@ export class StreamLocator {
     return (status ?? (await this.#history.describeRun(run))).startedAtMs;
   }
 
-  async #claimStream(run: Run, startedAtMs: number, firstResult?: SearchResult): Promise<string> {
+  async #claimStream(
+    run: Run,
+    startedAtMs: number,
+    firstResult?: SearchResult,
+    probesFirstName = true,
+  ): Promise<string> {
     let knownClaim = "";
     let refused: Transition | undefined;
     for (let result = firstResult; ; result = undefined) {
@@ -127,7 +175,7 @@ export class StreamLocator {
         continue;
       }
       try {
-        if (transition.state === "tentative" && isFirstNameForeign) {
+        if (probesFirstName && transition.state === "tentative" && isFirstNameForeign) {
           await this.#checkNotDeletedSince(await this.#search.getCandidateName(run, 0), startedAtMs);
         }
         await this.#applyTransition(run, transition, startedAtMs);
@@ -160,7 +208,7 @@ export class StreamLocator {
     ) {
       return false;
     }
-    const reason = await this.#history.findEndBeforeReset(owner, run).catch(ignoreNotFound);
+    const reason = (await this.#history.findEndBeforeReset(owner, run).catch(ignoreNotFound))?.reason;
     if (reason !== undefined) {
       await this.#client.admin.closeStream(stream, reason).catch((error: unknown) => {
         if (!hasCode(error, "STREAM_NOT_FOUND", "STREAM_REPLACED")) {

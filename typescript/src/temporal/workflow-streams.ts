@@ -5,7 +5,7 @@ import type { EpochStreamClient } from "../client.js";
 import { hasCode } from "../error.js";
 import { waitForDelay } from "../node-pool.js";
 import { DEFAULT_PRODUCER, type StreamDescription } from "../stream-admin.js";
-import { decodeHeader } from "./header.js";
+import { decodeHeader, type TaskPosition } from "./header.js";
 import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
 import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
 import { PendingActivityReader } from "./pending-activity-reader.js";
@@ -49,7 +49,7 @@ export class WorkflowStreams {
   async openAttempt(run: Run, activity: Info, header: Payload | undefined): Promise<AttemptWriter> {
     const { runNumber, firstRunId } = await this.#history.getRunInfo(run);
     const owner = await this.#getOwner(run);
-    const { task, concurrentTasks } = header
+    const { task, concurrentTasks, abandonedRange }: TaskPosition = header
       ? decodeHeader(header)
       : { task: await this.#history.getScheduledEventId(run, activity.activityId), concurrentTasks: [] };
     const chainProducer = owner === run ? DEFAULT_PRODUCER : `child/${firstRunId}`;
@@ -62,7 +62,11 @@ export class WorkflowStreams {
       stream: await this.#locator.locateStream(owner, startedAtMs),
       producer: header ? chainProducer : `${ACTIVITY_PRODUCER_PREFIX}${run.runId}/${task}`,
       epoch: [runNumber, task, attemptNumber],
-      concurrentTasks: await this.#pendingActivities.removeClosedActivities(run, concurrentTasks),
+      concurrentTasks: await this.#pendingActivities.removeClosedActivities(
+        run,
+        concurrentTasks,
+        abandonedRange,
+      ),
       startedAtMs,
       timeoutMs: activity.startToCloseTimeoutMs,
       reference: await this.#history.getReference(run),
@@ -73,8 +77,12 @@ export class WorkflowStreams {
   /** Returns the name of the stream that `execution` writes to, and creates that stream. */
   async getStreamName(execution: Run): Promise<string> {
     const { runId } = await this.#history.describeRun(execution);
-    const owner = await this.#getOwner({ ...execution, runId });
+    const run = { ...execution, runId };
+    const owner = await this.#getOwner(run);
     const name = await this.#locateStreamWithRetries(owner);
+    if (owner === run) {
+      await this.#locator.checkStreamNotReplacedByReset(run);
+    }
     // The workflow may have ended before its stream existed.
     await this.closeIfChainEnded(owner);
     return name;
@@ -101,7 +109,7 @@ export class WorkflowStreams {
   async #locateStreamWithRetries(owner: Run): Promise<string> {
     for (let retryCount = 0; ; retryCount++) {
       try {
-        return await this.#locator.locateStream(owner, Date.now());
+        return await this.#locator.locateStreamForReader(owner, Date.now());
       } catch (error) {
         if (
           !hasCode(error, "FENCED") ||
@@ -122,15 +130,15 @@ export class WorkflowStreams {
       return run;
     }
     // This process may have cached the root's history before another one found it deleted.
-    const [ownStream, rootStream] = await Promise.all([
-      this.#locator.findStream(run),
-      this.#locator.findStream(root),
-    ]);
+    const rootRequest = this.#locator.findStream(root);
+    // A child with its own stream does not depend on the shard of the root's stream.
+    rootRequest.catch(() => {});
+    const ownStream = await this.#locator.findStream(run);
     if (ownStream !== undefined && (await this.#usesOwnStream(run, ownStream))) {
       return run;
     }
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
-    const hasRootEnded = rootStream?.closed ?? (await this.#hasChainEnded(root));
+    const hasRootEnded = (await rootRequest)?.closed ?? (await this.#hasChainEnded(root));
     return hasRootEnded && (await this.#history.describeRun(run)).isRunning ? run : root;
   }
 

@@ -21,14 +21,19 @@ export interface EpochStreamSinks extends Sinks {
  */
 export function interceptors(): WorkflowInterceptors {
   /** The activities that may still write, by the SDK's sequence number, in the order of their numbers. */
-  const pendingActivities = new Map<number, { activityNumber: number; outlivesCancellation: boolean }>();
+  const pendingActivities = new Map<
+    number,
+    { activityNumber: number; outlivesCancellation: boolean; isAbandoned?: true }
+  >();
   let activityCount = 0;
 
   const interceptor: WorkflowInternalsInterceptor = {
     activate(input, next) {
       for (const { resolveActivity } of input.activation.jobs ?? []) {
         const activity = resolveActivity && pendingActivities.get(resolveActivity.seq!);
-        if (activity && !(activity.outlivesCancellation && resolveActivity.result?.cancelled)) {
+        if (activity?.outlivesCancellation && resolveActivity!.result?.cancelled) {
+          activity.isAbandoned = true;
+        } else if (activity) {
           pendingActivities.delete(resolveActivity.seq!);
         }
       }
@@ -40,10 +45,14 @@ export function interceptors(): WorkflowInterceptors {
         const activity = command.scheduleActivity;
         if (activity) {
           const activityNumber = ++activityCount;
-          const pendingNumbers = Array.from(pendingActivities.values(), (pending) => pending.activityNumber);
+          const pending = [...pendingActivities.values()];
+          const pendingNumbers = pending.map((entry) => entry.activityNumber);
+          const abandonedNumbers = pending
+            .filter((entry) => entry.isAbandoned)
+            .map((entry) => entry.activityNumber);
           activity.headers = {
             ...activity.headers,
-            [HEADER_NAME]: encodeHeader(activityNumber, pendingNumbers),
+            [HEADER_NAME]: encodeHeader(activityNumber, pendingNumbers, abandonedNumbers),
           };
           const outlivesCancellation = activity.cancellationType === CANCELLATION_TYPE_ABANDON;
           pendingActivities.set(activity.seq!, { activityNumber, outlivesCancellation });

@@ -142,29 +142,64 @@ record CandidateSearch(
       return true;
     }
     // Only a reset lets a chain run after its end.
-    String endReason = stream.endReason();
-    return endReason != null && WORKFLOW_END_REASONS.contains(endReason) && history.isRunning(run);
+    return hasWorkflowEndReason(stream) && history.isRunning(run);
   }
 
-  /** Returns whether {@code run} descends from a reset after the run that {@code stream} names. */
+  private static boolean hasWorkflowEndReason(StreamInfo stream) {
+    String endReason = stream.endReason();
+    return endReason != null && WORKFLOW_END_REASONS.contains(endReason);
+  }
+
+  /** Returns whether {@code run} descends from a reset after the run that ended {@code stream}. */
   private boolean followsResetAfterLastRun(StreamInfo stream, RunReference run, int index) {
+    RunReference owner = StoredReference.fromText(stream.reference()).orElseThrow().run();
     long lastRunNumber =
-        StoredReference.fromText(stream.reference())
-            .flatMap(owner -> history.findRunInfo(owner.run()))
-            .map(HistoryReader.RunInfo::runNumber)
-            .orElse(0L);
+        history.findRunInfo(owner).map(HistoryReader.RunInfo::runNumber).orElse(0L);
     HistoryReader.RunInfo info = history.getRunInfo(run);
     for (int runCount = 0; info != null && runCount < MAX_PREVIOUS_RUNS; runCount++) {
       if (info.runNumber() <= lastRunNumber) {
         return false;
       }
-      if (info.isReset() || info.previousRunId().isEmpty()) {
-        return info.isReset();
+      if (info.isReset()) {
+        return !wasClosedAfterReset(stream, owner, run) || usesNextCandidate(run, index);
+      }
+      if (info.previousRunId().isEmpty()) {
+        return false;
       }
       info = history.findRunInfo(run.withRunId(info.previousRunId())).orElse(null);
     }
-    // Only a reset makes a chain claim a second name.
-    return isUnrevoked(awaitLookup(describeCandidate(run, index + 1)).stream());
+    return usesNextCandidate(run, index);
+  }
+
+  /**
+   * Returns whether a reset run continued {@code stream} and ended it without storing its
+   * reference, as in release 0.2.0.
+   */
+  private boolean wasClosedAfterReset(StreamInfo stream, RunReference owner, RunReference run) {
+    return hasWorkflowEndReason(stream)
+        && HistoryReader.findRetained(() -> history.findEndBeforeReset(owner, run).isEmpty())
+            .orElse(false);
+  }
+
+  /** Only a reset makes a chain claim a second name. */
+  private boolean usesNextCandidate(RunReference run, int index) {
+    StreamInfo next = awaitLookup(describeCandidate(run, index + 1)).stream();
+    return next != null && isUnrevoked(next) && findEndBeforeOwner(next, run).isEmpty();
+  }
+
+  /** Returns the end of {@code run} and its successors, if {@code stream} names a later reset. */
+  Optional<RunEnd> findEndBeforeOwner(StreamInfo stream, RunReference run) {
+    long runNumber = history.getRunInfo(run).runNumber();
+    return StoredReference.fromText(stream.reference())
+        .map(StoredReference::run)
+        .filter(
+            owner ->
+                history.findRunInfo(owner).filter(info -> info.runNumber() > runNumber).isPresent())
+        .flatMap(
+            owner ->
+                HistoryReader.findRetained(
+                    () -> history.findEndBeforeReset(run, owner, MAX_PREVIOUS_RUNS)))
+        .flatMap(end -> end);
   }
 
   private CompletableFuture<Candidate> describeCandidate(RunReference run, int index) {

@@ -14,6 +14,7 @@ final class CompletionStamp {
   private static final String SEPARATOR = " epochstream1:";
   private static final String RESULT_STAMP_SUFFIX = SEPARATOR + "result";
   private static final String METADATA_KEY = "epochstream-writer";
+  private static final String NO_WRITER = "none";
 
   private CompletionStamp() {}
 
@@ -22,13 +23,25 @@ final class CompletionStamp {
   }
 
   static boolean isCompletionOf(HistoryEvent event, AttemptId attempt) {
-    String identity =
-        event.hasActivityTaskCompletedEventAttributes()
-            ? event.getActivityTaskCompletedEventAttributes().getIdentity()
-            : event.getWorkflowTaskCompletedEventAttributes().getIdentity();
+    String identity = getIdentity(event);
     return identity.endsWith(RESULT_STAMP_SUFFIX)
         ? findResultStamp(event).filter(attempt.writer()::equals).isPresent()
         : identity.endsWith(SEPARATOR + attempt.writer());
+  }
+
+  /** Returns whether {@code event} may be the completion of an attempt that wrote. */
+  static boolean hasWriter(HistoryEvent event) {
+    // The workflow tasks of a TypeScript worker also have its identity, and cannot write.
+    return getIdentity(event).endsWith(RESULT_STAMP_SUFFIX)
+        ? event.hasActivityTaskCompletedEventAttributes()
+            && findResultStamp(event).filter(NO_WRITER::equals).isEmpty()
+        : getIdentity(event).contains(SEPARATOR);
+  }
+
+  private static String getIdentity(HistoryEvent event) {
+    return event.hasActivityTaskCompletedEventAttributes()
+        ? event.getActivityTaskCompletedEventAttributes().getIdentity()
+        : event.getWorkflowTaskCompletedEventAttributes().getIdentity();
   }
 
   /** Returns whether the stamp was removed from the result, so that any writer may have sent it. */

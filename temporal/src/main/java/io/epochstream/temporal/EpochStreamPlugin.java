@@ -47,7 +47,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
 
   private EpochStreamPlugin(PluginBuilder builder) {
     super(NAME);
-    var earlyResumption = EarlyResumption.fromSdk(WorkerFactory.class.getClassLoader());
+    var earlyResumption = builder.earlyResumption.get();
     HistoryReader history = new HistoryReader(this::getService);
     TemporalOutcomeSource outcomes = new TemporalOutcomeSource(history);
     client = builder.clientBuilder.outcomeSource(outcomes).build();
@@ -164,9 +164,17 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     private ObjectMapper objectMapper = new ObjectMapper();
     private ResolverOptions resolverOptions = ResolverOptions.DEFAULT;
     private boolean runResolver = true;
+    private Supplier<EarlyResumption> earlyResumption =
+        () -> EarlyResumption.fromSdk(WorkerFactory.class.getClassLoader());
 
     private PluginBuilder(EpochStreamClient.Builder clientBuilder) {
       this.clientBuilder = clientBuilder;
+    }
+
+    /** Lets a test replace the SDK class that {@link EarlyResumption} looks for. */
+    PluginBuilder earlyResumption(EarlyResumption earlyResumption) {
+      this.earlyResumption = () -> earlyResumption;
+      return this;
     }
 
     /**

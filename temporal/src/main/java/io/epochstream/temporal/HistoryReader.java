@@ -45,6 +45,9 @@ final class HistoryReader {
   private final Cache<RunReference, StoredReference> references =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
 
+  private final Cache<RunReference, RunEnd> runEnds =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
+
   /** Entries expire before a namespace can be deleted and created again, with another id. */
   private final Cache<String, String> namespaceIds =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
@@ -82,6 +85,63 @@ final class HistoryReader {
   /** Returns empty if Temporal no longer retains {@code run}. */
   Optional<RunInfo> findRunInfo(RunReference run) {
     return findRetained(() -> getRunInfo(run));
+  }
+
+  /** Returns empty while {@code run} is running. */
+  Optional<RunEnd> findRunEnd(RunReference run) {
+    Optional<RunEnd> end =
+        Optional.ofNullable(runEnds.getIfPresent(run))
+            .or(() -> RunEnd.fromLastEvent(readEventsInReverse(run).next()));
+    end.ifPresent(found -> runEnds.put(run, found));
+    return end;
+  }
+
+  /**
+   * Returns the end of the runs from {@code earlierRun} on, if they ended by themselves and {@code
+   * laterRun} is not one of them. Only a reset can then have led to it.
+   */
+  Optional<RunEnd> findEndBeforeReset(RunReference earlierRun, RunReference laterRun) {
+    return findEndBeforeReset(earlierRun, laterRun, Integer.MAX_VALUE);
+  }
+
+  /** Also returns empty if more than {@code maxRunCount} runs precede the end. */
+  Optional<RunEnd> findEndBeforeReset(
+      RunReference earlierRun, RunReference laterRun, int maxRunCount) {
+    RunReference run = earlierRun;
+    for (int runCount = 0; runCount < maxRunCount && !run.equals(laterRun); runCount++) {
+      Optional<RunEnd> end = findRunEnd(run);
+      String nextRunId = end.map(RunEnd::nextRunId).orElse("");
+      if (nextRunId.isEmpty()) {
+        return end.filter(found -> !found.isCausedByReset());
+      }
+      run = run.withRunId(nextRunId);
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the end of the chain of {@code run}, if its histories prove that it committed no
+   * record. The output of children and of reset runs is in other histories.
+   */
+  Optional<RunEnd> findEndWithoutOutput(RunReference run) {
+    boolean hasReachedRun = false;
+    for (RunReference next = run.withRunId(getRunInfo(run).firstRunId()); ; ) {
+      RunEnd end = findRunEnd(next).orElse(null);
+      if (end == null
+          || end.isCausedByReset()
+          || Iterators.any(
+              readEvents(next),
+              event ->
+                  CompletionStamp.hasWriter(event)
+                      || event.hasChildWorkflowExecutionStartedEventAttributes())) {
+        return Optional.empty();
+      }
+      hasReachedRun |= next.equals(run);
+      if (end.nextRunId().isEmpty()) {
+        return hasReachedRun ? Optional.of(end) : Optional.empty();
+      }
+      next = run.withRunId(end.nextRunId());
+    }
   }
 
   /** Returns empty if {@code query} fails with {@code NOT_FOUND}. */

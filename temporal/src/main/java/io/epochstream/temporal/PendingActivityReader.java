@@ -38,28 +38,32 @@ final class PendingActivityReader {
 
   /**
    * Returns {@code position} without the activities that cannot complete, if it has many. They were
-   * all requested before its task started, so one without a Scheduled event was never sent.
+   * all requested before its task started, so one without a Scheduled event was never sent. Adds
+   * the pending activities of its abandoned range.
    */
   TaskPosition removeClosedActivities(RunReference run, TaskPosition position) {
     ImmutableRangeSet<Long> concurrent = position.concurrentActivities();
-    if (concurrent.asSet(DiscreteDomain.longs()).size() <= MAX_UNCHECKED_ACTIVITIES) {
+    if (position.abandonedRange().isEmpty()
+        && concurrent.asSet(DiscreteDomain.longs()).size() <= MAX_UNCHECKED_ACTIVITIES) {
       return position;
     }
-    RangeSet<Long> pending = runs.asMap().computeIfAbsent(run, RunActivities::new).readPending();
-    return new TaskPosition(position.task(), concurrent.intersection(pending));
+    return new TaskPosition(
+        position.task(),
+        runs.asMap().computeIfAbsent(run, RunActivities::new).readPending(position));
   }
 
   /** The activities that were pending at {@link #lastEventId}. */
   private final class RunActivities {
     private final RunReference run;
     private final Map<Long, Long> numbersByScheduledEventId = new HashMap<>();
+    private final Set<Long> cancelRequestedEventIds = new HashSet<>();
     private long lastEventId;
 
     RunActivities(RunReference run) {
       this.run = run;
     }
 
-    synchronized RangeSet<Long> readPending() {
+    synchronized ImmutableRangeSet<Long> readPending(TaskPosition position) {
       Map<Long, Long> scheduled = new HashMap<>();
       Set<Long> closedEventIds = new HashSet<>();
       long newestEventId = lastEventId;
@@ -74,18 +78,27 @@ final class PendingActivityReader {
           newestEventId = Math.max(newestEventId, event.getEventId());
         }
         closedEventIds.add(OutcomeReader.getClosedActivityEventId(event));
+        cancelRequestedEventIds.add(
+            event.getActivityTaskCancelRequestedEventAttributes().getScheduledEventId());
         TaskPosition.fromHeader(
                 event.getActivityTaskScheduledEventAttributes().getHeader().getFieldsMap())
-            .ifPresent(position -> scheduled.put(event.getEventId(), position.getActivityNumber()));
+            .ifPresent(header -> scheduled.put(event.getEventId(), header.getActivityNumber()));
       }
       numbersByScheduledEventId.putAll(scheduled);
       numbersByScheduledEventId.keySet().removeAll(closedEventIds);
+      cancelRequestedEventIds.retainAll(numbersByScheduledEventId.keySet());
       lastEventId = newestEventId;
       RangeSet<Long> pending = TreeRangeSet.create();
-      numbersByScheduledEventId
-          .values()
-          .forEach(number -> pending.add(Range.closedOpen(number, number + 1)));
-      return pending;
+      numbersByScheduledEventId.forEach(
+          (eventId, number) -> {
+            // Abandoning an activity sends no cancellation request, whereas TRY_CANCEL does.
+            if (position.concurrentActivities().contains(number)
+                || (position.abandonedRange().contains(number)
+                    && !cancelRequestedEventIds.contains(eventId))) {
+              pending.add(Range.closedOpen(number, number + 1));
+            }
+          });
+      return ImmutableRangeSet.copyOf(pending);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.epochstream.client.StreamClosedException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
 import java.util.Optional;
@@ -76,7 +77,7 @@ final class StreamLocator {
   String locateStream(RunReference run, long startedAtMs) {
     CandidateSearch.Result result = search.findClaims(run);
     if (!result.claims().isEmpty()) {
-      return claimStream(run, startedAtMs, result);
+      return claimStream(run, startedAtMs, result, /* probesFirstName= */ true);
     }
     RunReference currentRun = history.findCurrentRun(run).orElse(null);
     if (currentRun == null) {
@@ -85,8 +86,52 @@ final class StreamLocator {
     }
     // A later run may own a name that the search of an earlier one does not reach.
     return currentRun.equals(run)
-        ? claimStream(run, startedAtMs, result)
+        ? claimStream(run, startedAtMs, result, /* probesFirstName= */ true)
         : claimStream(currentRun, startedAtMs);
+  }
+
+  /**
+   * Like {@link #locateStream}, but for a chain that ended without output, only a later deletion of
+   * the name to claim refuses the claim. Any other deletion may have been that of another chain's
+   * stream, because a tombstone has no owner.
+   */
+  String locateStreamForReader(RunReference run, long startedAtMs) {
+    try {
+      return locateStream(run, startedAtMs);
+    } catch (FencedException e) {
+      RunEnd end =
+          HistoryReader.findRetained(() -> history.findEndWithoutOutput(run))
+              .flatMap(found -> found)
+              .orElseThrow(() -> e);
+      return claimStream(
+          run, end.endedAtMs(), search.findClaims(run), /* probesFirstName= */ false);
+    }
+  }
+
+  /**
+   * Throws {@link FencedException} if the stream of {@code run} was deleted, and a search therefore
+   * finds that of a reset after its end.
+   */
+  void checkStreamNotReplacedByReset(RunReference run) {
+    CandidateSearch.Result result = search.findClaims(run);
+    StreamInfo stream = result.claims().stream().findFirst().orElse(null);
+    if (stream == null || ClaimState.fromReference(stream.reference()) != ClaimState.CONFIRMED) {
+      return;
+    }
+    RunEnd end = search.findEndBeforeOwner(stream, run).orElse(null);
+    if (end == null) {
+      return;
+    }
+    // Without a deletion, both runs share the stream, because the reset preceded its close.
+    for (int index = Math.max(0, result.index() - 1); index <= result.index(); index++) {
+      String name = search.getCandidateName(run, index);
+      if (search.findStream(name).isEmpty()) {
+        throw EpochStreamException.fromRefusal(
+            new Response.Refused(
+                ErrorCode.FENCED, "the stream of run " + run.runId() + " was deleted"));
+      }
+      checkNotDeletedSince(name, end.endedAtMs());
+    }
   }
 
   /**
@@ -104,12 +149,15 @@ final class StreamLocator {
   }
 
   /** Like {@link #locateStream}, but only deletions after {@code startedAtMs} refuse a claim. */
-  String claimStream(RunReference run, long startedAtMs) {
-    return claimStream(run, startedAtMs, search.findClaims(run));
+  private String claimStream(RunReference run, long startedAtMs) {
+    return claimStream(run, startedAtMs, search.findClaims(run), /* probesFirstName= */ true);
   }
 
   private String claimStream(
-      RunReference run, long startedAtMs, CandidateSearch.Result firstResult) {
+      RunReference run,
+      long startedAtMs,
+      CandidateSearch.Result firstResult,
+      boolean probesFirstName) {
     String knownClaim = "";
     Transition refused = null;
     for (CandidateSearch.Result result = firstResult; ; result = search.findClaims(run)) {
@@ -144,7 +192,9 @@ final class StreamLocator {
         continue;
       }
       try {
-        if (transition.state() == ClaimState.TENTATIVE && result.isFirstNameForeign()) {
+        if (probesFirstName
+            && transition.state() == ClaimState.TENTATIVE
+            && result.isFirstNameForeign()) {
           checkNotDeletedSince(search.getCandidateName(run, 0), startedAtMs);
         }
         applyTransition(run, transition, startedAtMs);
@@ -196,9 +246,8 @@ final class StreamLocator {
       return false;
     }
     Optional<String> reason =
-        HistoryReader.findRetained(
-                () -> new TemporalOutcomeSource(history).findEndBeforeReset(owner, run))
-            .flatMap(found -> found);
+        HistoryReader.findRetained(() -> history.findEndBeforeReset(owner, run))
+            .flatMap(end -> end.map(RunEnd::reason));
     if (reason.isEmpty()) {
       return false;
     }

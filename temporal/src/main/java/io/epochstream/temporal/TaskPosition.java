@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.DiscreteDomain;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.temporal.api.common.v1.Payload;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -25,14 +26,37 @@ import java.util.stream.Collectors;
  * constant in size.
  *
  * @param concurrentActivities the numbers of the earlier activities that may still write
+ * @param abandonedRange contains further such activities, which only the history identifies
  */
-record TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
+record TaskPosition(
+    long task,
+    ImmutableRangeSet<Long> concurrentActivities,
+    ImmutableRangeSet<Long> abandonedRange) {
   static final String HEADER_NAME = "epochstream";
 
   private static final int EVENT_ID_BITS = 27;
   private static final long MAX_EVENT_ID = (1L << EVENT_ID_BITS) - 1;
   private static final String TEXT_VERSION = "3";
+  private static final String ABANDONED_RANGE_VERSION = "4";
   private static final byte BINARY_VERSION = 2;
+
+  /** Above this count, one range replaces those of the abandoned activities. */
+  private static final int MAX_ABANDONED_RANGES = 16;
+
+  TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
+    this(task, concurrentActivities, ImmutableRangeSet.of());
+  }
+
+  /** {@code pending} includes {@code abandoned}, which only grows. */
+  static TaskPosition createForActivity(
+      long activityNumber, RangeSet<Long> pending, RangeSet<Long> abandoned) {
+    long task = getActivityTask(activityNumber);
+    ImmutableRangeSet<Long> concurrent = ImmutableRangeSet.copyOf(pending);
+    return abandoned.asRanges().size() <= MAX_ABANDONED_RANGES
+        ? new TaskPosition(task, concurrent)
+        : new TaskPosition(
+            task, concurrent.difference(abandoned), ImmutableRangeSet.of(abandoned.span()));
+  }
 
   /** {@code activityCount} is the number of activities that earlier workflow tasks scheduled. */
   static long getWorkflowTask(long activityCount, long startedEventId) {
@@ -67,19 +91,28 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
   private static TaskPosition parseText(String text) {
     List<String> fields = Splitter.on(':').splitToList(text);
     checkArgument(
-        fields.size() == 3 && fields.get(0).equals(TEXT_VERSION),
-        "the %s header '%s' does not have version %s; upgrade this worker",
+        (fields.size() == 3 && fields.get(0).equals(TEXT_VERSION))
+            || (fields.size() == 4 && fields.get(0).equals(ABANDONED_RANGE_VERSION)),
+        "the %s header '%s' does not have version %s or %s; upgrade this worker",
         HEADER_NAME,
         text,
-        TEXT_VERSION);
+        TEXT_VERSION,
+        ABANDONED_RANGE_VERSION);
+    return new TaskPosition(
+        getActivityTask(Long.parseLong(fields.get(1))),
+        parseRanges(fields.get(2)),
+        parseRanges(fields.size() == 4 ? fields.get(3) : ""));
+  }
+
+  private static ImmutableRangeSet<Long> parseRanges(String text) {
     ImmutableRangeSet.Builder<Long> ranges = ImmutableRangeSet.builder();
     Splitter.on(',')
         .omitEmptyStrings()
         .withKeyValueSeparator('-')
-        .split(fields.get(2))
+        .split(text)
         .forEach(
             (first, end) -> ranges.add(Range.closedOpen(Long.valueOf(first), Long.valueOf(end))));
-    return new TaskPosition(getActivityTask(Long.parseLong(fields.get(1))), ranges.build());
+    return ranges.build();
   }
 
   /** Reads the headers that version 0.1.0 stored in histories. */
@@ -94,11 +127,17 @@ record TaskPosition(long task, ImmutableRangeSet<Long> concurrentActivities) {
 
   /** Returns an activity's header value, such as {@code 3:7:2-4,6-7} for activity number 7. */
   Payload toPayload() {
-    String ranges =
-        concurrentActivities.asRanges().stream()
-            .map(range -> range.lowerEndpoint() + "-" + range.upperEndpoint())
-            .collect(Collectors.joining(","));
-    return HeaderValues.encodeValue(TEXT_VERSION + ":" + getActivityNumber() + ":" + ranges);
+    String fields = ":" + getActivityNumber() + ":" + formatRanges(concurrentActivities);
+    return HeaderValues.encodeValue(
+        abandonedRange.isEmpty()
+            ? TEXT_VERSION + fields
+            : ABANDONED_RANGE_VERSION + fields + ":" + formatRanges(abandonedRange));
+  }
+
+  private static String formatRanges(RangeSet<Long> ranges) {
+    return ranges.asRanges().stream()
+        .map(range -> range.lowerEndpoint() + "-" + range.upperEndpoint())
+        .collect(Collectors.joining(","));
   }
 
   long getActivityNumber() {

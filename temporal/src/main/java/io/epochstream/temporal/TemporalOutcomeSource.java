@@ -4,11 +4,9 @@ import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.protocol.AttemptInfo;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Answers the questions of the client and the resolver about stored references.
@@ -19,9 +17,6 @@ import java.util.stream.Stream;
 final class TemporalOutcomeSource implements OutcomeSource {
   /** The end reason of a chain whose last run Temporal has deleted. */
   static final String UNKNOWN_END_REASON = "unknown";
-
-  /** Starts the identity with which Temporal terminates a run that is reset while it runs. */
-  private static final String SERVER_IDENTITY_PREFIX = "history-";
 
   private final HistoryReader history;
 
@@ -88,42 +83,14 @@ final class TemporalOutcomeSource implements OutcomeSource {
       DescribeWorkflowExecutionResponse description = history.describeRun(run);
       String resetRunId = description.getWorkflowExtendedInfo().getResetRunId();
       String nextRunId =
-          resetRunId.isEmpty() ? getNextRunId(history.readEventsInReverse(run).next()) : resetRunId;
+          resetRunId.isEmpty()
+              ? history.findRunEnd(run).map(RunEnd::nextRunId).orElse("")
+              : resetRunId;
       if (nextRunId.isEmpty()) {
         return description.getWorkflowExecutionInfo();
       }
       run = run.withRunId(nextRunId);
     }
-  }
-
-  /**
-   * Returns the reason with which the runs from {@code earlierRun} on ended, if they did so by
-   * themselves and {@code laterRun} is not one of them. Only a reset can then have led to it.
-   */
-  Optional<String> findEndBeforeReset(RunReference earlierRun, RunReference laterRun) {
-    for (RunReference run = earlierRun; !run.equals(laterRun); ) {
-      HistoryEvent lastEvent = history.readEventsInReverse(run).next();
-      String nextRunId = getNextRunId(lastEvent);
-      if (nextRunId.isEmpty()) {
-        String identity = lastEvent.getWorkflowExecutionTerminatedEventAttributes().getIdentity();
-        return identity.startsWith(SERVER_IDENTITY_PREFIX)
-            ? Optional.empty()
-            : toEndReason(history.describeRun(run).getWorkflowExecutionInfo().getStatus());
-      }
-      run = run.withRunId(nextRunId);
-    }
-    return Optional.empty();
-  }
-
-  private static String getNextRunId(HistoryEvent lastEvent) {
-    return Stream.of(
-            lastEvent.getWorkflowExecutionContinuedAsNewEventAttributes().getNewExecutionRunId(),
-            lastEvent.getWorkflowExecutionCompletedEventAttributes().getNewExecutionRunId(),
-            lastEvent.getWorkflowExecutionFailedEventAttributes().getNewExecutionRunId(),
-            lastEvent.getWorkflowExecutionTimedOutEventAttributes().getNewExecutionRunId())
-        .filter(runId -> !runId.isEmpty())
-        .findFirst()
-        .orElse("");
   }
 
   /** Returns whether a run that this Temporal cluster lacks can exist in no other. */

@@ -192,9 +192,11 @@ public final class TemporalResolverSource implements ResolverSource {
     }
     RunReference run = new RunReference(namespace, latest.getExecution());
     try {
-      return locator.claimStream(run, Timestamps.toMillis(latest.getCloseTime())).equals(stream);
+      return locator
+          .locateStreamForReader(run, Timestamps.toMillis(latest.getCloseTime()))
+          .equals(stream);
     } catch (FencedException e) {
-      // The stream was deleted after the workflow's end, so its reader awaits the next execution.
+      // The workflow's stream was deleted, so its reader awaits the next execution.
       return false;
     }
   }

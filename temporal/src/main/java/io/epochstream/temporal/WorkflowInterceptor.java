@@ -2,7 +2,6 @@ package io.epochstream.temporal;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -36,6 +35,9 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
   /** Activity numbers. Replay rebuilds this set. */
   private final RangeSet<Long> pendingActivities = TreeRangeSet.create();
+
+  /** The subset of {@link #pendingActivities} whose end the SDK will not report. */
+  private final RangeSet<Long> abandonedActivities = TreeRangeSet.create();
 
   private @Nullable WorkflowTaskOutput taskOutput;
   private @Nullable WorkflowTaskOutput earlyOutput;
@@ -161,9 +163,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     public <R> ActivityOutput<R> executeActivity(ActivityInput<R> input) {
       long activityNumber = activityCount + 1;
       TaskPosition position =
-          new TaskPosition(
-              TaskPosition.getActivityTask(activityNumber),
-              ImmutableRangeSet.copyOf(pendingActivities));
+          TaskPosition.createForActivity(activityNumber, pendingActivities, abandonedActivities);
       ActivityOutput<R> output = super.executeActivity(input);
       // The scheduling task's position excludes this activity, even if the task writes only later.
       updateTaskOutput(
@@ -181,7 +181,9 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
                         receivingTask.addPredecessor(activity);
                       }
                     });
-                if (!isAbandoned(input.getOptions(), failure)) {
+                if (isAbandoned(input.getOptions(), failure)) {
+                  abandonedActivities.add(activity);
+                } else {
                   pendingActivities.remove(activity);
                 }
                 return result;

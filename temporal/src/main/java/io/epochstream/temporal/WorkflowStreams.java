@@ -83,6 +83,9 @@ final class WorkflowStreams implements AutoCloseable {
             history.describeRun(execution).getWorkflowExecutionInfo().getExecution().getRunId());
     RunReference owner = getOwner(run);
     String name = locateStreamWithRetries(owner);
+    if (owner.equals(run)) {
+      locator.checkStreamNotReplacedByReset(run);
+    }
     // The workflow may have ended before its stream existed.
     closeIfChainEnded(owner);
     return name;
@@ -92,7 +95,7 @@ final class WorkflowStreams implements AutoCloseable {
   private String locateStreamWithRetries(RunReference owner) {
     for (int retryCount = 0; ; retryCount++) {
       try {
-        return locator.locateStream(owner, System.currentTimeMillis());
+        return locator.locateStreamForReader(owner, System.currentTimeMillis());
       } catch (FencedException e) {
         if (retryCount == MAX_CLAIM_RETRIES || history.findCurrentRun(owner).isEmpty()) {
           throw e;

@@ -110,6 +110,48 @@ class AbandonedActivitiesTest extends TemporalTestBase {
     assertThat(readStream()).containsExactly("workflow", "activity", "pending", "end:completed");
   }
 
+  @Test
+  @Timeout(300)
+  void headerDoesNotGrowWithAbandonedActivities() {
+    CountDownLatch resumed = new CountDownLatch(1);
+    worker.addScript("signal", () -> signaled.set(true));
+    worker.addScript("no output", () -> {});
+    worker.addScript("activity", () -> EpochStream.write("activity"));
+    worker.addScript(
+        "pending",
+        () -> {
+          assertThat(Uninterruptibles.awaitUninterruptibly(resumed, Duration.ofMinutes(4)))
+              .isTrue();
+          EpochStream.write("pending");
+        });
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              abandonActivities(1, ActivityOptions.newBuilder());
+              for (int count = 0; count < 30; count++) {
+                runActivity("no output");
+                abandonActivities(1, ActivityOptions.newBuilder().setTaskQueue("without workers"));
+              }
+              runActivity("activity");
+              Workflow.await(signaled::get);
+            });
+
+    waitForCommit("activity");
+    resumed.countDown();
+    waitForCommit("pending");
+    workflow.signal("runInSignal", "signal");
+
+    assertThat(readStream()).containsExactly("activity", "pending", "end:completed");
+    assertThat(
+            worker
+                .getClient()
+                .streamHistory(workflowId)
+                .filter(event -> event.hasActivityTaskScheduledEventAttributes())
+                .map(event -> event.getActivityTaskScheduledEventAttributes().getHeader())
+                .map(header -> header.getFieldsOrThrow(TaskPosition.HEADER_NAME).getData().size()))
+        .allMatch(byteCount -> byteCount < 128);
+  }
+
   private static void abandonActivities(int activityCount, ActivityOptions.Builder options) {
     var activity =
         Workflow.newActivityStub(

@@ -4,6 +4,7 @@ import static io.epochstream.temporal.TestWorker.runActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -19,6 +20,7 @@ import io.temporal.workflow.CompletablePromise;
 import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -94,8 +96,26 @@ class EarlyResumptionTest extends TemporalTestBase {
    */
   @Test
   void outputAppearsOnceIfItsStickyTaskTimesOut() {
+    assertThat(runWithStickyTimeout(createPluginBuilder()))
+        .containsExactly("before", "canceled", "activity", "after", "end:completed");
+  }
+
+  /** Simulates an SDK that still has the expected class, but resumes workflows from another one. */
+  @Test
+  void outputAppearsIfTheSdkResumesFromAnotherClass() throws Exception {
+    List<String> items =
+        runWithStickyTimeout(
+            createPluginBuilder().earlyResumption(new EarlyResumption(Void.class)));
+
+    assertThat(items).startsWith("before").endsWith("after", "end:completed");
+    KnownIssues.expectFailure(
+        "An untested Java SDK for Temporal could drop records after a child's cancellation",
+        () -> assertThat(items).contains("canceled"));
+  }
+
+  private List<String> runWithStickyTimeout(EpochStreamPlugin.PluginBuilder plugin) {
     replaceWorker(
-        createPluginBuilder(),
+        plugin,
         TestInterceptors.rewriteRequests(
             RespondWorkflowTaskCompletedRequest.class, this::replaceStickyQueue));
     worker.addScript("child", () -> Workflow.await(() -> false));
@@ -110,10 +130,10 @@ class EarlyResumptionTest extends TemporalTestBase {
           EpochStream.write("after");
         });
 
-    assertThat(readStream())
-        .containsExactly("before", "canceled", "activity", "after", "end:completed");
+    List<String> items = readStream();
     assertThat(worker.getClient().streamHistory(workflowId))
         .anyMatch(HistoryEvent::hasWorkflowTaskTimedOutEventAttributes);
+    return items;
   }
 
   /** Returns an action that cancels the child and waits until the request is recorded. */

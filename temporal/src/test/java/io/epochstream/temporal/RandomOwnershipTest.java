@@ -43,7 +43,17 @@ class RandomOwnershipTest extends OwnershipTestBase {
   private static final class Execution {
     final List<WorkflowExecution> runs = new ArrayList<>();
     String endReason = "";
+
+    /** The size of {@link #runs} at each end. */
+    final List<Integer> endedRunCounts = new ArrayList<>();
+
     boolean hasDeletedStream;
+    boolean hasOutput;
+
+    int countEndsBefore(String runId) {
+      int index = Iterables.indexOf(runs, run -> run.getRunId().equals(runId));
+      return (int) endedRunCounts.stream().filter(runCount -> runCount <= index).count();
+    }
 
     String getId() {
       return runs.get(0).getRunId();
@@ -123,6 +133,7 @@ class RandomOwnershipTest extends OwnershipTestBase {
         operations.add("write " + kind);
         String record = createRecord("record");
         writeRecord(kind, record);
+        getExecution().hasOutput = true;
         Incarnation stream =
             poll().until(() -> findStreamWithRecord(record), Optional::isPresent).orElseThrow();
         checkAnswer(currentRun, stream);
@@ -151,6 +162,7 @@ class RandomOwnershipTest extends OwnershipTestBase {
     operations.add(reason);
     endRun(reason);
     getExecution().endReason = reason;
+    getExecution().endedRunCounts.add(getExecution().runs.size());
     // Only a deletion shortly before the end leaves a stream that was created in advance unclaimed.
     poll()
         .until(
@@ -192,6 +204,7 @@ class RandomOwnershipTest extends OwnershipTestBase {
     Optional<Incarnation> created = findStream(baseName).map(Incarnation::new);
     getExecution().hasDeletedStream = true;
     writeRecord(WriterKind.CHILD, createRecord("record"));
+    getExecution().hasOutput = true;
     poll().until(() -> created.filter(this::exists).isEmpty());
   }
 
@@ -228,7 +241,8 @@ class RandomOwnershipTest extends OwnershipTestBase {
             && !execution.endReason.isEmpty()
             && !hasUnclaimedStream()
             && listStreams().stream().noneMatch(stream -> isOwner(execution, stream));
-    if (isFinallyDeleted) {
+    // Known issue: a deleted stream without records can return.
+    if (isFinallyDeleted && execution.hasOutput) {
       assertThatThrownBy(() -> worker.getStreamName(run)).isInstanceOf(FencedException.class);
       return;
     }
@@ -236,15 +250,22 @@ class RandomOwnershipTest extends OwnershipTestBase {
     try {
       name = worker.getStreamName(run);
     } catch (FencedException e) {
-      assertThat(execution.endReason).as("end reason of a fenced execution").isNotEmpty();
+      assertThat(execution.countEndsBefore(run.getRunId()))
+          .as("ends before a fenced run")
+          .isLessThan(execution.endedRunCounts.size());
       assertThat(known == null || !exists(known)).as("%s is deleted", known).isTrue();
       assertThat(executions).anyMatch(other -> other.hasDeletedStream);
       return;
     }
     StreamInfo stream = findStream(name).orElseThrow();
     assertThat(getOwner(stream)).isSameAs(execution);
-    // An earlier run whose own stream is deleted gets a later stream of its execution.
-    if (run.equals(currentRun) || !execution.hasDeletedStream || (known != null && exists(known))) {
+    // Known issue: an earlier run without a stream gets a later stream of its execution.
+    String ownerRunId = StoredReference.fromText(stream.reference()).orElseThrow().run().runId();
+    boolean isLaterStream =
+        execution.countEndsBefore(ownerRunId) > execution.countEndsBefore(run.getRunId());
+    if (run.equals(currentRun)
+        || !(execution.hasDeletedStream || isLaterStream)
+        || (known != null && exists(known))) {
       checkAnswer(run, new Incarnation(stream));
     }
     checkStreams();

@@ -5,9 +5,11 @@ import static io.epochstream.temporal.OwnershipTestBase.WriterKind.CHILD;
 import static io.epochstream.temporal.TestWorker.FAST_RESOLVER;
 import static io.epochstream.temporal.TestWorker.IDLE_RESOLVER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.FencedException;
 import io.epochstream.protocol.Epoch;
@@ -19,6 +21,7 @@ import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -115,9 +118,107 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(worker.getStreamName(secondRun)).isEqualTo(baseName);
   }
 
+  /** Release 0.2.0 closed a stream with the reference of the last run that wrote. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetRunKeepsAStreamThatAnEarlierReleaseClosed(boolean hasSecondRun) {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    resetCurrentRun();
+    if (hasSecondRun) {
+      endRun("continued");
+    }
+    WorkflowExecution lastRun = currentRun;
+    endRun("terminated");
+    client.getAdmin().closeStream(baseName, 0, "terminated").join();
+
+    assertThat(worker.getStreamName(lastRun)).isEqualTo(baseName);
+    assertThat(worker.getStreamName(resetCurrentRun())).isNotEqualTo(baseName);
+    assertThat(worker.getStreamName(lastRun)).isEqualTo(baseName);
+  }
+
+  @Test
+  void readerDoesNotRecreateAStreamThatWasDeletedDuringItsRun() throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "record");
+    endRun("continued");
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    endRun("completed");
+
+    assertThat(createResolverSource().createStreamIfEnded(baseName)).isFalse();
+    assertThat(findStream(baseName)).isEmpty();
+  }
+
+  @Test
+  void readerGetsTheEndOfAnExecutionWithoutOutputAfterADelete() throws InterruptedException {
+    endSecondExecutionWithoutOutput();
+
+    assertThat(createResolverSource().createStreamIfEnded(baseName)).isTrue();
+  }
+
+  @Test
+  void executionWithoutOutputGetsAStreamAfterADelete() throws InterruptedException {
+    endSecondExecutionWithoutOutput();
+
+    assertThatCode(() -> worker.getStreamName(currentRun)).doesNotThrowAnyException();
+    assertThat(readStream(baseName)).containsExactly("end:completed");
+  }
+
+  @Test
+  void executionWithoutOutputGetsAStreamAfterADeleteAndAReuseOfItsId() throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first");
+    endRun("completed");
+    readStream(baseName);
+    WorkflowExecution second = startExecution();
+    endRun("failed");
+    deleteStream(baseName);
+    worker.getStreamName(startExecution());
+
+    assertThatCode(() -> worker.getStreamName(second)).doesNotThrowAnyException();
+    assertThat(readStream(worker.getStreamName(second))).containsExactly("end:failed");
+  }
+
+  /** Temporal and the cluster reach the same state as in the previous test. */
+  @Test
+  void deletedStreamWithoutRecordsDoesNotReturn() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution execution = startExecution();
+    worker.getStreamName(execution);
+    endRun("failed");
+    readStream(baseName);
+    deleteStream(baseName);
+    worker.getStreamName(startExecution());
+
+    Throwable failure = catchThrowable(() -> worker.getStreamName(execution));
+
+    KnownIssues.expectFailure(
+        "A deleted stream without records cannot be told from one that never existed",
+        () -> assertThat(failure).isInstanceOf(FencedException.class));
+  }
+
+  /** Deletes the first execution's stream while the second one runs. */
+  private void endSecondExecutionWithoutOutput() throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first");
+    endRun("completed");
+    readStream(baseName);
+    startExecution();
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    endRun("continued");
+    endRun("completed");
+  }
+
   @Test
   void deletedSecondNameDoesNotReturnAsTheFirstName() throws InterruptedException {
     String name = startSecondExecutionWithoutTheFirstStream(FENCE_DURATION_MS);
+    writeRecord(ACTIVITY, "second");
     endRun("completed");
     readStream(name);
     deleteStream(name);
@@ -200,21 +301,42 @@ class StreamOwnershipTest extends OwnershipTestBase {
     poll().until(() -> findStream(name).orElseThrow().closed());
   }
 
-  @Test
-  void earlierRunWhoseStreamIsDeletedDoesNotGetTheStreamOfAResetRun() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierRunWhoseStreamIsDeletedDoesNotGetTheStreamOfAResetRun(boolean reusesName) {
     startWorker(IDLE_RESOLVER);
     WorkflowExecution firstRun = startExecution();
     writeRecord(ACTIVITY, "first run");
     endRun("completed");
     readStream(baseName);
-    worker.getStreamName(resetCurrentRun());
-    deleteStream(baseName);
+    if (reusesName) {
+      deleteStream(baseName);
+    }
+    String name = worker.getStreamName(resetCurrentRun());
+    if (!reusesName) {
+      deleteStream(baseName);
+    }
 
-    Throwable failure = catchThrowable(() -> worker.getStreamName(firstRun));
+    assertThatThrownBy(() -> worker.getStreamName(firstRun)).isInstanceOf(FencedException.class);
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(name);
+  }
+
+  @Test
+  void runWithoutAStreamDoesNotGetTheStreamOfALaterReset() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    endRun("completed");
+    readStream(baseName);
+    WorkflowExecution secondRun = resetCurrentRun();
+    endRun("completed");
+    String thirdName = worker.getStreamName(resetCurrentRun());
+
+    String secondName = worker.getStreamName(secondRun);
 
     KnownIssues.expectFailure(
-        "A run whose stream is deleted gets the stream of a later reset",
-        () -> assertThat(failure).isInstanceOf(FencedException.class));
+        "A run that ended without a stream gets the stream of a later reset",
+        () -> assertThat(secondName).isNotEqualTo(thirdName));
   }
 
   /** The test sends the two requests of a resolver, with a reset between them. */
@@ -247,7 +369,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
   /** Temporal uses this identity for a child whose parent has closed. */
   @Test
   @ResourceLock(RESOLVER_LOCK)
-  void delayedCloseAfterATerminationByTheServerEndsTheStreamOfAResetRun() throws Exception {
+  void delayedCloseAfterATerminationByTheServerDoesNotEndTheStreamOfAResetRun() {
     startWorker(IDLE_RESOLVER);
     startExecution();
     writeRecord(ACTIVITY, "first run");
@@ -265,21 +387,95 @@ class StreamOwnershipTest extends OwnershipTestBase {
     String nameBeforeClose = worker.getStreamName(resetCurrentRun());
 
     client.getAdmin().closeStream(baseName, 0, reason).join();
+
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(nameBeforeClose);
+  }
+
+  /**
+   * A resolver can store the second run and read it back between the third run's search and its
+   * {@code open}. That has the effect of the close in this test.
+   */
+  @Test
+  void delayedCloseAfterAResetRunWithoutOutputDoesNotEndTheStreamOfTheNextReset() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    resetCurrentRun();
+    endRun("terminated");
+    String nameBeforeClose = worker.getStreamName(resetCurrentRun());
+
+    client.getAdmin().closeStream(baseName, 0, "terminated").join();
     String nameAfterClose = worker.getStreamName(currentRun);
 
     KnownIssues.expectFailure(
-        "A reset can race with the close after Temporal itself terminates a run",
+        "A second reset can race with the close after a reset run that wrote nothing",
         () -> assertThat(nameAfterClose).isEqualTo(nameBeforeClose));
+  }
+
+  /** Simulates a failover from a Temporal cluster whose task ids are higher. */
+  @Test
+  void runWritesAfterARunWithAHigherTaskId() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    worker.getStreamName(startExecution());
+    client
+        .openAttempt(
+            AttemptSpec.builder(baseName, new Epoch(1L << 50, 1, 1), System.currentTimeMillis())
+                .reference(findStream(baseName).orElseThrow().reference())
+                .build())
+        .flush();
+    endRun("continued");
+    CompletableFuture<Boolean> isRetried = new CompletableFuture<>();
+    worker.addScript(
+        "activity",
+        () -> {
+          if (TestWorker.getActivityAttempt() > 1) {
+            isRetried.complete(true);
+          } else {
+            EpochStream.write("record");
+          }
+        });
+    worker.addScript(
+        "signal",
+        () -> {
+          TestWorker.runActivity("activity");
+          isRetried.complete(false);
+        });
+    worker.getClient().newUntypedWorkflowStub(workflowId).signal("runInSignal", "signal");
+
+    boolean wasRefused = isRetried.get();
+
+    KnownIssues.expectFailure(
+        "A workflow cannot write after a failover to a Temporal cluster with lower task ids",
+        () -> assertThat(wasRefused).isFalse());
+  }
+
+  @Test
+  void resetDoesNotShowACommittedStepAgain() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "step");
+    resetCurrentRun();
+    writeRecord(ACTIVITY, "repeated step");
+    endRun("completed");
+
+    List<String> transcript = readStream(worker.getStreamName(currentRun));
+
+    assertThat(transcript).endsWith("repeated step", "end:completed");
+    KnownIssues.expectFailure(
+        "A workflow retry or reset shows committed steps again",
+        () -> assertThat(transcript).doesNotContain("step"));
   }
 
   /** Does what a resolver does before it sends a close, and returns the end reason. */
   private String prepareClose() {
-    var source =
-        new TemporalResolverSource(
-            client, worker.getClient().getWorkflowServiceStubs(), "default", streamNamer);
-    return source
+    return createResolverSource()
         .getEndReason(baseName, findStream(baseName).orElseThrow().reference())
         .orElseThrow();
+  }
+
+  private TemporalResolverSource createResolverSource() {
+    return new TemporalResolverSource(
+        client, worker.getClient().getWorkflowServiceStubs(), "default", streamNamer);
   }
 
   /**
