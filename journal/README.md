@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the
+Each entry records one [bug](#bugs), or one design decision: the problem, the options with their measurements, and what failed. An entry describes the
 code at the time of its writing, and [the manual](../README.md#documentation) describes it now. Bold text below marks the entries
 that a later one has replaced in whole or in part.
 
@@ -97,7 +97,7 @@ that a later one has replaced in whole or in part.
 | [temporal-task-binding](temporal-task-binding.md) | Select a workflow task's records by event id, and let later attempts prove a failure. **Partly replaced** by [activity-resets](activity-resets.md), in which no retry proves an activity's failure |
 | [activity-resets](activity-resets.md) | Keep an activity's prepared attempts until it closes, unless their own worker withdraws them |
 | [temporal-stream-names](temporal-stream-names.md) | Give the first execution the workflow id as its stream name, and add a run id for later ones. **Partly replaced** by [stream-name-claims](stream-name-claims.md), which claims in two steps |
-| [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search |
+| [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search. **Partly replaced** by [stream-ownership](stream-ownership.md), which caches no name |
 | [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it |
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |
@@ -163,3 +163,109 @@ that a later one has replaced in whole or in part.
 | [scale-out](scale-out.md) | Remove the costs that grew faster than the cluster, up to 1,000 machines |
 | [unusual-loads](unusual-loads.md) | Skip the outcomes of parallel tasks, and let a reader's pages grow with its backlog |
 | [soak](soak.md) | Measure memory growth by the live heap plus native memory |
+
+## Bugs
+
+Each entry gives the finder, the symptom, the cause, the fix or the reason for none, and the test.
+
+| Entry | Bug |
+| --- | --- |
+| [abandoned-activities](abandoned-activities.md) | Writes after many abandoned activities |
+| [abandoned-uploads](abandoned-uploads.md) | Uploads that timed out during an outage exhausted the heap |
+| [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
+| [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
+| [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
+| [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
+| [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
+| [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
+| [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
+| [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
+| [client-call-results](client-call-results.md) | Five calls with wrong results |
+| [close-and-reset](close-and-reset.md) | A close that races with a reset |
+| [closed-stream-outcomes](closed-stream-outcomes.md) | A close forgot recent outcomes |
+| [compaction-space](compaction-space.md) | Compaction used the last free byte |
+| [completion-by-id](completion-by-id.md) | A completion by id from a TypeScript activity |
+| [connection-memory](connection-memory.md) | What a connection retained was outside every budget |
+| [content-kind-cache-size](content-kind-cache-size.md) | A gateway's cache of content types ignored its names' length |
+| [dbos-recovery-limit](dbos-recovery-limit.md) | A DBOS workflow past its recovery limit got no end marker |
+| [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
+| [dead-non-voters](dead-non-voters.md) | A cold start waited for dead non-voters |
+| [delayed-proxy-requests](delayed-proxy-requests.md) | A request that a proxy delays changes the next stream |
+| [dev-damaged-map](dev-damaged-map.md) | `dev` did not restart with a damaged map on its first node |
+| [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
+| [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
+| [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
+| [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
+| [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
+| [foreign-seed-rejection](foreign-seed-rejection.md) | One node's rejection failed all of a client's work |
+| [foreign-segment-salvage](foreign-segment-salvage.md) | A salvage adopted a foreign record file |
+| [free-space-measure](free-space-measure.md) | Free space ignored the store's volume and large batches |
+| [fsync-gaps](fsync-gaps.md) | Two gaps in durability |
+| [future-start-after-delete](future-start-after-delete.md) | A zombie with a wrong clock entered a deleted name |
+| [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
+| [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
+| [invalid-names](invalid-names.md) | Different invalid names became one name |
+| [json-key-table](json-key-table.md) | The keys of JSON records accumulated in the heap |
+| [large-tests](large-tests.md) | The large tests in CI |
+| [last-copy](last-copy.md) | A returning replica could discard the last copy |
+| [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
+| [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
+| [lost-record-rows](lost-record-rows.md) | A lost record stopped a salvaged node |
+| [lost-split](lost-split.md) | A split that a forced recovery lost crashed every node |
+| [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
+| [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
+| [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
+| [nginx-long-urls](nginx-long-urls.md) | nginx refused a tail of 100 streams |
+| [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
+| [null-request-fields](null-request-fields.md) | A null field blocked a connection |
+| [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
+| [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
+| [outbound-partition](outbound-partition.md) | Readers of a node that cannot send |
+| [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
+| [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
+| [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
+| [premature-status](premature-status.md) | The status said safe before it was |
+| [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
+| [relocated-segment-salvage](relocated-segment-salvage.md) | A salvage erased an intact segment after a relocation |
+| [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
+| [remaining-waits](remaining-waits.md) | Waits that a second review left in place |
+| [removed-keys](removed-keys.md) | A removed key kept its connections |
+| [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
+| [resident-limit-restart](resident-limit-restart.md) | A restart reset the limit on undecided attempts |
+| [resolver-child-attempts](resolver-child-attempts.md) | A resolver ignored a child's attempts under a namer with two prefixes |
+| [resolver-stale-membership](resolver-stale-membership.md) | Resolvers kept leases for ranges that they could not serve |
+| [resolver-unavailable-shard](resolver-unavailable-shard.md) | One unavailable shard stopped the TypeScript resolver |
+| [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
+| [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
+| [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
+| [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
+| [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
+| [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
+| [segment-padding](segment-padding.md) | Compaction ignored padding |
+| [short-padding-upgrade](short-padding-upgrade.md) | The upgrade from 0.1.0 took intact segments for foreign ones |
+| [silent-connections](silent-connections.md) | Callers without a token could occupy all sockets |
+| [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
+| [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
+| [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
+| [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
+| [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
+| [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
+| [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
+| [stream-ownership](stream-ownership.md) | Which execution owns a stream |
+| [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
+| [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
+| [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
+| [text-resume-at-trim-point](text-resume-at-trim-point.md) | A false 410 at the trim point of a text stream |
+| [throwing-subscriber](throwing-subscriber.md) | A throwing subscriber stopped other readers |
+| [token-expiry-overflow](token-expiry-overflow.md) | A token that expired long ago was accepted |
+| [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
+| [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
+| [typescript-merged-appends](typescript-merged-appends.md) | The TypeScript writer merged appends past the request limit |
+| [typescript-slow-transfers](typescript-slow-transfers.md) | Large requests and pages failed on slow links |
+| [typescript-surrogate-names](typescript-surrogate-names.md) | A TypeScript reader could read another stream |
+| [unanswered-outcome-query](unanswered-outcome-query.md) | One unanswered query stopped the TypeScript resolver |
+| [unequal-zones](unequal-zones.md) | Unequal zones put two replicas in one zone |
+| [unreachable-leader](unreachable-leader.md) | A client that reached only followers was not served |
+| [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped a node after every start |
+| [unsafe-integers](unsafe-integers.md) | A 64-bit integer was read as another number |
+| [withdrawal-order](withdrawal-order.md) | A retry's records before the withdrawal |
