@@ -13,8 +13,9 @@ apply as before.
 
 **Cost.** A correct attempt whose clock is ahead by over 2 s cannot reuse a name for up to an hour after its delete.
 
-**What remains.** If the first `open` is delayed by as much as the error, its start time is no longer in the future. It then has the same
-bytes and arrival time as the `open` of a new run with a correct clock, which must be accepted. The epoch does not help, because engines
+**What remains.** If the first `open` arrives [over the skew margin after the delete](open-within-skew-margin.md), and is delayed by the error
+minus that margin, its start time is ahead by at most the margin. It then has the same bytes and arrival time as the `open` of a new run
+whose clock is within the margin, which must be accepted. The epoch does not help, because engines
 may restart it for a reused name, and the zombie's can be above every epoch that the deleted stream saw.
 
 **Tests.** `DeletedNameClockTest`, with the remaining case as an expected failure.

@@ -109,12 +109,23 @@ final class StreamLifecycle {
     }
     long aheadMs = LongMath.saturatedSubtract(startedAtMs, getMaxWallClockMs());
     long deleteTimeMs = header.startThreshold.getDeleteTimeMs(shard.getWallClock());
-    if (aheadMs - WALL_CLOCK_TOLERANCE_MS <= shard.getSettings().clockSkewMarginMs()
-        || startedAtMs - deleteTimeMs > shard.getSettings().maxFutureStartMs()
+    if (startedAtMs - deleteTimeMs > shard.getSettings().maxFutureStartMs()
         || startedAtMs <= getStartThresholdMs(stream)
         || stream.isClosed()
         || !stream.producers.get(id.producer()).getFences().isAboveFence(id.epoch())) {
       return null;
+    }
+    if (aheadMs - WALL_CLOCK_TOLERANCE_MS <= shard.getSettings().clockSkewMarginMs()) {
+      // No attempt starts after its first command arrives, whatever its clock says.
+      return getMaxWallClockMs() + WALL_CLOCK_TOLERANCE_MS > deleteTimeMs
+          ? null
+          : Refusals.refuseAttempt(
+              ErrorCode.FENCED,
+              id,
+              "may belong to a deleted stream: it arrived at "
+                  + getMaxWallClockMs()
+                  + ", which is not after the threshold "
+                  + deleteTimeMs);
     }
     return Refusals.refuseAttempt(
         ErrorCode.INVALID_REQUEST,

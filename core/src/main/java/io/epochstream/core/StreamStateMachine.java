@@ -3,6 +3,7 @@ package io.epochstream.core;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 
 /**
@@ -84,6 +85,10 @@ public final class StreamStateMachine {
       refusal = lifecycle.checkStartAfterDelete(open.attempt(), open.startedAtMs(), stream);
     } else if (command instanceof Command.Abort abort) {
       refusal = lifecycle.checkStartAfterDelete(abort.attempt(), abort.startedAtMs(), stream);
+      if (refusal instanceof Response.Refused refused && refused.code() == ErrorCode.FENCED) {
+        // The threshold already fences it, and its epoch means nothing in this incarnation.
+        return DONE;
+      }
     }
     return refusal != null ? refusal : execute(command, stream, nowMs);
   }

@@ -314,6 +314,7 @@ class DeadlineTest {
     shard.execute(new Command.Delete("chat", 0));
 
     assertThat(shard.getErrorCode(attempt.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
+    shard.runFor(2_101);
     shard.execute(attempt.open(startedAtMs + 2_101, 0));
   }
 

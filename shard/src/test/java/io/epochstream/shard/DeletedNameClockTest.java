@@ -59,6 +59,18 @@ class DeletedNameClockTest {
   }
 
   @Test
+  void zombieThatArrivesWithinSkewMarginOfDeleteIsFenced() {
+    long startedAtMs = shard.nowMs + 3_000;
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(1_300);
+
+    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
+    shard.call(new Command.Abort(zombie.id(), startedAtMs));
+    shard.runFor(1_000);
+    shard.execute(first.open(shard.nowMs, 0));
+  }
+
+  @Test
   void clockAheadIsAcceptedUnlessStartMayPrecedeDelete() {
     deleteStream();
     shard.execute(new TestAttempt("other", 1, 1).open(shard.nowMs + CLOCK_ERROR_MS, 0));
