@@ -108,7 +108,14 @@ final class AttemptTransitions {
     }
     AttemptDecision outcome = AttemptDecision.of(attempt, offset);
     if (stream.isClosed() || !producer.isOwner() || !header.finalOutcomes.isEmpty()) {
-      header.finalOutcomes = outcome.appendTo(listRecentOutcomes(stream));
+      ImmutableList<AttemptDecision> outcomes = listRecentOutcomes(stream);
+      if (header.finalOutcomes.isEmpty() && !producer.isOwner()) {
+        // Only after a row of version 5 or earlier can the producer have outcomes of its own here.
+        for (AttemptDecision earlier : producer.listOutcomes()) {
+          outcomes = earlier.appendTo(outcomes);
+        }
+      }
+      header.finalOutcomes = outcome.appendTo(outcomes);
     }
     producer.outcomeHistory = OutcomeHistory.addOutcome(producer.outcomeHistory, outcome);
   }

@@ -7,6 +7,7 @@ import static io.epochstream.core.Commands.createId;
 import static io.epochstream.core.Commands.withProducer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -82,6 +83,22 @@ class ClosedStreamOutcomesTest {
     replica.closeStream();
 
     assertCommittedAt(OWNER, 0);
+  }
+
+  @Test
+  void closingCommitRetainsOutcomesThatItsProducerHadInVersion5() {
+    AttemptId closer = withProducer(createId(1, 2, 1), "child");
+    replica.writeCommitted(OWNER, "a");
+    replica.writeCommitted(CHILD, "b");
+    // An open stream's row of version 5 has no outcomes of other producers.
+    replica.stream.header.finalOutcomes = ImmutableList.of();
+    replica.writeUnprepared(closer, "c");
+    assertAccepted(replica.execute(new Command.Prepare(closer, 1, /* close= */ true)));
+    replica.commitAttempt(closer);
+
+    assertCommittedAt(OWNER, 0);
+    assertCommittedAt(CHILD, 1);
+    assertCommittedAt(closer, 2);
   }
 
   private void assertCommittedAt(AttemptId attempt, long offset) {
