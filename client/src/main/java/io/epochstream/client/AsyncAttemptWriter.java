@@ -56,7 +56,9 @@ public final class AsyncAttemptWriter {
   private long nextSequence;
   private int inDoubtRetryCount;
   private long acknowledgedSequence;
+  private boolean opened;
   private boolean predecessorsSettled;
+  private Cancellable settleTimer = () -> {};
   private boolean waitingForBuffer;
   private boolean prepared;
   private boolean aborted;
@@ -145,6 +147,7 @@ public final class AsyncAttemptWriter {
     preparation =
         new Preparation(
             new Command.Prepare(id, nextSequence, close), client.getLoop().nanoTime(), result);
+    scheduleSettleTimeout();
     sendPrepareIfReady();
     return result;
   }
@@ -185,7 +188,23 @@ public final class AsyncAttemptWriter {
       return;
     }
     settlePredecessors(((Response.Opened) response).prepared(), 1);
+    opened = true;
+    scheduleSettleTimeout();
     listener.onOpened();
+  }
+
+  /** Limits the total time for which a prepare waits for the queries about its predecessors. */
+  private void scheduleSettleTimeout() {
+    if (opened && preparation != null && !predecessorsSettled && failure == null) {
+      long timeoutNanos = SETTLE_TIMEOUT_NANOS + MIN_QUERY_TIMEOUT_NANOS;
+      var refusal =
+          new Response.Refused(
+              ErrorCode.UNAVAILABLE,
+              "the attempt's predecessors were not settled within "
+                  + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
+                  + " ms; check the OutcomeSource");
+      settleTimer = client.getLoop().schedule(timeoutNanos, () -> failAttempt(refusal));
+    }
   }
 
   /** Settles {@code listed}, and resends the open for more attempts while the list is full. */
@@ -210,12 +229,12 @@ public final class AsyncAttemptWriter {
 
   private void onRepeatedOpenResponse(
       Response response, List<AttemptInfo> previous, int listingCount) {
-    if (response instanceof Response.Opened opened) {
-      if (Lists.transform(opened.prepared(), AttemptInfo::id)
+    if (response instanceof Response.Opened listing) {
+      if (Lists.transform(listing.prepared(), AttemptInfo::id)
           .equals(Lists.transform(previous, AttemptInfo::id))) {
         finishSettling();
       } else {
-        settlePredecessors(opened.prepared(), listingCount);
+        settlePredecessors(listing.prepared(), listingCount);
       }
     } else if (!aborted) {
       failAttempt((Response.Refused) response);
@@ -225,6 +244,7 @@ public final class AsyncAttemptWriter {
   private void finishSettling() {
     if (!predecessorsSettled) {
       predecessorsSettled = true;
+      settleTimer.cancel();
       sendPrepareIfReady();
     }
   }
@@ -382,6 +402,7 @@ public final class AsyncAttemptWriter {
     }
     EpochStreamException exception = EpochStreamException.fromRefusal(refusal);
     failure = exception;
+    settleTimer.cancel();
     releaseBuffer(nextSequence);
     try {
       listener.onFailure(exception);

@@ -14,6 +14,7 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
@@ -39,6 +40,28 @@ class ClientTimeoutTest extends ChannelFixture {
                 ? new Response.Refused(ErrorCode.IN_DOUBT, "scripted", PREDECESSORS, null, null)
                 : null;
     assertPrepareFailsAfter30Seconds("IN_DOUBT");
+  }
+
+  @Test
+  void prepareFailsWhileSlowQueriesForPredecessorsAddUp() {
+    List<AttemptInfo> predecessors = Collections.nCopies(4, PREDECESSORS.get(0));
+    cluster.script =
+        request -> request instanceof Command.Open ? new Response.Opened(predecessors) : null;
+    cluster.outcomeExecutor =
+        call -> cluster.scheduler.schedule(Duration.ofSeconds(20).toNanos(), call);
+    CompletableFuture<Void> prepared =
+        cluster
+            .createClient(ChannelOptions.DEFAULT)
+            .openAttempt(
+                AttemptSpec.builder("s", new Epoch(1, 2, 1), 5).build(), new AttemptListener() {})
+            .prepare(false);
+    cluster.runForMillis(29_900);
+    assertThat(prepared).isNotDone();
+    cluster.runForMillis(1200);
+    assertThat(prepared)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("predecessors were not settled");
   }
 
   private void assertPrepareFailsAfter30Seconds(String expectedMessage) {
