@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Calls the HTTP API on the first node or proxy of {@code --url} that answers. */
 final class ClusterApi {
@@ -143,6 +145,7 @@ final class ClusterApi {
     List<String> urls = listUrls();
     Set<String> failures = new LinkedHashSet<>();
     int maxSendCount = urls.size() + (isIdempotent ? MAX_RESEND_COUNT : 0);
+    boolean maybeApplied = false;
     for (int sendCount = 1; sendCount <= maxSendCount; sendCount++) {
       Thread.sleep(sendCount > urls.size() ? RESEND_DELAY_MS : 0);
       String url = urls.get(urlIndex);
@@ -151,23 +154,44 @@ final class ClusterApi {
               .createHttpRequest(NodeUrl.parse(url).toUri().resolve(path))
               .timeout(isIdempotent ? RESEND_TIMEOUT : CLUSTER_CHANGE_TIMEOUT);
       customizer.accept(request);
+      boolean isCommand = !request.build().method().equals("GET");
       try {
         HttpResponse<InputStream> response =
             client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
         if (response.statusCode() < 300) {
           return response.body();
         }
-        var refusal = new RefusedException(response.statusCode(), readErrorDetail(response));
+        int status = response.statusCode();
+        String detail = readErrorDetail(response);
+        var refusal = new RefusedException(status, detail);
         if (!isIdempotent || !refusal.isTransient() || sendCount == maxSendCount) {
-          throw refusal;
+          throw maybeApplied && (!isIdempotent || mayHideEarlierCopy(status, detail))
+              ? new RefusedException(
+                  status, "the result is unknown; the resent request got " + detail)
+              : refusal;
         }
+        maybeApplied |= isCommand && status >= 500;
         failures.add(url + ": " + refusal.getMessage());
       } catch (IOException e) {
+        maybeApplied |= isCommand && !isConnectFailure(e);
         failures.add(request.build().uri().getAuthority() + ": " + describeFailure(e));
       }
       urlIndex = (urlIndex + 1) % urls.size();
     }
     throw new IOException("no node answered: " + String.join("; ", failures));
+  }
+
+  /** Other refusals apply to every copy, or report a state that includes their effects. */
+  private static boolean mayHideEarlierCopy(int status, String detail) {
+    return Set.of(401, 403, 404, 410, 429).contains(status)
+        || detail.startsWith("NOT_OPEN:")
+        || detail.startsWith("STREAM_REPLACED:");
+  }
+
+  private static boolean isConnectFailure(IOException failure) {
+    return failure instanceof ConnectException
+        || failure instanceof HttpConnectTimeoutException
+        || failure instanceof SSLHandshakeException;
   }
 
   /** Describes a failed request, and names the option that can correct it. */
