@@ -11,7 +11,7 @@ shard through a follower while its leader is unreachable. It skips followers tha
 would fail plain appends that can still wait. A relay's own channel never does this, so no request loops. A push does not prove that the
 outbound direction works, so a connection also counts as stalled after 1.5 s without any reply.
 
-**Cost.** A leader whose I/O loop answers no ping for 1.5 s gets its unanswered requests again through a follower, and an unanswered plain
-append without a producer then fails with `UNAVAILABLE`.
+**Cost.** A leader whose I/O loop answers no ping for 1.5 s gets its unanswered requests again through a follower, except for
+[those that cannot be resent](follower-switch-deadline.md).
 
 **Tests.** `UnreachableLeaderTest`, and every simulation seed, whose wait bound has no exception any more.

@@ -10,6 +10,9 @@ final class Endpoint {
   private static final long MIN_REPORTED_SILENCE_MS = 500;
   private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Exceeds the backoff, so a node that keeps rejecting waiting work renews its rejection. */
+  private static final long REJECTION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final HostAndPort address;
   private @Nullable NodeConnection connection;
   private int failureCount;
@@ -23,6 +26,8 @@ final class Endpoint {
 
   /** Whether the node refused the latest handshake that it answered. */
   private boolean rejecting;
+
+  private long rejectionNanos;
 
   Endpoint(HostAndPort address) {
     this.address = address;
@@ -50,12 +55,14 @@ final class Endpoint {
     resetBackoff();
   }
 
-  void recordRejection() {
+  void recordRejection(long nowNanos) {
+    rejectionNanos = nowNanos;
     rejecting = true;
   }
 
-  boolean isRejecting() {
-    return rejecting;
+  /** An old rejection does not count, because the token or the node's keys may have changed. */
+  boolean isRejecting(long nowNanos) {
+    return rejecting && nowNanos - rejectionNanos < REJECTION_LIFETIME_NANOS;
   }
 
   /** Returns whether the node has a ready connection, on which no ping is overdue. */

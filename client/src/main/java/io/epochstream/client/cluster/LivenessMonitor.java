@@ -56,6 +56,12 @@ final class LivenessMonitor {
     return silentTicks * RoutingChannel.TICK_NANOS;
   }
 
+  /** Allows the time that the slowest transfer of {@code largestInFlightBytes} needs. */
+  boolean isSilentFor(long durationNanos, int largestInFlightBytes) {
+    return (silentTicks - largestInFlightBytes / MIN_BYTES_PER_TICK) * RoutingChannel.TICK_NANOS
+        >= durationNanos;
+  }
+
   boolean isStalled() {
     return stalled;
   }

@@ -86,6 +86,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return liveness.getSilenceNanos();
   }
 
+  /** Returns whether no transfer of a large request explains a silence of {@code durationNanos}. */
+  boolean isSilentFor(long durationNanos) {
+    return liveness.isSilentFor(durationNanos, largestInFlightBytes);
+  }
+
   /** Returns whether the node has not answered for so long that a ping is overdue. */
   boolean isStalled() {
     return liveness.isStalled();
@@ -226,13 +231,14 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
    * it.
    *
    * @param awaitsPushes whether silence matters even if no request is in flight
+   * @param maxPingDelayNanos shortens the silence before a ping, unless there are subscriptions
    */
-  void checkLiveness(boolean awaitsPushes, long subscriptionTimeoutNanos) {
+  void checkLiveness(boolean awaitsPushes, long subscriptionTimeoutNanos, long maxPingDelayNanos) {
     liveness.runTick(
         !requests.isEmpty() || !subscriptions.isEmpty(),
         awaitsPushes || inFlightCount > 0,
         largestInFlightBytes,
-        subscriptions.isEmpty() ? Long.MAX_VALUE : subscriptionTimeoutNanos / 4);
+        subscriptions.isEmpty() ? maxPingDelayNanos : subscriptionTimeoutNanos / 4);
   }
 
   void requestRoutes(int region) {

@@ -43,6 +43,9 @@ final class PendingRequest {
   /** Whether the request has ever left its pipeline for a connection. */
   boolean dispatched;
 
+  /** Whether the node of the current transmission is to forward it to the leader. */
+  boolean forwarded;
+
   // The resend state, which RequestPipeline and ResponseHandler maintain.
   long deadlineNanos;
   boolean maybeApplied;
@@ -179,6 +182,11 @@ final class PendingRequest {
     }
     // A repeated delete would report that the stream which it has deleted was not found.
     return !(bound && request instanceof Command.Delete);
+  }
+
+  /** Returns whether only the response to the current transmission can give a definite result. */
+  boolean losesResultOnResend() {
+    return sent && (!isIdempotent() || (request instanceof Command.Create && !isLookup()));
   }
 
   /**

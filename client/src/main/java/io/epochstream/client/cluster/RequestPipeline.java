@@ -28,6 +28,9 @@ final class RequestPipeline {
   /** How long a deposed leader may take to answer a request that cannot be resent. */
   private static final long DEPOSED_LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** How long any other node may be silent before a request stops waiting for its response. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final RequestTracker tracker;
   private final Object key;
   private final long hash;
@@ -46,6 +49,9 @@ final class RequestPipeline {
   private boolean viaFollower;
 
   private boolean resendNeeded;
+
+  /** Whether the attached requests are on the connection of an earlier {@link #target}. */
+  private boolean hasRetainedRequests;
 
   /** Whether {@link #resendNeeded} is set for a request that must not overtake its predecessor. */
   private boolean hasWaitingRequest;
@@ -146,6 +152,7 @@ final class RequestPipeline {
     } else if (target != null && !resendNeeded) {
       attachedCount++;
       pending.dispatched = true;
+      pending.forwarded = needsForwarding();
       if (request instanceof Command.Append) {
         target.addAppend(pending);
       } else {
@@ -277,6 +284,7 @@ final class RequestPipeline {
   private void resendRequests(NodeConnection leader) {
     resendNeeded = false;
     hasWaitingRequest = false;
+    hasRetainedRequests = false;
     PendingRequest previous = null;
     for (PendingRequest request : requests) {
       request.heldRefusal = null;
@@ -287,6 +295,7 @@ final class RequestPipeline {
           attachedCount++;
           request.deferTimeouts(progressNanos);
           request.dispatched = true;
+          request.forwarded = needsForwarding();
           leader.enqueueRequest(request, /* mayLinger= */ false);
         } else if (!request.dispatched) {
           // No later request has been dispatched either, so none holds a refusal.
@@ -298,15 +307,40 @@ final class RequestPipeline {
     }
   }
 
+  /** Abandons the retained requests whose node has since been deposed or become silent. */
+  void checkRetainedRequests() {
+    if (hasRetainedRequests) {
+      requests.forEach(this::abandonTransmission);
+    }
+  }
+
+  /**
+   * Returns whether {@code request} needs the response to its current transmission, and may still
+   * get it. A switch to or from a follower deposes no leader, so the response may only be late.
+   */
+  boolean isAwaitingResult(PendingRequest request) {
+    NodeConnection connection = request.connection;
+    return connection != null
+        && request.losesResultOnResend()
+        && connection.isReady()
+        && !connection.isSilentFor(MAX_SILENCE_NANOS)
+        && (request.forwarded || tracker.topology.isKnownLeader(hash, connection));
+  }
+
   private void abandonTransmission(PendingRequest request) {
     if (request.connection == null) {
       return;
     }
-    if (!request.sent || request.isIdempotent()) {
+    if (isAwaitingResult(request)) {
+      hasRetainedRequests = true;
+    } else if (!request.sent || request.isIdempotent()) {
       discardTransmission(request);
     } else {
       long nowNanos = tracker.loop.nanoTime();
-      long timeoutNanos = request.connection.isReady() ? DEPOSED_LEADER_TIMEOUT_NANOS : 0;
+      long timeoutNanos =
+          request.connection.isReady() && !request.connection.isSilentFor(MAX_SILENCE_NANOS)
+              ? DEPOSED_LEADER_TIMEOUT_NANOS
+              : 0;
       request.deadlineNanos = nowNanos + Math.min(timeoutNanos, request.deadlineNanos - nowNanos);
     }
   }

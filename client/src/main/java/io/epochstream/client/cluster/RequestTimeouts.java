@@ -81,6 +81,13 @@ final class RequestTimeouts {
     }
   }
 
+  private boolean hasTimedOut(PendingRequest request, long nowNanos) {
+    return nowNanos - request.deadlineNanos >= 0
+        || (!request.pipeline.isAwaitingResult(request)
+            && topology.hasRelayTimedOut(
+                request.pipeline.getRoutingHash(), nowNanos - request.startNanos));
+  }
+
   /** Returns whether the oldest request of {@code pipeline} is late. */
   private boolean checkPipeline(RequestPipeline pipeline, long nowNanos) {
     RequestQueue requests = pipeline.getRequests();
@@ -105,10 +112,11 @@ final class RequestTimeouts {
       relays.onRelayFailed();
       pipeline.leaveRelay();
     }
+    pipeline.checkRetainedRequests();
     for (PendingRequest request : requests) {
       request.deferTimeouts(pipeline.getProgressNanos());
       if (request.finalResponse == null
-          && nowNanos - request.deadlineNanos >= 0
+          && hasTimedOut(request, nowNanos)
           && !request.mayBeReceivingPage()) {
         failUnanswered(request);
       }

@@ -50,6 +50,8 @@ final class RouteCache {
 
     long nextRouteCheckTick;
 
+    final OutageTimer leaderOutage = new OutageTimer();
+
     private long endHash;
     private long version = Long.MIN_VALUE;
 

@@ -43,6 +43,11 @@ final class Topology {
   /** After this long without a leader, the cluster may have gone back to an older route. */
   private static final long ROUTE_DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** How long a relay waits for a leader that does not answer. Its client has other paths. */
+  private static final long RELAY_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long RELAY_PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final int DISCOVERY_INTERVAL_TICKS = 10;
 
   /** Connecting to all seeds at once would flood a large cluster whenever its clients are late. */
@@ -82,6 +87,9 @@ final class Topology {
 
   /** The cluster's id, or null until a handshake with a node has completed. */
   private @Nullable String clusterId;
+
+  /** Runs while work finds no route, until a route changes. */
+  private final OutageTimer routeOutage = new OutageTimer();
 
   private long tickCount;
   private int firstSeedIndex;
@@ -165,6 +173,23 @@ final class Topology {
     return shard != null && shard.relayingFollower != null;
   }
 
+  boolean isKnownLeader(long hash, NodeConnection connection) {
+    CachedShard shard = routes.findShardByHash(hash);
+    return shard != null && shard.leader == connection.getEndpoint();
+  }
+
+  /** Returns whether this channel relays, and has waited too long for a leader that answers. */
+  boolean hasRelayTimedOut(long hash, long waitNanos) {
+    if (role != ChannelRole.RELAY || waitNanos < RELAY_SILENCE_NANOS) {
+      return false;
+    }
+    CachedShard shard = routes.findShardByHash(hash);
+    Endpoint leader = shard == null || shard.leaderRefused ? null : shard.leader;
+    return leader == null
+        || !leader.isResponsive()
+        || requireNonNull(leader.getConnection()).isSilentFor(RELAY_SILENCE_NANOS);
+  }
+
   /** Moves on to the next follower, if {@code source} is one that did not serve {@code hash}. */
   void onUnavailable(long hash, NodeConnection source) {
     CachedShard shard = routes.findShardByHash(hash);
@@ -222,8 +247,9 @@ final class Topology {
       awaitedEndpoints.addAll(shard.replicas);
       updateFollower(shard);
     }
+    long outageNanos = measureOutage(shard, waitNanos);
     if (shard == null || !shard.hasUsableLeader()) {
-      if (waitNanos > ROUTE_DISTRUST_NANOS) {
+      if (outageNanos > ROUTE_DISTRUST_NANOS) {
         routes.distrustRoute(hash);
         if (shard != null && shard.outrankedClaim != null) {
           // The claimant reports only changes, so it does not repeat the claim.
@@ -237,9 +263,18 @@ final class Topology {
       shard.nextRouteCheckTick = tickCount + ROUTE_CHECK_INTERVAL_TICKS;
       requestRoutes(hash);
     }
-    if (waitNanos > SEED_FALLBACK_NANOS || (shard == null && drawReadyConnection() == null)) {
+    if (outageNanos > SEED_FALLBACK_NANOS || (shard == null && drawReadyConnection() == null)) {
       discoveryNeeded = true;
     }
+  }
+
+  /** Returns {@code waitNanos}, or the longer time for which work has found no usable leader. */
+  private long measureOutage(@Nullable CachedShard shard, long waitNanos) {
+    if (shard != null && shard.hasUsableLeader()) {
+      return waitNanos;
+    }
+    OutageTimer timer = shard == null ? routeOutage : shard.leaderOutage;
+    return timer.recordWait(waitNanos, loop.nanoTime());
   }
 
   /** Keeps all replicas for {@code hash} connected. Must be repeated after each route change. */
@@ -285,7 +320,8 @@ final class Topology {
     for (NodeConnection connection : connections) {
       connection.checkLiveness(
           probesAll || awaitedEndpoints.contains(connection.getEndpoint()),
-          options.subscriptionTimeout().toNanos());
+          options.subscriptionTimeout().toNanos(),
+          role == ChannelRole.RELAY ? RELAY_PING_DELAY_NANOS : Long.MAX_VALUE);
     }
     awaitedEndpoints.clear();
     if (tickCount % LivenessMonitor.CLOSE_UNUSED_AFTER_TICKS == 0) {
@@ -346,7 +382,7 @@ final class Topology {
         || (clusterId != null && refusal.code() != ErrorCode.UNAUTHENTICATED)) {
       return;
     }
-    source.recordRejection();
+    source.recordRejection(loop.nanoTime());
     listener.onRejected(hash -> isRejected(hash, source), refusal);
   }
 
@@ -354,7 +390,8 @@ final class Topology {
     if (clusterId == null) {
       List<Endpoint> seedEndpoints = seeds.stream().map(routes::getEndpoint).toList();
       return countRejections(seedEndpoints) >= MAX_REQUIRED_REJECTIONS
-          || seedEndpoints.stream().allMatch(seed -> seed.isRejecting() || seed.hasFailed());
+          || seedEndpoints.stream()
+              .allMatch(seed -> seed.isRejecting(loop.nanoTime()) || seed.hasFailed());
     }
     CachedShard shard = routes.findShardByHash(hash);
     Collection<Endpoint> members = shard == null ? routes.getNodes() : shard.replicas;
@@ -362,12 +399,13 @@ final class Topology {
         && countRejections(members) >= Math.min(members.size() / 2 + 1, MAX_REQUIRED_REJECTIONS);
   }
 
-  private static long countRejections(Collection<Endpoint> endpoints) {
-    return endpoints.stream().filter(Endpoint::isRejecting).count();
+  private long countRejections(Collection<Endpoint> endpoints) {
+    return endpoints.stream().filter(endpoint -> endpoint.isRejecting(loop.nanoTime())).count();
   }
 
   void onRoutingTable(RoutingTable update) {
     if (routes.mergeTable(update)) {
+      routeOutage.reset();
       listener.onRoutesChanged();
     }
   }
@@ -410,6 +448,7 @@ final class Topology {
       shard.leader = leader;
       shard.term = report.term();
       shard.leaderRefused = false;
+      shard.leaderOutage.reset();
       leader.resetBackoff();
       listener.onRoutesChanged();
     } else if (leader == source) {

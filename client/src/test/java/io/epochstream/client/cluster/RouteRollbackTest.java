@@ -11,6 +11,7 @@ import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class RouteRollbackTest {
         new ShardRoute(id, startHash, endHash, List.of(1, 2, 3)), version);
   }
 
-  private void pushRoutes(List<RoutingTable.Entry> entries) {
+  private static void pushRoutes(ScriptedShard shard, List<RoutingTable.Entry> entries) {
     shard.getLeader().client.onRoutingTable(new RoutingTable("test", List.of(), entries));
     shard.runMillis(1);
   }
@@ -52,26 +53,76 @@ class RouteRollbackTest {
     assertThat(shard.nodes.get(2).getUnansweredRequests()).containsExactly(request);
   }
 
+  @Test
+  void shortRequestsFollowLowerTermClaim() {
+    ScriptedShard shortTimeoutShard =
+        new ScriptedShard(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofMillis(500)));
+    Request request = new Query.Describe(STREAM);
+    shortTimeoutShard.sendRequests(request);
+    shortTimeoutShard.runMillis(200);
+    shortTimeoutShard.nodes.get(2).client.onLeader(new ShardLeader(1, 0, 2));
+
+    for (int i = 0; i < 30; i++) {
+      shortTimeoutShard.sendRequests(request);
+      while (!shortTimeoutShard.getLeader().getUnansweredRequests().isEmpty()) {
+        shortTimeoutShard
+            .getLeader()
+            .sendResponses(new Response.NotLeader(/* maybeApplied= */ false));
+      }
+      shortTimeoutShard.nodes.values().forEach(node -> node.client.onFrameProgress());
+      shortTimeoutShard.runMillis(100);
+    }
+
+    assertThat(shortTimeoutShard.nodes.get(2).getUnansweredRequests()).contains(request);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shortRequestsAcceptOlderRoute(boolean knowsChild) {
+    ScriptedShard shortTimeoutShard =
+        new ScriptedShard(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofMillis(500)));
+    shortTimeoutShard.sendRequests(new Query.Describe("other"));
+    shortTimeoutShard
+        .getLeader()
+        .sendResponses(TestMessages.createRefusal(ErrorCode.STREAM_NOT_FOUND));
+    pushRoutes(shortTimeoutShard, createSplitRoutes(knowsChild));
+    Request request = new Query.Describe(STREAM);
+
+    for (int i = 0; i < 5; i++) {
+      shortTimeoutShard.sendRequests(request);
+      shortTimeoutShard.nodes.values().forEach(node -> node.client.onFrameProgress());
+      shortTimeoutShard.runMillis(600);
+      pushRoutes(shortTimeoutShard, List.of(createEntry(1, 0, StreamHash.END, 1)));
+    }
+    shortTimeoutShard.sendRequests(request);
+
+    assertThat(shortTimeoutShard.getLeader().getUnansweredRequests()).contains(request);
+  }
+
+  private static List<RoutingTable.Entry> createSplitRoutes(boolean includesChild) {
+    long hash = StreamHash.hashName(STREAM);
+    List<RoutingTable.Entry> splitRoutes = new ArrayList<>(List.of(createEntry(1, 0, hash, 2)));
+    if (includesChild) {
+      splitRoutes.add(createEntry(2, hash, StreamHash.END, 1));
+    }
+    return splitRoutes;
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void acceptsOlderRouteOnlyForWorkThatFindsNoLeader(boolean knowsChild) {
     shard.sendRequests(new Query.Describe("other"));
     shard.getLeader().sendResponses(TestMessages.createRefusal(ErrorCode.STREAM_NOT_FOUND));
-    long hash = StreamHash.hashName(STREAM);
-    List<RoutingTable.Entry> splitRoutes = new ArrayList<>(List.of(createEntry(1, 0, hash, 2)));
-    if (knowsChild) {
-      splitRoutes.add(createEntry(2, hash, StreamHash.END, 1));
-    }
-    pushRoutes(splitRoutes);
+    pushRoutes(shard, createSplitRoutes(knowsChild));
     List<RoutingTable.Entry> restoredRoutes = List.of(createEntry(1, 0, StreamHash.END, 1));
     Request request = new Query.Describe(STREAM);
 
     shard.sendRequests(request);
-    pushRoutes(restoredRoutes);
+    pushRoutes(shard, restoredRoutes);
     assertThat(shard.getLeader().getUnansweredRequests()).isEmpty();
 
     shard.runMillis(2_500);
-    pushRoutes(restoredRoutes);
+    pushRoutes(shard, restoredRoutes);
     assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(request);
   }
 }

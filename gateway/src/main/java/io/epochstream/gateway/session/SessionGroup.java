@@ -43,11 +43,9 @@ public final class SessionGroup {
   /** The one-record appends that a shard loop sustains with slack, from all I/O loops together. */
   public static final int NODE_APPENDS_PER_SECOND = 70_000;
 
-  /** A relay has a short timeout, because its client then resends to the leader. */
   private static final ChannelOptions RELAY_OPTIONS =
       ChannelOptions.DEFAULT
           .withLinger(Duration.ofMillis(3))
-          .withRequestTimeout(Duration.ofMillis(500))
           .withOverloadTimeout(Duration.ZERO)
           // A relay never uses another relay.
           .withSoftConnectionLimit(Integer.MAX_VALUE);

@@ -67,6 +67,22 @@ class ChannelRejectionTest extends ChannelFixture {
     assertThat(responses).containsExactly(UNKNOWN_KEY);
   }
 
+  @Test
+  void oldRejectionDoesNotCountTowardsMajority() {
+    openAttempt();
+    rejectConnections(1, 2);
+    subscribeToStream("s");
+    cluster.runForMillis(3000);
+    assertThat(responses).containsExactly(UNKNOWN_KEY);
+    responses.clear();
+    cluster.nodes.get(1).process.kill();
+    cluster.runForMillis(10_000);
+
+    subscribeToStream("s");
+    cluster.runForMillis(3000);
+    assertThat(responses).isEmpty();
+  }
+
   private void rejectConnections(int... nodeIndexes) {
     for (int index : nodeIndexes) {
       ScriptedCluster.FakeNode node = cluster.nodes.get(index);
