@@ -26,7 +26,7 @@ class ResendTest {
   void refusalIsUnknownResultOnlyIfFirstCopyMayHaveApplied(
       int firstStatus, int secondStatus, String secondCode, boolean isUnknown) throws IOException {
     HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     AtomicInteger requestCount = new AtomicInteger();
     server.createContext(
         "/",
