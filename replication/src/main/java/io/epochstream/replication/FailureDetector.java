@@ -75,6 +75,13 @@ final class FailureDetector {
     silenceNanos = 0;
   }
 
+  /** Ends the silence without a delay sample, because heartbeats queue behind a large frame. */
+  void recordFrameProgress() {
+    uncountedNanos = 0;
+    stallNanos = 0;
+    silenceNanos = 0;
+  }
+
   /** Sets the interval within which the peer has promised its next frame. */
   void setHeartbeatInterval(long intervalNanos) {
     expectedSilenceNanos = intervalNanos - PeerLink.HEARTBEAT_NANOS;

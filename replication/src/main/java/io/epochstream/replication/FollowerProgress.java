@@ -128,7 +128,9 @@ final class FollowerProgress {
   }
 
   void runTick() {
-    sinceReplyNanos += FailureDetector.TICK_NANOS;
+    if (!node.transport().isTransferringSlowFrame(peerId)) {
+      sinceReplyNanos += FailureDetector.TICK_NANOS;
+    }
     caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
 
     // Keepalives are aligned to the clock, so that those of all groups share a frame.

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
  *
  * <p>A frame is whether the sender leads the recipient in some group, whether the recipient has
- * timed out at the sender, the sender's clock, the echo of the recipient's clock plus the time it
- * was held (0 if none), the sender's wall clock, its {@link FrameCounts}, and any number of (group
- * id, message) pairs. A heartbeat is a frame without messages.
+ * timed out at the sender, whether the sender is receiving a slow frame, the sender's clock, the
+ * echo of the recipient's clock plus the time it was held (0 if none), the sender's wall clock, its
+ * {@link FrameCounts}, and any number of (group id, message) pairs. A heartbeat is a frame without
+ * messages.
  *
  * <p>Only the loss of a leader must be noticed without a request. Other nodes send slow heartbeats,
  * and one fast heartbeat after each message that they receive.
@@ -35,6 +36,9 @@ final class PeerLink {
    * Covers the heartbeat with which a paused node answers a timeout report, and the peer's reply.
    */
   private static final long TIMEOUT_REPORT_GRACE_NANOS = 4 * HEARTBEAT_NANOS;
+
+  /** A frame that has been arriving for this long delays the messages of all groups. */
+  private static final long SLOW_FRAME_NANOS = 2 * HEARTBEAT_NANOS;
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
@@ -72,6 +76,11 @@ final class PeerLink {
 
   private long roundTripSampleNanos = -1;
 
+  /** The ticks since the first bytes of an incomplete frame arrived, as a duration, or -1. */
+  private long incompleteFrameNanos = -1;
+
+  private boolean peerReceivesSlowFrame;
+
   PeerLink(
       EventLoop loop,
       Connection connection,
@@ -107,6 +116,20 @@ final class PeerLink {
     return timeoutReportNanos > TIMEOUT_REPORT_GRACE_NANOS + detector.getRoundTripNanos();
   }
 
+  /** Returns whether messages wait behind one frame, in either direction. */
+  boolean isTransferringSlowFrame() {
+    return peerReceivesSlowFrame || incompleteFrameNanos >= SLOW_FRAME_NANOS;
+  }
+
+  /** The sender awaits a reply to its incomplete frame, so heartbeats must stand in for it. */
+  void recordFrameProgress() {
+    if (!peerRolledBack) {
+      incompleteFrameNanos = Math.max(incompleteFrameNanos, 0);
+      fastHeartbeatDue = true;
+      detector.recordFrameProgress();
+    }
+  }
+
   boolean isWritable() {
     return connection.getPendingBytes() < WRITABLE_LIMIT_BYTES;
   }
@@ -134,6 +157,8 @@ final class PeerLink {
     long now = loop.nanoTime();
     boolean peerLeads = input.readBoolean();
     receivedTimeoutReport = input.readBoolean();
+    peerReceivesSlowFrame = input.readBoolean();
+    incompleteFrameNanos = -1;
     clockOffsetNanos = input.readLong() - now;
     long echoNanos = input.readLong();
     long wallClockMs = input.readLong();
@@ -155,6 +180,9 @@ final class PeerLink {
   }
 
   void runTick() {
+    if (incompleteFrameNanos >= 0) {
+      incompleteFrameNanos += FailureDetector.TICK_NANOS;
+    }
     if (roundTripSampleNanos >= 0) {
       detector.recordRoundTrip(roundTripSampleNanos);
       roundTripSampleNanos = -1;
@@ -188,6 +216,7 @@ final class PeerLink {
             .allocateFrame()
             .writeBoolean(remainingLeadingNanos > 0)
             .writeBoolean(sentTimeoutReport)
+            .writeBoolean(incompleteFrameNanos >= SLOW_FRAME_NANOS && !detector.isTimedOut())
             .writeLong(now)
             .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
             .writeLong(loop.currentTimeMillis());

@@ -166,6 +166,15 @@ final class PeerTransport {
     return peer != null && isAlive(peerId) && !peer.outboundFailed;
   }
 
+  /** Returns whether a live peer's messages wait behind one frame, so that no group is silent. */
+  boolean isTransferringSlowFrame(int peerId) {
+    Peer peer = peers.get(peerId);
+    return peer != null
+        && peer.link != null
+        && peer.link.isTransferringSlowFrame()
+        && isAlive(peerId);
+  }
+
   /** Returns whether {@code peerId} has been alive long enough for every node to have dialed it. */
   boolean isStablyAlive(int peerId) {
     Peer peer = peers.get(peerId);
@@ -425,6 +434,13 @@ final class PeerTransport {
         if (!link.isPeerRolledBack()) {
           dispatchMessages(peer.id, frame);
         }
+      }
+    }
+
+    @Override
+    public void onFrameProgress() {
+      if (link != null && peer != null && peer.link == link) {
+        link.recordFrameProgress();
       }
     }
 

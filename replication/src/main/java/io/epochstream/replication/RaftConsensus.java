@@ -113,7 +113,9 @@ final class RaftConsensus implements Leadership.Listener {
     if (leadership != null) {
       leadership.runTick(isSuitableLeader());
     } else if (leaderId != 0) {
-      leaderSilenceNanos += FailureDetector.TICK_NANOS;
+      if (!node.transport().isTransferringSlowFrame(leaderId)) {
+        leaderSilenceNanos += FailureDetector.TICK_NANOS;
+      }
       if (leaderSilenceNanos > LEADER_TIMEOUT_NANOS || !node.transport().isAlive(leaderId)) {
         forgetLeader(0);
       }

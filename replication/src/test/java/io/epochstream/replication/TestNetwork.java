@@ -14,6 +14,9 @@ final class TestNetwork {
   /** The minimum one-way delay. A packet takes up to a quarter more. */
   long latencyNanos = 100_000;
 
+  /** The limit on each direction of later connections, or 0 for none. */
+  int bytesPerSecond;
+
   private final SimulatedNetwork network;
 
   TestNetwork(Scheduler scheduler) {
@@ -33,11 +36,21 @@ final class TestNetwork {
   }
 
   Network createEndpoint(TestLoop loop) {
-    return network.createEndpoint(loop.getProcess(), loop);
+    Network endpoint = network.createEndpoint(loop.getProcess(), loop);
+    return (address, service, handler) ->
+        endpoint.connect(address, service, limitRate(loop, handler));
   }
 
   void acceptPeers(TestLoop loop, Function<Connection, ConnectionHandler> acceptor) {
-    network.listen(loop.getProcess(), Service.PEER, loop, acceptor);
+    network.listen(
+        loop.getProcess(),
+        Service.PEER,
+        loop,
+        connection -> limitRate(loop, acceptor.apply(connection)));
+  }
+
+  private ConnectionHandler limitRate(TestLoop loop, ConnectionHandler handler) {
+    return bytesPerSecond == 0 ? handler : new ThrottledReceiver(loop, handler, bytesPerSecond);
   }
 
   void block(int senderId, int recipientId) {

@@ -1,0 +1,62 @@
+package io.epochstream.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One entry occupies the links from its leader for longer than the timeouts. */
+class SlowPeerLinkTest {
+  private static final int BYTES_PER_MS = 100;
+
+  private final TestCluster cluster = new TestCluster(1, 3, 4);
+
+  @ParameterizedTest
+  @ValueSource(ints = {650, 4000, 8000})
+  void largeEntryCommitsWithoutElectionInAnyGroup(int transferMs) {
+    startCluster();
+    int electionCount = countElections();
+    long appliedIndex = cluster.getChecker(0).getHighestAppliedIndex();
+
+    proposeEntry(transferMs);
+    cluster.runMillis(transferMs + 1000);
+
+    assertThat(countElections()).isEqualTo(electionCount);
+    assertThat(cluster.getChecker(0).getHighestAppliedIndex()).isEqualTo(appliedIndex + 1);
+  }
+
+  @Test
+  void leaderThatFailsAfterLargeEntryIsReplacedPromptly() {
+    startCluster();
+    proposeEntry(650);
+    cluster.runMillis(700);
+    cluster.isolateNode(1);
+
+    assertThat(
+            cluster.waitUntil(
+                "a successor", () -> cluster.isLeading(2, 0) || cluster.isLeading(3, 0)))
+        .isLessThan(400);
+  }
+
+  private void startCluster() {
+    cluster.network.bytesPerSecond = BYTES_PER_MS * 1000;
+    cluster.settings = ReplicationSettings.DEFAULTS;
+    cluster.proposing = false;
+    cluster.start().runMillis(3000);
+  }
+
+  private void proposeEntry(int transferMs) {
+    TestNode leader = cluster.getNode(1);
+    leader.loop.execute(
+        () -> leader.stateMachines.get(0).proposeIfLeading(transferMs * BYTES_PER_MS));
+  }
+
+  private int countElections() {
+    int electionCount = 0;
+    for (int groupId = 0; groupId < cluster.groupCount; groupId++) {
+      electionCount += cluster.getChecker(groupId).getElectionCount();
+    }
+    return electionCount;
+  }
+}
