@@ -164,10 +164,11 @@ class LostLogTest {
       int laterRecordCount, boolean shutsDown, boolean savesMap) {
     SimulatedNode nodeD = loseCommitOfNewVoter(laterRecordCount, shutsDown, savesMap);
 
-    assertThat(nodeD.findStatus(SHARD_ID)).isPresent();
-    assertThat(List.of(nodeA, nodeC))
+    // Node D is a voter of the latest membership, so the superseded voters report the loss.
+    assertThat(getStatus(nodeD).membership().voters()).contains(nodeD.getId());
+    assertThat(List.of(nodeA, nodeB, nodeC))
         .as(cluster.describeReplicas())
-        .noneMatch(node -> getStatus(node).lostNodeIds().isEmpty());
+        .noneMatch(node -> getStatus(node).lostNodeIds().isEmpty() || node.isReady());
     assertThat(client.readTailOffset()).isEqualTo(-1);
 
     cluster.nodes.forEach(LostLogTest::forceWaitingReplica);
