@@ -66,9 +66,11 @@ final class ClusterDiscovery {
             "%s in %s is missing or damaged; restore it from a backup, or name other nodes with --join",
             ClusterMapFile.FILE_NAME,
             options.dataDirectory);
+        NodeIdentity.upgradeFile(disk);
         identity = joinCluster(identity.clusterId(), identity.node());
       } else {
         identity.checkMapFile(mapFile);
+        NodeIdentity.upgradeFile(disk);
       }
     } else if (mapFile != null && hasLog()) {
       identity = restoreIdentity(mapFile);

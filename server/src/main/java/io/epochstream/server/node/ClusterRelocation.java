@@ -60,6 +60,7 @@ public final class ClusterRelocation {
         }
         replaceAddresses(map, newAddresses);
       }
+      NodeIdentity.upgradeFile(directory.getDisk());
       directory
           .getDisk()
           .replaceFile(FILE_NAME, deriveClusterId(clusterId, newAddresses).getBytes(UTF_8));

@@ -132,6 +132,7 @@ public final class DirectorySalvage {
       try {
         salvage.writeOutput();
         if (request.installsResult()) {
+          NodeIdentity.upgradeFile(directory.getDisk());
           renameDirectory(salvage.outputDirectory, READY_NAME);
           completeInstallation(path);
         }

@@ -19,6 +19,7 @@ import io.epochstream.protocol.NodeInfo;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ public record NodeIdentity(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Version removalVersion,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long previousStamp) {
   static final String FILE_NAME = "node.json";
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int UNSTAMPED_FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());
 
@@ -61,17 +62,28 @@ public record NodeIdentity(
       }
       int version = file.path("formatVersion").asInt();
       checkState(
-          version == FORMAT_VERSION || version == UNSTAMPED_FORMAT_VERSION,
+          version >= UNSTAMPED_FORMAT_VERSION && version <= FORMAT_VERSION,
           "%s has format version %s, expected %s; run the release that wrote it",
           FILE_NAME,
           version,
           FORMAT_VERSION);
       NodeIdentity identity = MAPPER.treeToValue(fields, NodeIdentity.class);
-      return version == FORMAT_VERSION
+      return version > UNSTAMPED_FORMAT_VERSION
           ? identity
           : identity.withPreviousStamp(StorageOwner.NO_STAMP);
     } catch (IOException e) {
       return null;
+    }
+  }
+
+  /**
+   * Rewrites a valid file of an earlier format version, so that earlier releases refuse {@code
+   * disk}. Must precede the first write of any other file in a newer format. Blocks.
+   */
+  static void upgradeFile(Disk disk) {
+    NodeIdentity identity = readFrom(disk);
+    if (identity != null && !Arrays.equals(disk.readFile(FILE_NAME), identity.encodeFile())) {
+      identity.writeTo(disk);
     }
   }
 
@@ -150,6 +162,10 @@ public record NodeIdentity(
   }
 
   void writeTo(Disk disk) {
+    disk.replaceFile(FILE_NAME, encodeFile());
+  }
+
+  private byte[] encodeFile() {
     JsonNode identity = MAPPER.valueToTree(this);
     JsonNode file =
         MAPPER
@@ -157,7 +173,7 @@ public record NodeIdentity(
             .put("formatVersion", FORMAT_VERSION)
             .put("crc32c", computeChecksum(identity))
             .set("identity", identity);
-    disk.replaceFile(FILE_NAME, file.toPrettyString().getBytes(UTF_8));
+    return file.toPrettyString().getBytes(UTF_8);
   }
 
   private static long computeChecksum(JsonNode identity) {
