@@ -10,7 +10,7 @@ a restored volume. It overlooks that copying or extracting files changes their i
 its groups as `COPIED` until each has a leader. The change time was rejected, because a container runtime may change the owner of all
 files at each mount.
 
-**What remains.** Volume snapshots, and backups of earlier releases, are undetected. Copies beside only original logs are not counted
+**What remains.** Volume snapshots are undetected, as are [some restores in place](copy-with-reused-inode.md). Copies beside only original logs are not counted
 either, because the manual lets a node with newer data pass it on to restored ones.
 
 **Cost.** One file replacement per start, and one per group after a restore. If one node is emptied while another's current

@@ -50,5 +50,10 @@
       <artifactId>epochstream-test-support</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-storage-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -17,6 +17,16 @@ public record LogLoss(Cause cause, LogPosition committed) {
     /** The log is in quarantine, where an operator can salvage it. */
     DAMAGED,
     /** The files are copies, which may be a backup or may be current. */
-    COPIED
+    COPIED,
+    /**
+     * The files come from a release that could not detect a copy. They count like {@link #COPIED}
+     * beside a lost log, but their suspensions stay valid, so that an upgrade awaits no dead voter.
+     */
+    UPGRADED;
+
+    /** Returns whether the log is intact, but may be an old copy. */
+    public boolean mayBeCopy() {
+      return this == COPIED || this == UPGRADED;
+    }
   }
 }

@@ -44,7 +44,7 @@ record NodeContext(
   }
 
   boolean isCopied(int groupId) {
-    return lostLog.getLoss(groupId).cause() == LogLoss.Cause.COPIED;
+    return lostLog.getLoss(groupId).cause().mayBeCopy();
   }
 
   boolean isDiskStalled() {

@@ -1,30 +1,46 @@
 package io.epochstream.server.node;
 
+import io.epochstream.replication.LogLoss;
+import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.Arrays;
 
 /**
  * Detects that a data directory's files were copied or extracted since the previous start, and so
- * may be old. One file states its own inode number and modification time, which such a copy
- * changes. A change of owner, a rename and a snapshot of the volume change neither.
+ * may be old. One file states its own inode number, modification time and birth time, of which a
+ * new file changes at least one. A change of owner, a rename and a snapshot of the volume change
+ * none.
  */
 final class CopyDetector {
   static final String FILE_NAME = "inode";
 
   private CopyDetector() {}
 
-  /** Returns false if {@code directory} lacks the file, as it does in releases before 0.3.0. */
-  static boolean isCopy(Path directory) throws IOException {
+  /** Returns why the log in {@code directory}, which {@code disk} reads, may be an old copy. */
+  static LogLoss.Cause detectCopy(Path directory, Disk disk) throws IOException {
+    byte[] contents = disk.readFile(FILE_NAME);
+    if (contents == null) {
+      // Releases before 0.3.0 do not write the file.
+      return WriteAheadLog.listFileNames(disk).isEmpty()
+          ? LogLoss.Cause.NONE
+          : LogLoss.Cause.UPGRADED;
+    }
     Path file = directory.resolve(FILE_NAME);
-    return Files.exists(file) && !Arrays.equals(Files.readAllBytes(file), describeFile(file));
+    String stored = new String(contents, StandardCharsets.UTF_8);
+    String description = describeFile(file);
+    // Only one of the two JVMs may report birth times.
+    boolean isOriginal =
+        stored.equals(description) || stored.startsWith(description + describeBirthTime(file));
+    return isOriginal ? LogLoss.Cause.NONE : LogLoss.Cause.COPIED;
   }
 
   /** Durably replaces the file, so that a restore over {@code directory} must replace it too. */
@@ -36,7 +52,8 @@ final class CopyDetector {
     FileTime time = FileTime.from(Instant.now());
     // The file system may round the time, so the description reads it back.
     Files.setLastModifiedTime(temporaryFile, time);
-    Files.write(temporaryFile, describeFile(temporaryFile));
+    Files.writeString(
+        temporaryFile, describeFile(temporaryFile) + describeBirthTime(temporaryFile));
     Files.setLastModifiedTime(temporaryFile, time);
     try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       channel.force(/* metaData= */ true);
@@ -45,11 +62,19 @@ final class CopyDetector {
     disk.syncDirectory();
   }
 
-  private static byte[] describeFile(Path file) throws IOException {
+  private static String describeFile(Path file) throws IOException {
     Object inode =
         file.getFileSystem().supportedFileAttributeViews().contains("unix")
             ? Files.getAttribute(file, "unix:ino")
             : 0;
-    return (inode + " " + Files.getLastModifiedTime(file) + "\n").getBytes(StandardCharsets.UTF_8);
+    return inode + " " + Files.getLastModifiedTime(file) + "\n";
+  }
+
+  /** Returns "" if the platform has no birth times, where Java reports the modification time. */
+  private static String describeBirthTime(Path file) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    return attributes.creationTime().equals(attributes.lastModifiedTime())
+        ? ""
+        : attributes.creationTime() + "\n";
   }
 }

@@ -4,6 +4,7 @@ import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.replication.LogLoss;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
@@ -16,6 +17,7 @@ import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,13 +123,22 @@ final class DataDirectory implements AutoCloseable {
 
   /** Records a possible loss of entries if the files were copied since the last start. Blocks. */
   void recordCopy(BlockingExecutor executor) throws IOException {
-    if (CopyDetector.isCopy(path)) {
-      LOG.info("The files in {} are copies, so they count as old until they have recovered", path);
-      new LostLogFile(disk, executor).recordCopy();
+    LogLoss.Cause cause = CopyDetector.detectCopy(path, disk);
+    if (cause != LogLoss.Cause.NONE) {
+      LOG.info(
+          "The files in {} {}, so they count as old until they have recovered",
+          path,
+          cause == LogLoss.Cause.COPIED ? "are copies" : "come from an earlier release");
+      new LostLogFile(disk, executor).recordCopy(cause);
     }
+    markOriginal();
+  }
+
+  /** Makes all earlier backups count as copies. Call only after {@link #recordCopy}. Blocks. */
+  void markOriginal() {
     try {
       CopyDetector.markOriginal(path);
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       // The disk may be full. The previous file then stays valid.
       LOG.warn("Cannot replace {} in {}: {}", CopyDetector.FILE_NAME, path, e.toString());
     }

@@ -1,5 +1,7 @@
 package io.epochstream.server.node;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Comparators;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.protocol.MalformedDataException;
@@ -30,13 +32,18 @@ final class LostLogFile implements LostLog {
   private final BlockingExecutor executor;
   private final Map<Integer, LogPosition> provenCommits = new TreeMap<>();
   private final Set<Integer> recoveredGroupIds = new TreeSet<>();
+
+  /** The groups that had recovered from {@link #cause} before the files were copied. */
+  private final Map<Integer, LogLoss.Cause> copyCausesByGroupId = new TreeMap<>();
+
   private LogLoss.Cause cause = LogLoss.Cause.NONE;
   private Predicate<Set<Integer>> completenessCheck = groupIds -> false;
 
   private record Contents(
       LogLoss.Cause cause,
       Map<Integer, LogPosition> provenCommits,
-      List<Integer> recoveredGroupIds) {}
+      List<Integer> recoveredGroupIds,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogLoss.Cause> copyCausesByGroupId) {}
 
   /** Reads the file, if any. Blocks. Later writes use {@code executor}, which must be serial. */
   LostLogFile(Disk disk, BlockingExecutor executor) {
@@ -51,6 +58,7 @@ final class LostLogFile implements LostLog {
       cause = contents.cause();
       provenCommits.putAll(contents.provenCommits());
       recoveredGroupIds.addAll(contents.recoveredGroupIds());
+      copyCausesByGroupId.putAll(contents.copyCausesByGroupId());
     } catch (MalformedDataException e) {
       cause = LogLoss.Cause.DAMAGED;
     }
@@ -70,8 +78,15 @@ final class LostLogFile implements LostLog {
   }
 
   /** Records that the log may be old. A loss that the copy already records stays. Blocks. */
-  void recordCopy() {
-    recordLoss(cause == LogLoss.Cause.NONE ? LogLoss.Cause.COPIED : cause);
+  void recordCopy(LogLoss.Cause copyCause) {
+    if (cause == LogLoss.Cause.NONE || cause.mayBeCopy()) {
+      recordLoss(copyCause);
+      return;
+    }
+    copyCausesByGroupId.replaceAll((groupId, previousCause) -> copyCause);
+    recoveredGroupIds.forEach(groupId -> copyCausesByGroupId.put(groupId, copyCause));
+    recoveredGroupIds.clear();
+    disk.replaceFile(FILE_NAME, encodeContents());
   }
 
   /** Records the loss of {@code damagedLog}, with the commits that it still proves. Blocks. */
@@ -99,7 +114,9 @@ final class LostLogFile implements LostLog {
   public LogLoss getLoss(int groupId) {
     return cause == LogLoss.Cause.NONE || recoveredGroupIds.contains(groupId)
         ? LogLoss.NONE
-        : new LogLoss(cause, provenCommits.getOrDefault(groupId, LogPosition.ORIGIN));
+        : new LogLoss(
+            copyCausesByGroupId.getOrDefault(groupId, cause),
+            provenCommits.getOrDefault(groupId, LogPosition.ORIGIN));
   }
 
   @Override
@@ -116,6 +133,7 @@ final class LostLogFile implements LostLog {
 
   private void recordLoss(LogLoss.Cause newCause) {
     cause = newCause;
+    copyCausesByGroupId.clear();
     recoveredGroupIds.clear();
     disk.replaceFile(FILE_NAME, encodeContents());
   }
@@ -127,7 +145,7 @@ final class LostLogFile implements LostLog {
 
   private byte[] encodeContents() {
     return MetadataCodec.encodeValue(
-        new Contents(cause, provenCommits, List.copyOf(recoveredGroupIds)));
+        new Contents(cause, provenCommits, List.copyOf(recoveredGroupIds), copyCausesByGroupId));
   }
 
   private void runBlocking(Runnable operation, Runnable callback) {

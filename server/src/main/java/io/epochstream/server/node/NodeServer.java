@@ -146,6 +146,8 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("bulk-read", BULK_READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
     dataDirectory.recordCopy(environment.storeFlushExecutor());
+    // A backup of this boot may be restored into the existing files, which keep their inodes.
+    resources.register(dataDirectory::markOriginal);
     Supplier<ScannedLog> damagedLog =
         Streams.findLast(
                 dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).stream())

@@ -1,0 +1,13 @@
+# A backup of an earlier release counted as original
+
+An independent model-run test of recovery emptied A, and restored B from its backup from before the upgrade, beside a lagging C. All
+12 streams answered without an acknowledged commit.
+
+**Cause.** [`CopyDetector`](restored-files.md) took a directory without its file for an original, and earlier releases do not write it.
+
+**Fix.** A log without that file reports `UPGRADED`, which counts like `COPIED` beside an empty and an original replica. `COPIED` itself
+was rejected: it voids suspensions, so an upgrade with one dead machine would wait for an operator.
+
+**Cost.** The first start after an upgrade replaces one small file per group, and needs the space for it.
+
+**Test.** `CopiedDirectoryTest`.
