@@ -8,7 +8,7 @@ The resolver has the third, and both plugins the others.
 | A workflow that was reset and ended under release 0.2.0 got a new, empty stream | That release left the reference of the last run that wrote, which looked like a reset after the close | If a reset terminated the referenced run, the stream continued |
 | `getStreamName` threw for a workflow that never had a stream | A tombstone has no owner, so the delete of an earlier execution's stream counted | If the stamps prove that nothing was written, only a delete of the claimed name after the end counts |
 | A reader made a deleted stream return as an empty one | The resolver claimed with the time of the end | It follows the rules of `getStreamName` |
-| A run whose stream was deleted got that of a later reset | A search only compared executions | Throw if the run ended before the referenced one, and a name was deleted since |
+| A run whose stream was deleted got that of a later reset | A search only compared executions | Throw if the run ended before the referenced one, and a name was deleted since, unless the first record shows that both share the stream |
 
 ## Cost
 
@@ -21,6 +21,7 @@ reads the execution's histories up to the first stamp.
   histories and tombstones. One of the two answers must be wrong unless tombstones store an owner. An empty stream with the right end marker
   loses nothing, so that one returns. An execution with a child or a reset counts as having output.
 - A run that ended without a stream gets that of a later reset. A stream stores only its last run, so this looks like a stream that both
-  runs share, which release 0.2.0 produced if a reset preceded the close. Refusing it would hide those records.
+  runs share, which release 0.2.0 produced if a reset preceded the close. Refusing it would hide those records. Conversely, a run that
+  does share a stream is refused after a delete of the previous name, if the first record is a child's, trimmed or unreadable for the token.
 
 `StreamOwnershipTest` and `temporal-ownership.test.js` have a case for each symptom, and the first has expected failures for the remainder.

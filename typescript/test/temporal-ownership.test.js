@@ -16,8 +16,8 @@ async function createOwnershipFixture(context, namespace = "default") {
   const fixture = await createFixture(context, namespace);
   const { expect, temporalClient, testId } = fixture;
   const getHandle = (runId) => temporalClient.workflow.getHandle(testId, runId);
-  const findFirstTask = async (runId) =>
-    (await getHandle(runId).fetchHistory()).events.find(
+  const findTask = async (runId, findMethod) =>
+    (await getHandle(runId).fetchHistory()).events[findMethod](
       (event) => event.workflowTaskCompletedEventAttributes,
     );
   return {
@@ -34,13 +34,13 @@ async function createOwnershipFixture(context, namespace = "default") {
           args: [steps],
         })
       ).firstExecutionRunId,
-    /** Resets to the first task, without the run's signals. Resolves to the new run's id. */
-    async resetRun(runId) {
-      await expect.poll(() => findFirstTask(runId)).toBeDefined();
+    /** Resets to the first task, or with `findLast` to the last, without the run's signals. Resolves to the new run's id. */
+    async resetRun(runId, findMethod = "find") {
+      await expect.poll(() => findTask(runId, findMethod)).toBeDefined();
       const reply = await temporalClient.workflowService.resetWorkflowExecution({
         namespace,
         workflowExecution: { workflowId: testId, runId },
-        workflowTaskFinishEventId: (await findFirstTask(runId)).eventId,
+        workflowTaskFinishEventId: (await findTask(runId, findMethod)).eventId,
         resetReapplyExcludeTypes: [RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL],
         requestId: crypto.randomUUID(),
       });
@@ -300,3 +300,21 @@ test.concurrent(
     await expectTranscript(baseName, "end:completed");
   },
 );
+
+test.concurrent("an earlier run keeps a shared stream after another stream is deleted", async (context) => {
+  const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+    await createOwnershipFixture(context);
+  await startExecution(["first"]);
+  await waitForStream(baseName, { closed: true });
+  const firstRunId = await startExecution(["second", ["waitForSignal"]]);
+  const name = `${baseName}~${firstRunId}`;
+  await waitForStream(name, { nextOffset: 1 });
+  await deleteStream(baseName);
+  await expect.poll(async () => (await getHandle().describe()).raw.pendingWorkflowTask).toBeFalsy();
+  // This run never uses the stream, so the next reset's run continues it.
+  const earlierRunId = await resetRun(firstRunId, "findLast");
+  await getHandle().terminate();
+  expect(await getStreamName(await resetRun(firstRunId))).toBe(name);
+
+  await expect(getStreamName(earlierRunId)).resolves.toBe(name);
+});

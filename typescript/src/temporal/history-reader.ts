@@ -37,6 +37,8 @@ export interface RunEnd {
   /** Whether a reset terminated the run. */
   isCausedByReset: boolean;
   endedAtMs: number;
+  /** Exceeds the number of this run, and is below that of any run that starts later. */
+  taskId: number;
 }
 
 /** By the number of the `WorkflowExecutionStatus`. */
@@ -267,7 +269,13 @@ function toRunEnd(event: HistoryEvent): RunEnd | undefined {
     )?.newExecutionRunId ?? "";
   const isCausedByReset = event.workflowExecutionTerminatedEventAttributes?.identity === RESETTER_IDENTITY;
   return reason || nextRunId
-    ? { nextRunId, reason, isCausedByReset, endedAtMs: toMilliseconds(event.eventTime!) }
+    ? {
+        nextRunId,
+        reason,
+        isCausedByReset,
+        endedAtMs: toMilliseconds(event.eventTime!),
+        taskId: Number(event.taskId),
+      }
     : undefined;
 }
 

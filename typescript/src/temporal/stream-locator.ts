@@ -2,14 +2,14 @@ import type { AttemptWriter } from "../attempt-writer.js";
 import type { EpochStreamClient } from "../client.js";
 import { EpochStreamError, hasCode } from "../error.js";
 import type { Epoch } from "../events.js";
-import type { StreamDescription } from "../stream-admin.js";
+import { DEFAULT_PRODUCER, type StreamDescription } from "../stream-admin.js";
 import {
   CandidateSearch,
   INDEX_REFERENCE_PREFIX,
   LATER_RUN_LOOKAHEAD,
   type SearchResult,
 } from "./candidate-search.js";
-import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
+import { type HistoryReader, ignoreNotFound, type RunEnd } from "./history-reader.js";
 import { type ClaimState, getClaimState, parseReference, type Run } from "./reference.js";
 
 // Both are below the epoch of any real attempt, and a stream accepts each of them once.
@@ -93,7 +93,7 @@ export class StreamLocator {
       return;
     }
     const end = await this.#search.findEndBeforeOwner(stream, run);
-    if (end === undefined) {
+    if (end === undefined || (await this.#startsBefore(stream, end))) {
       return;
     }
     // Without a deletion, both runs share the stream, because the reset preceded its close.
@@ -105,6 +105,24 @@ export class StreamLocator {
       }
       await this.#checkNotDeletedSince(name, end.endedAtMs);
     }
+  }
+
+  /** Resolves to whether the first record of `stream` is from a run before `end`. */
+  async #startsBefore({ stream }: StreamDescription, end: RunEnd): Promise<boolean> {
+    const onRetry = (error: EpochStreamError) => {
+      throw error;
+    };
+    try {
+      for await (const event of this.#client.readEvents(stream, { caughtUp: true, onRetry })) {
+        // The run number of a child is not comparable with that of its root.
+        return event.type === "records" && event.producer === DEFAULT_PRODUCER && event.epoch[0] < end.taskId;
+      }
+    } catch (error) {
+      if (!hasCode(error, "FORBIDDEN", "STREAM_NOT_FOUND", "STREAM_REPLACED")) {
+        throw error;
+      }
+    }
+    return false;
   }
 
   /**

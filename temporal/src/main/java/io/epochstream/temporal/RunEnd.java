@@ -11,8 +11,10 @@ import java.util.stream.Stream;
  * @param nextRunId the successor by continue-as-new, retry or cron schedule, or empty
  * @param reason the end marker's reason, if {@code nextRunId} is empty
  * @param isCausedByReset whether a reset terminated the run
+ * @param taskId exceeds the number of this run, and is below that of any run that starts later
  */
-record RunEnd(String nextRunId, String reason, boolean isCausedByReset, long endedAtMs) {
+record RunEnd(
+    String nextRunId, String reason, boolean isCausedByReset, long endedAtMs, long taskId) {
   /** Temporal's other terminations, such as by a parent's close, have other identities. */
   private static final String RESETTER_IDENTITY = "history-resetter";
 
@@ -45,6 +47,7 @@ record RunEnd(String nextRunId, String reason, boolean isCausedByReset, long end
             nextRunId,
             reason,
             identity.equals(RESETTER_IDENTITY),
-            Timestamps.toMillis(event.getEventTime())));
+            Timestamps.toMillis(event.getEventTime()),
+            event.getTaskId()));
   }
 }

@@ -10,6 +10,7 @@ import io.epochstream.client.StreamClosedException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
@@ -119,7 +120,7 @@ final class StreamLocator {
       return;
     }
     RunEnd end = search.findEndBeforeOwner(stream, run).orElse(null);
-    if (end == null) {
+    if (end == null || startsBefore(stream, end)) {
       return;
     }
     // Without a deletion, both runs share the stream, because the reset preceded its close.
@@ -131,6 +132,30 @@ final class StreamLocator {
                 ErrorCode.FENCED, "the stream of run " + run.runId() + " was deleted"));
       }
       checkNotDeletedSince(name, end.endedAtMs());
+    }
+  }
+
+  /** Returns whether the first record of {@code stream} is from a run before {@code end}. */
+  private boolean startsBefore(StreamInfo stream, RunEnd end) {
+    var read = new Query.Read(stream.name(), stream.incarnation(), stream.firstOffset(), 1);
+    try {
+      return CandidateSearch.awaitResult(
+              client.getAdmin().sendRequest(read, Response.Records.class))
+          .ranges()
+          .stream()
+          .findFirst()
+          // The run number of a child is not comparable with that of its root.
+          .filter(
+              range ->
+                  range.producer().equals(AttemptId.DEFAULT_PRODUCER)
+                      && range.epoch().run() < end.taskId())
+          .isPresent();
+    } catch (EpochStreamException e) {
+      if (e.getCode().isRetryable()) {
+        throw e;
+      }
+      // The token may lack read access, or the stream has just been trimmed or deleted.
+      return false;
     }
   }
 

@@ -321,6 +321,20 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(worker.getStreamName(currentRun)).isEqualTo(name);
   }
 
+  /** The first reset's run never uses the stream, so the second reset's run continues it. */
+  @Test
+  void earlierRunKeepsASharedStreamAfterAnotherStreamIsDeleted() throws InterruptedException {
+    String name = startSecondExecutionWithoutTheFirstStream(0);
+    writeRecord(ACTIVITY, "second");
+    WorkflowExecution earlierRun = resetCurrentRun();
+    endRun("terminated");
+    resetCurrentRun();
+    writeRecord(ACTIVITY, "after the resets");
+
+    assertThatCode(() -> worker.getStreamName(earlierRun)).doesNotThrowAnyException();
+    assertThat(worker.getStreamName(earlierRun)).isEqualTo(name);
+  }
+
   @Test
   void runWithoutAStreamDoesNotGetTheStreamOfALaterReset() throws Exception {
     startWorker(IDLE_RESOLVER);
