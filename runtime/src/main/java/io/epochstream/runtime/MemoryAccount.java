@@ -21,6 +21,14 @@ public interface MemoryAccount {
     boolean unused = tryAddBytes(-byteCount);
   }
 
+  /**
+   * Like {@link #tryAddBytes}, for memory that several connections share. The charge outlives this
+   * connection, and any account of the same port may release it.
+   */
+  default boolean tryAddSharedBytes(long byteCount) {
+    return true;
+  }
+
   default boolean isAuthenticated() {
     return true;
   }

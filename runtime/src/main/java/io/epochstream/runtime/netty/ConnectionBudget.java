@@ -43,6 +43,9 @@ public final class ConnectionBudget {
 
   private long nextAccountId;
 
+  /** The size of the connections that wait for their loop, evicted and closed ones included. */
+  private long migrationBacklogBytes;
+
   public ConnectionBudget(
       long maxAuthenticatedBytes, long maxUnauthenticatedBytes, LongSupplier nanoClock) {
     authenticatedPool = new Pool(maxAuthenticatedBytes);
@@ -52,7 +55,7 @@ public final class ConnectionBudget {
 
   static ConnectionBudget createForHeap() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return new ConnectionBudget(heapBytes / 8, heapBytes / 16, System::nanoTime);
+    return new ConnectionBudget(heapBytes / 4, heapBytes / 16, System::nanoTime);
   }
 
   /** Starts to account for {@code channel}, as an unauthenticated connection. */
@@ -100,17 +103,26 @@ public final class ConnectionBudget {
     }
   }
 
-  /** Defers an eviction while {@code channel} changes its loop, when no thread may close it. */
+  /**
+   * Defers an eviction while {@code channel} changes its loop, when no thread may close it. The
+   * port accepts nothing while such channels take half as much as the unauthenticated pool, so that
+   * a burst waits in the kernel instead of evicting connections whose token is still unread.
+   */
   static void setMigrating(Channel channel, boolean migrating) {
     Account account = findAccount(channel);
     if (account != null) {
       account.migrating = migrating;
+      account.setBacklogged(migrating);
       account.closeIfEvicted();
     }
   }
 
   private static @Nullable Account findAccount(Channel channel) {
     return channel.attr(ACCOUNT).get();
+  }
+
+  private boolean isMigrationBacklogFull() {
+    return migrationBacklogBytes >= unauthenticatedPool.limitBytes / 2;
   }
 
   private synchronized boolean tryEvictOldest(Set<Account> accounts) {
@@ -150,6 +162,7 @@ public final class ConnectionBudget {
 
     // Guarded by the budget's lock.
     private long chargedBytes;
+    private long backlogBytes;
     private long poolEntryNanos;
     private boolean holdsPermit;
     private boolean closed;
@@ -173,6 +186,31 @@ public final class ConnectionBudget {
       }
       retainedBytes = totalBytes;
       return true;
+    }
+
+    @Override
+    public boolean tryAddSharedBytes(long byteCount) {
+      synchronized (ConnectionBudget.this) {
+        long ownBytes = isAuthenticated() ? chargedBytes : 0;
+        if (byteCount > 0
+            && (closed || !tryFreeCapacity(authenticatedPool, ownBytes + byteCount, ownBytes))) {
+          return false;
+        }
+        authenticatedPool.usedBytes += byteCount;
+        return true;
+      }
+    }
+
+    void setBacklogged(boolean backlogged) {
+      synchronized (ConnectionBudget.this) {
+        boolean wasFull = isMigrationBacklogFull();
+        long sizeBytes = backlogged ? computeCharge(unauthenticatedPool, retainedBytes) : 0;
+        migrationBacklogBytes += sizeBytes - backlogBytes;
+        backlogBytes = sizeBytes;
+        if (wasFull != isMigrationBacklogFull() && channel.parent() != null) {
+          channel.parent().config().setAutoRead(wasFull);
+        }
+      }
     }
 
     @Override
@@ -218,6 +256,9 @@ public final class ConnectionBudget {
         return false;
       }
       while (target.usedBytes - previousChargeBytes + chargeBytes > target.limitBytes) {
+        if (target.accountsBySize.isEmpty()) {
+          return false; // Shared charges fill the pool.
+        }
         Account victim = target.accountsBySize.last();
         if (target == authenticatedPool) {
           // The factor keeps connections of similar size from evicting each other in turn.

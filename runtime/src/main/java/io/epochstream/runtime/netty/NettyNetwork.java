@@ -30,14 +30,25 @@ public final class NettyNetwork implements Network {
   private final NettyEventLoop loop;
 
   private final TransportSecurity security;
+  private final int preambleFlags;
 
   public NettyNetwork(NettyEventLoop loop) {
     this(loop, TransportSecurity.NONE);
   }
 
   public NettyNetwork(NettyEventLoop loop, TransportSecurity security) {
+    this(loop, security, /* preambleFlags= */ 0);
+  }
+
+  private NettyNetwork(NettyEventLoop loop, TransportSecurity security, int preambleFlags) {
     this.security = security;
     this.loop = loop;
+    this.preambleFlags = preambleFlags;
+  }
+
+  /** Returns a network whose connections are exempt from other nodes' {@link ConnectionBudget}. */
+  public static NettyNetwork createForGateway(NettyEventLoop loop, TransportSecurity security) {
+    return new NettyNetwork(loop, security, Preamble.GATEWAY_FLAG);
   }
 
   @Override
@@ -53,7 +64,7 @@ public final class NettyNetwork implements Network {
     security.addClientTls(channel, address);
     var secrets = security.clusterSecrets();
     if (secrets == null) {
-      channel.write(Unpooled.copyInt(Preamble.encode(service)));
+      channel.write(Unpooled.copyInt(Preamble.encode(service) | preambleFlags));
       connection.attachChannel(channel);
       return;
     }

@@ -62,6 +62,12 @@ public final class PortListener implements AutoCloseable {
    */
   public static void refuseHttpConnection(
       Channel channel, ByteBuf requestStart, String status, String detail) {
+    channel
+        .writeAndFlush(createRefusal(requestStart, status, detail))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  static ByteBuf createRefusal(ByteBuf requestStart, String status, String detail) {
     boolean isHead = requestStart.toString(US_ASCII).startsWith("HEAD");
     String response =
         "HTTP/1.1 "
@@ -71,9 +77,7 @@ public final class PortListener implements AutoCloseable {
             + (detail.length() + 1)
             + "\r\n\r\n"
             + (isHead ? "" : detail + "\n");
-    channel
-        .writeAndFlush(Unpooled.copiedBuffer(response, US_ASCII))
-        .addListener(ChannelFutureListener.CLOSE);
+    return Unpooled.copiedBuffer(response, US_ASCII);
   }
 
   public static PortListener bind(

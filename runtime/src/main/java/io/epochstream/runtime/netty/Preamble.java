@@ -18,6 +18,9 @@ public final class Preamble {
   /** Set in the service byte if a {@link NodeHandshake} follows. */
   static final int NODE_HANDSHAKE_FLAG = 0x80;
 
+  /** Set in the service byte by the gateway of a node without a cluster secret. */
+  static final int GATEWAY_FLAG = 0x40;
+
   static int encode(Service service) {
     return MAGIC_AND_VERSION
         | switch (service) {

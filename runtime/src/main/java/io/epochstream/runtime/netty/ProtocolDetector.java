@@ -30,6 +30,9 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   /** The estimated size of a TLS handshake's state and of one incomplete record. */
   private static final int TLS_HANDSHAKE_BYTES = 16 << 10;
 
+  /** The size of Netty's first read. Further input waits in the kernel for the endpoint's loop. */
+  private static final int FIRST_READ_BYTES = 2 << 10;
+
   private static final byte TLS_HANDSHAKE_BYTE = 0x16;
   static final String SOCKET_LIMIT_DETAIL = "the node is near its limit on open files (ulimit -n)";
   static final AttributeKey<Boolean> AUTHENTICATED_NODE =
@@ -42,6 +45,8 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   private final ByteBuf received = Unpooled.buffer(0);
   private @Nullable Future<?> timeout;
   private @Nullable Service service;
+  private boolean isUnverifiedGateway;
+  private boolean isInputForwarded;
 
   /** What the connection's account holds for this handler. */
   private int chargedBytes;
@@ -68,16 +73,20 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     requireNonNull(timeout).cancel(false);
+    if (!isInputForwarded) {
+      // Netty reads all input of a disconnected client, whose channel may still wait for its loop.
+      received.clear().capacity(0);
+    }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
-    int byteCount = bytes.readableBytes();
+    int previousCapacity = received.capacity();
     received.writeBytes(bytes);
     bytes.release();
-    if (tryChargeBytes(context.channel(), byteCount)
-        && received.readableBytes() > ReceiveBudget.UNRESERVED_BYTES) {
+    if (tryChargeBytes(context.channel(), received.capacity() - previousCapacity)
+        && received.readableBytes() >= FIRST_READ_BYTES) {
       // Ends the read loop, which could otherwise add a megabyte.
       channelReadComplete(context);
     }
@@ -105,6 +114,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
       return;
     }
     if (PortListener.isAuthenticatedNode(channel)
+        || isUnverifiedGateway
         || (service != null && service != Service.CLIENT)) {
       ConnectionBudget.removeChannel(channel);
     } else if (security.clusterSecrets() == null) {
@@ -178,7 +188,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   }
 
   private boolean acceptPreamble(ChannelHandlerContext context, int preamble) {
-    service = Preamble.decode(preamble & ~Preamble.NODE_HANDSHAKE_FLAG);
+    service = Preamble.decode(preamble & ~(Preamble.NODE_HANDSHAKE_FLAG | Preamble.GATEWAY_FLAG));
     boolean offersHandshake = (preamble & Preamble.NODE_HANDSHAKE_FLAG) != 0;
     var secrets = security.clusterSecrets();
     if (service == null) {
@@ -198,6 +208,8 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
           context.channel().remoteAddress(), "only one of the two nodes has --cluster-secret-file");
       context.close();
     } else {
+      // Without a cluster secret, the port cannot verify the claim of a peer either.
+      isUnverifiedGateway = secrets == null && (preamble & Preamble.GATEWAY_FLAG) != 0;
       return true;
     }
     return false;
@@ -205,6 +217,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
 
   private void registerChannel(Channel channel, Endpoint endpoint) {
     if (!channel.isOpen()) {
+      ConnectionBudget.setMigrating(channel, false);
       return;
     }
     endpoint
@@ -220,6 +233,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
                 ConnectionBudget.getAccount(channel).releaseBytes(chargedBytes);
                 channel.config().setAutoRead(true);
                 endpoint.initializer().accept(channel);
+                isInputForwarded = true;
                 // The received bytes are already decrypted, so they enter after any TLS handler.
                 context.fireChannelRead(received).fireChannelReadComplete();
                 if (!context.isRemoved()) {

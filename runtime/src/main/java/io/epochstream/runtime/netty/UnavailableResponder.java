@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
@@ -18,7 +19,10 @@ public final class UnavailableResponder extends SimpleChannelInboundHandler<Byte
   private static final Pattern ACCEPTS_EVENTS =
       Pattern.compile("\r\naccept: *text/event-stream", Pattern.CASE_INSENSITIVE);
 
+  private static final long LINGER_MS = 250;
+
   private final String detail;
+  private boolean responded;
 
   /** {@code detail} must be one line of ASCII. */
   public UnavailableResponder(String detail) {
@@ -27,21 +31,41 @@ public final class UnavailableResponder extends SimpleChannelInboundHandler<Byte
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf requestStart) {
-    if (context.channel().config().isAutoRead()) {
-      context.channel().config().setAutoRead(false);
-      sendResponse(context.channel(), requestStart, detail);
+    if (responded) {
+      return;
     }
+    responded = true;
+    Channel channel = context.channel();
+    // A close with unread input resets the connection, and the client could lose the response.
+    channel.writeAndFlush(createResponse(requestStart, detail));
+    var timer =
+        context.executor().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(closed -> timer.cancel(false));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
   }
 
   static void sendResponse(Channel channel, ByteBuf requestStart, String detail) {
+    channel
+        .writeAndFlush(createResponse(requestStart, detail))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static ByteBuf createResponse(ByteBuf requestStart, String detail) {
     String request = requestStart.toString(US_ASCII);
     boolean mayBeEventSource =
         ACCEPTS_EVENTS.matcher(request).find()
             || (request.startsWith("GET /v1/events") && !request.contains("\r\n\r\n"));
-    if (!mayBeEventSource) {
-      PortListener.refuseHttpConnection(channel, requestStart, "503 Service Unavailable", detail);
-      return;
-    }
+    return mayBeEventSource
+        ? createReconnectResponse(detail)
+        : PortListener.createRefusal(requestStart, "503 Service Unavailable", detail);
+  }
+
+  /** Encodes the last response of a connection, after which an {@code EventSource} reconnects. */
+  public static ByteBuf createReconnectResponse(String detail) {
     // An EventSource stops permanently at any status but 200, and at a failed origin check. The
     // body has no blank line, which would end an event and so reset the reader's last event id.
     String response =
@@ -50,8 +74,6 @@ public final class UnavailableResponder extends SimpleChannelInboundHandler<Byte
             + "retry: 1000\n: "
             + detail
             + "\n";
-    channel
-        .writeAndFlush(Unpooled.copiedBuffer(response, US_ASCII))
-        .addListener(ChannelFutureListener.CLOSE);
+    return Unpooled.copiedBuffer(response, US_ASCII);
   }
 }

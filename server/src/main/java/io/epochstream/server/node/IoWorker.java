@@ -95,7 +95,7 @@ final class IoWorker implements AutoCloseable {
 
   /** Returns a network that reaches this node's own sessions without a socket. */
   private Network createNetwork(HostAndPort ownAddress) {
-    Network sockets = new NettyNetwork(loop, security.getTransport());
+    Network sockets = NettyNetwork.createForGateway(loop, security.getTransport());
     return (address, service, handler) ->
         address.equals(ownAddress)
             ? InProcessConnection.connect(loop, handler, sessions::acceptConnection)

@@ -72,8 +72,16 @@ public final class SecurityOptions {
           "Web origins, such as https://app.example.com, whose pages may call the API. '*' allows all, and requires token keys.")
   List<String> allowedOrigins = new ArrayList<>();
 
-  @Option(names = "--max-connections", description = "Most HTTP and client connections at a time.")
-  int maxConnections = 200_000;
+  @Option(
+      names = "--max-connections",
+      description =
+          "Most HTTP and client connections at a time. By default, one per 16 KiB of heap, up to 200,000.")
+  int maxConnections = computeDefaultMaxConnections(Runtime.getRuntime().maxMemory());
+
+  /** No memory pool counts a connection's socket, its first 4 KiB or its first tail. */
+  static int computeDefaultMaxConnections(long heapBytes) {
+    return (int) Math.min(200_000, heapBytes / (16 << 10));
+  }
 
   public boolean hasTls() {
     return tlsCertificateFile != null;

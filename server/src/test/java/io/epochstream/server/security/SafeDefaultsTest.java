@@ -73,6 +73,12 @@ class SafeDefaultsTest {
     }
   }
 
+  @Test
+  void defaultConnectionLimitFollowsTheHeap() {
+    assertThat(SecurityOptions.computeDefaultMaxConnections(512L << 20)).isEqualTo(32_768);
+    assertThat(SecurityOptions.computeDefaultMaxConnections(8L << 30)).isEqualTo(200_000);
+  }
+
   private static String fetchHealth(EmbeddedCluster cluster, String headers) throws IOException {
     try (Socket socket = sendRequest(cluster, headers + "\r\nConnection: close")) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
