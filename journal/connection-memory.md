@@ -18,7 +18,7 @@ kind now has 32 MiB per I/O loop.
 Waiting for memory, as large bodies do, was rejected: a handle or a tail holds its share indefinitely.
 
 **Cost.** A lock shared by the node's loops whenever a connection crosses a multiple of 4 KiB; its effect on throughput was not measured.
-By arithmetic, a heap of 512 MiB holds about 110,000 subscriptions or 160,000 handles with short names. There are no quotas per token, so
+By arithmetic, a heap of 512 MiB holds about 220,000 subscriptions or 320,000 handles with short names. There are no quotas per token, so
 many small connections of one token can get a larger connection of another closed.
 
 **Tests.** `ConnectionBudgetTest`, `RequestMemoryTest`, `SessionGuardTest`.

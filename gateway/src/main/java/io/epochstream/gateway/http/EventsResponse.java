@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
-import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
@@ -25,10 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class EventsResponse {
   private static final int RECONNECT_DELAY_MS = 250;
 
-  /** The estimated size of a stream's listener, cursor, feed and subscription, without its name. */
-  private static final int STREAM_BYTES = 2 << 10;
+  /** The estimated size of a stream's listener and cursor, without its name. */
+  private static final int STREAM_BYTES = 560;
 
-  /** A name is held as a string and as JSON, and by the subscription's replica. */
+  /** The estimated size of a cursor's first request, which is charged until the response starts. */
+  private static final int DESCRIPTION_BYTES = 512;
+
+  /** A name is held as a string and as JSON. */
   private static final int BYTES_PER_NAME_CHARACTER = 6;
 
   /** A reader's state for undecided attempts is charged in blocks of this many. */
@@ -86,15 +88,22 @@ final class EventsResponse {
     return streams;
   }
 
-  void start(TailHub hub) {
+  void start(TailRegistry tails) {
     IncomingRequest request = exchange.getRequest();
     TextValues.checkNoLimit(request);
-    // The first stream is part of a connection's fixed size.
+    tails.checkCapacity();
     exchange.reserveStateBytes(
         streams.stream()
-            .skip(1)
-            .mapToLong(stream -> STREAM_BYTES + (long) BYTES_PER_NAME_CHARACTER * stream.length())
+            .mapToLong(
+                stream ->
+                    STREAM_BYTES
+                        + DESCRIPTION_BYTES
+                        + (long) BYTES_PER_NAME_CHARACTER * stream.length())
             .sum());
+    if (streams.size() > 1) {
+      // One feed is part of a connection's fixed size.
+      tails.reserveFeeds(exchange, streams.subList(1, streams.size()), view);
+    }
     var initialEntry = new EventId.Entry(TextValues.parseStart(request), false);
     String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
     lastEventId =
@@ -109,19 +118,19 @@ final class EventsResponse {
         eventId.setEntry(index, entry.position(), true);
         continue;
       }
-      StreamListener listener = new StreamListener(index, cursors.size());
+      String stream = streams.get(index);
       TailCursor cursor =
-          lastEventId == null
-              ? hub.openCursor(streams.get(index), view, entry.position(), listener)
-              : hub.resumeCursor(
-                  streams.get(index),
-                  view,
-                  entry.position(),
-                  entry.maxDeletedIncarnation(),
-                  listener);
+          tails.openCursor(
+              exchange,
+              stream,
+              new StreamListener(index, cursors.size()),
+              (hub, listener) ->
+                  lastEventId == null
+                      ? hub.openCursor(stream, view, entry.position(), listener)
+                      : hub.resumeCursor(
+                          stream, view, entry.position(), entry.maxDeletedIncarnation(), listener));
       cursor.pause();
       cursors.add(cursor);
-      exchange.cancelOnFinish(cursor);
     }
     if (cursors.isEmpty()) {
       exchange.sendEmpty(204);
@@ -133,6 +142,7 @@ final class EventsResponse {
 
   private void onStreamReady() {
     if (++readyCount == cursors.size()) {
+      boolean unused = exchange.tryAddStateBytes(-(long) DESCRIPTION_BYTES * streams.size());
       startBody(cursors);
       writeId();
     }

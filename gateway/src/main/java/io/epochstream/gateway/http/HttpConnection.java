@@ -8,6 +8,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.ReceiveReservation;
+import io.epochstream.runtime.netty.UnavailableResponder;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +16,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -152,11 +154,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (hasUnansweredRequest()) {
       // A refusal would wait behind that request, and retain the input meanwhile.
       getContext().close();
+    } else if (assembler.getPartialRequest() == null && decoder.isReadingEventsHead()) {
+      sendReconnectResponse();
     } else {
       assembler.refusePartialRequest(MEMORY_EXHAUSTED);
       decoder.removeFromPipeline();
       dispatchRequests();
     }
+  }
+
+  /** Refuses a reader whose {@code Accept} and {@code Origin} headers are still unknown. */
+  private void sendReconnectResponse() {
+    closing = true;
+    gateway.getRefusalCounts().recordResponse(MEMORY_EXHAUSTED);
+    decoder.removeFromPipeline();
+    getContext()
+        .pipeline()
+        .context(HttpResponseEncoder.class)
+        .writeAndFlush(UnavailableResponder.createReconnectResponse(MEMORY_EXHAUSTED.detail()))
+        .addListener(written -> LingeringClose.closeChannel(getContext().channel()));
+    boolean unused = tryUpdateCharge();
   }
 
   /** Charges what the connection now retains to its account, or returns false. */

@@ -14,6 +14,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -244,7 +245,8 @@ public final class HttpExchange {
   void abandon() {
     markFinished();
     if (unansweredRequestCount > 0) {
-      abandonedCharge = gateway.getAbandonedRequests().addRequest(estimateAbandonedBytes());
+      abandonedCharge =
+          gateway.getAbandonedRequests(request.getMethod()).addRequest(estimateAbandonedBytes());
     }
     request.discardHead();
     request.discardBody();
@@ -257,7 +259,7 @@ public final class HttpExchange {
   /** Refuses the exchange before its first cluster request if abandoned ones fill their memory. */
   void checkClusterAdmission() {
     if (!admittedToCluster) {
-      gateway.getAbandonedRequests().checkCapacity(estimateAbandonedBytes());
+      gateway.getAbandonedRequests(request.getMethod()).checkCapacity(estimateAbandonedBytes());
       admittedToCluster = true;
     }
   }
@@ -289,6 +291,10 @@ public final class HttpExchange {
     }
     stateBytes -= byteCount;
     return false;
+  }
+
+  MemoryAccount getAccount() {
+    return connection.getAccount();
   }
 
   long getStateBytes() {

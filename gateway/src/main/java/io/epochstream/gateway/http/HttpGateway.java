@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Joiner;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.client.tail.TailHub;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
@@ -52,6 +51,7 @@ public final class HttpGateway {
   private final IsolationGuard isolationGuard;
   private final OutputBudget outputBudget;
   private final AbandonedRequests abandonedRequests;
+  private final AbandonedRequests abandonedReads;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final ReplicaRedirector redirector = new ReplicaRedirector();
@@ -74,7 +74,10 @@ public final class HttpGateway {
     this.isolationGuard = new IsolationGuard(loop);
     this.outputBudget = new OutputBudget(loop, settings.maxOutputBytes());
     this.abandonedRequests = new AbandonedRequests(settings.maxOutputBytes() / 8);
-    TailHub hub = new TailHub(loop, tailChannel, outputBudget.getPageScheduler());
+    this.abandonedReads = new AbandonedRequests(settings.maxOutputBytes() / 8);
+    TailRegistry tails =
+        new TailRegistry(
+            loop, tailChannel, outputBudget.getPageScheduler(), settings.maxOutputBytes() / 4);
     SseContext sseContext = new SseContext(loop, flushScheduler, saturation, outputBudget);
     EventEncoder encoder = new EventEncoder(loop);
 
@@ -97,11 +100,11 @@ public final class HttpGateway {
         "/v1/events",
         exchange -> {
           EventsResponse response = new EventsResponse(exchange, sseContext, encoder);
-          redirector.redirectOrServe(exchange, response.getStreams(), () -> response.start(hub));
+          redirector.redirectOrServe(exchange, response.getStreams(), () -> response.start(tails));
         });
 
     String streamPath = StreamHeaders.PATH_PREFIX;
-    putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(hub, sseContext)::readStream);
+    putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(tails, sseContext)::readStream);
     putRoute(HttpMethod.HEAD, streamPath, StreamReadEndpoint::describeStream);
     putRoute(HttpMethod.PUT, streamPath, StreamWriteEndpoint::createStream);
     putRoute(HttpMethod.POST, streamPath, StreamWriteEndpoint::appendRecords);
@@ -212,8 +215,11 @@ public final class HttpGateway {
     return outputBudget;
   }
 
-  AbandonedRequests getAbandonedRequests() {
-    return abandonedRequests;
+  /** Reads are counted apart, so that abandoned ones get no commit refused. */
+  AbandonedRequests getAbandonedRequests(HttpMethod method) {
+    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)
+        ? abandonedReads
+        : abandonedRequests;
   }
 
   IsolationGuard getIsolationGuard() {

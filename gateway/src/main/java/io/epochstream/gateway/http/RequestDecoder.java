@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +23,8 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** The limit on a request's header and trailer fields together. */
   static final int MAX_FIELD_COUNT = 256;
 
+  private static final String EVENTS_PREFIX = "GET /v1/events";
+
   private final HttpConnection connection;
   private @Nullable ChannelHandlerContext handlerContext;
   private int fieldCount;
@@ -33,6 +36,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   private int lineBufferBytes;
 
   private int inputBufferBytes;
+  private boolean hasPartialEventsHead;
   private boolean decoding;
   private boolean paused;
 
@@ -47,6 +51,14 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   long getRetainedBytes() {
     return isRemoved() ? 0 : (long) pendingHeadBytes + lineBufferBytes + inputBufferBytes;
+  }
+
+  /** Returns whether the incomplete head may be that of an {@code EventSource}. */
+  boolean isReadingEventsHead() {
+    ByteBuf input = internalBuffer();
+    int length = Math.min(EVENTS_PREFIX.length(), input.readableBytes());
+    return hasPartialEventsHead
+        || input.toString(input.readerIndex(), length, US_ASCII).equals(EVENTS_PREFIX);
   }
 
   /** Decodes the input that waited behind a queued request. */
@@ -108,11 +120,13 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
     lineBufferBytes = Math.max(lineBufferBytes, lineBytes);
     pendingHeadBytes = output.isEmpty() ? pendingHeadBytes + lineBytes : 0;
+    hasPartialEventsHead &= output.isEmpty();
   }
 
   @Override
   protected HttpMessage createMessage(String[] initialLine) throws Exception {
     fieldCount = 0;
+    hasPartialEventsHead = initialLine[0].equals("GET") && initialLine[1].startsWith("/v1/events");
     return super.createMessage(initialLine);
   }
 

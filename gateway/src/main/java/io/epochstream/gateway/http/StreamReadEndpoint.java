@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import io.epochstream.client.RecordPage;
 import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.tail.TailEvent;
-import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
@@ -24,11 +23,11 @@ import java.util.function.Consumer;
 final class StreamReadEndpoint {
   private static final long MAX_LONG_POLL_TIMEOUT_MS = 300_000;
 
-  private final TailHub hub;
+  private final TailRegistry tails;
   private final SseContext sseContext;
 
-  StreamReadEndpoint(TailHub hub, SseContext sseContext) {
-    this.hub = hub;
+  StreamReadEndpoint(TailRegistry tails, SseContext sseContext) {
+    this.tails = tails;
     this.sseContext = sseContext;
   }
 
@@ -65,7 +64,7 @@ final class StreamReadEndpoint {
     TailPosition start = TextValues.parseStart(request);
     if (mode.equals("sse")) {
       TextValues.checkNoLimit(request);
-      new StreamSseResponse(exchange, sseContext).start(hub, name, start);
+      new StreamSseResponse(exchange, sseContext).start(tails, name, start);
       return;
     }
     long timeoutMs =
@@ -183,7 +182,12 @@ final class StreamReadEndpoint {
     }
 
     void start(long timeoutMs) {
-      exchange.cancelOnFinish(hub.openCursor(name, TailView.COMMITTED, tail, this));
+      tails.checkCapacity();
+      tails.openCursor(
+          exchange,
+          name,
+          this,
+          (hub, listener) -> hub.openCursor(name, TailView.COMMITTED, tail, listener));
       exchange.cancelOnFinish(
           exchange.getLoop().schedule(TimeUnit.MILLISECONDS.toNanos(timeoutMs), this::readAgain));
     }

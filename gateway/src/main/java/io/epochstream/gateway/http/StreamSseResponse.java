@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
-import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
@@ -39,12 +38,17 @@ final class StreamSseResponse implements TailListener {
     this.cacheCursor = StreamHeaders.createCacheCursor(exchange);
   }
 
-  void start(TailHub hub, String name, TailPosition start) {
+  void start(TailRegistry tails, String name, TailPosition start) {
     exchange.checkAccess(new Access(Access.Action.READ, name));
     exchange.admitAsTail();
-    cursor = hub.openCursor(name, TailView.COMMITTED, start, this);
+    tails.checkCapacity();
+    cursor =
+        tails.openCursor(
+            exchange,
+            name,
+            this,
+            (hub, listener) -> hub.openCursor(name, TailView.COMMITTED, start, listener));
     cursor.pause();
-    exchange.cancelOnFinish(cursor);
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -153,16 +154,144 @@ class RequestMemoryTest {
 
   @Test
   void cursorsOfEventStreamsAreBounded() {
-    String streams =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "stream=" + index)
-            .collect(Collectors.joining("&"));
     String response = "";
     for (int i = 0; i < 10; i++) {
-      response = sendText(openSocket(), "GET /v1/events?" + streams + " HTTP/1.1\r\n\r\n");
+      response = sendText(openSocket(), createEventsRequest(""));
     }
 
     assertThat(response).startsWith("HTTP/1.1 429").contains("memory");
+  }
+
+  @Test
+  void readersOfTheSameStreamsShareTheChargeForTheirFeeds() {
+    for (int i = 0; i < 12; i++) {
+      assertThat(startReader(openSocket(), "")).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void feedIsChargedUntilItsLastReaderFinishes() {
+    List<EmbeddedChannel> readers = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      EmbeddedChannel firstReader = openSocket();
+      if (!startReader(firstReader, i + "-").startsWith("HTTP/1.1 200")) {
+        break;
+      }
+      readers.add(openSocket());
+      startReader(readers.get(i), i + "-");
+      firstReader.close();
+    }
+    assertThat(readers).hasSizeBetween(2, 5);
+
+    readers.forEach(EmbeddedChannel::close);
+
+    assertThat(ConnectionBudget.getAccount(openSocket()).tryAddBytes(POOL_BYTES - 8192)).isTrue();
+    assertThat(startReader(openSocket(), "new")).startsWith("HTTP/1.1 200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/events?stream=s%d", "/v1/stream/s%d?offset=-1&live=sse"})
+  void cursorsOfDisconnectedReadersCountUntilTheClusterAnswers(String target) {
+    String request = "GET " + target + " HTTP/1.1\r\n\r\n";
+    for (int i = 0; i < 500; i++) {
+      EmbeddedChannel socket = openSocket();
+      sendText(socket, request.formatted(i));
+      socket.close();
+    }
+    assertThat(cluster.callbacks.size()).isLessThan(200);
+    assertThat(sendText(openSocket(), request.formatted(0))).startsWith("HTTP/1.1 429");
+    assertThat(sendText(openSocket(), createPost("/v1/stream/s", "1"))).isEmpty();
+
+    while (!cluster.callbacks.isEmpty()) {
+      cluster.sendResponse(NO_LEADER);
+    }
+
+    assertThat(sendText(openSocket(), request.formatted(0))).isEmpty();
+  }
+
+  @Test
+  void abandonedReadsGetNoWriteRefused() {
+    String read = "HEAD /v1/stream/s HTTP/1.1\r\n\r\n";
+    for (int i = 0; i < 100; i++) {
+      EmbeddedChannel socket = openSocket();
+      sendText(socket, read);
+      socket.close();
+    }
+
+    assertThat(sendText(openSocket(), read)).startsWith("HTTP/1.1 429");
+    assertThat(sendText(openSocket(), createPost("/v1/stream/s", "1"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " HTTP/1.1\r\nHost: a\r\n"})
+  void eventSourceWithAnIncompleteHeadIsToldToReconnect(String suffix) {
+    EmbeddedChannel socket = openSocket();
+    assertThat(ConnectionBudget.getAccount(socket).tryAddBytes(POOL_BYTES - 8192)).isTrue();
+
+    assertThat(sendText(socket, "GET /v1/events?stream=" + "x".repeat(20_000) + suffix))
+        .startsWith("HTTP/1.1 200")
+        .contains("Access-Control-Allow-Origin: *", "retry: 1000");
+    assertThat(socket.isOpen()).isFalse();
+  }
+
+  @Test
+  void smallResponsesOfStalledClientsWithATokenAreBounded() throws Exception {
+    String requests = "GET /missing HTTP/1.1\r\n\r\n".repeat(40);
+    for (int i = 0; i < 200; i++) {
+      EmbeddedChannel socket = stallOutput(openSocket());
+      assertThat(ConnectionBudget.getAccount(socket).trySetAuthenticated(true)).isTrue();
+      sendText(socket, requests);
+    }
+    long unsentBytes =
+        sockets.stream()
+            .filter(EmbeddedChannel::isOpen)
+            .mapToLong(socket -> socket.unsafe().outboundBuffer().totalPendingWriteBytes())
+            .sum();
+
+    KnownIssues.expectFailure(
+        "Unread small responses have no limit per node",
+        () -> assertThat(unsentBytes).isLessThan(POOL_BYTES + OUTPUT_BYTES + 200 * (16 << 10)));
+  }
+
+  @Test
+  void readersOfOneTokenLeaveCapacityForAnother() throws Exception {
+    String request = createEventsRequest("").replace("\r\n\r\n", "\r\nAuthorization: %s\r\n\r\n");
+    for (int i = 0; i < 30; i++) {
+      sendText(openSocket(), request.formatted("Bearer first"));
+    }
+
+    String response = sendText(openSocket(), request.formatted("Bearer second"));
+
+    KnownIssues.expectFailure(
+        "One token can take a node's whole capacity",
+        () -> assertThat(response).doesNotStartWith("HTTP/1.1 429"));
+  }
+
+  @Test
+  void burstOfHandshakesAboveThePoolLosesNone() throws Exception {
+    int tlsHandshakeBytes = 16 << 10;
+    for (int i = 0; i < 100; i++) {
+      boolean unused = ConnectionBudget.getAccount(openSocket()).tryAddBytes(tlsHandshakeBytes);
+    }
+
+    KnownIssues.expectFailure(
+        "A burst of new connections can exceed the memory for handshakes",
+        () -> assertThat(countOpenSockets()).isEqualTo(100));
+  }
+
+  private static String createEventsRequest(String namePrefix) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "stream=" + namePrefix + index)
+        .collect(Collectors.joining("&", "GET /v1/events?", " HTTP/1.1\r\n\r\n"));
+  }
+
+  /** Tails 100 absent streams, and returns the start of the response. */
+  private String startReader(EmbeddedChannel socket, String namePrefix) {
+    String refusal = sendText(socket, createEventsRequest(namePrefix));
+    while (!cluster.callbacks.isEmpty()) {
+      cluster.sendResponse(new Response.Absent(0));
+    }
+    return refusal + readText(socket);
   }
 
   @Test
