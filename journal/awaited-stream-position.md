@@ -10,7 +10,7 @@ new reader could attach to an already deleted incarnation that a lagging subscri
 `Response.Absent` reports and the event id carries. Before it attaches to a stream, it sends that value in `Query.DescribeAwaited`, which the shard
 refuses if the name has had a later delete. A live stream's row therefore keeps the incarnation that it replaced.
 
-**Cost.** One more query when an awaited stream is created, before the reader's first record, and one after each resubscription while it waits.
+**Cost.** One more query after each resubscription while a reader waits. A connected reader [needs none](awaited-stream-first-records.md) when its stream is created.
 The event id and the client protocol have version 2, and nodes still accept version 1 of both.
 
 **Limit.** A missed incarnation is unknown once its tombstone is purged, and to an id of version 1. The shard's purged incarnation

@@ -16,9 +16,16 @@ public sealed interface StreamChange {
    *
    * @param stream null if the stream does not exist
    * @param attempts the visible undecided attempts that have records
+   * @param replacedIncarnation the deleted incarnation that preceded {@code stream}, as in {@link
+   *     Response.Absent}; 0 if there is none or {@code stream} is null
    */
-  record Snapshot(@Nullable StreamInfo stream, List<StagedAttempt> attempts)
-      implements StreamChange {}
+  record Snapshot(
+      @Nullable StreamInfo stream, List<StagedAttempt> attempts, long replacedIncarnation)
+      implements StreamChange {
+    public Snapshot(@Nullable StreamInfo stream, List<StagedAttempt> attempts) {
+      this(stream, attempts, /* replacedIncarnation= */ 0);
+    }
+  }
 
   record StagedAttempt(String producer, Epoch epoch, long recordCount) {}
 

@@ -144,7 +144,10 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onCreated(StreamState state) {
     subscriptions.markCreated(getStream());
-    notifySubscribers(() -> new StreamChange.Snapshot(state.getInfo(shard.getTimeMs()), List.of()));
+    notifySubscribers(
+        () ->
+            new StreamChange.Snapshot(
+                state.getInfo(shard.getTimeMs()), List.of(), state.getDeletedIncarnation()));
   }
 
   @Override

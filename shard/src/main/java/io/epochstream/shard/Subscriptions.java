@@ -69,7 +69,9 @@ final class Subscriptions {
       subscriber.onChange(
           stream.exists()
               ? new StreamChange.Snapshot(
-                  stream.getInfo(nowMs), provisional ? stream.listVisibleAttempts() : List.of())
+                  stream.getInfo(nowMs),
+                  provisional ? stream.listVisibleAttempts() : List.of(),
+                  stream.getDeletedIncarnation())
               : new StreamChange.Snapshot(null, List.of()));
     }
 

@@ -44,6 +44,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private Cancellable ttlRenewer = () -> {};
   private @Nullable StreamInfo snapshotInfo;
   private long incarnation;
+  private long replacedIncarnation;
   private long snapshotCount;
   private long nextOffset;
   private TailEvent.@Nullable End end;
@@ -80,6 +81,13 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   /** Returns the stream's metadata in the last snapshot, or null if that had none. */
   @Nullable StreamInfo getSnapshotInfo() {
     return snapshotInfo;
+  }
+
+  /**
+   * Returns whether the last snapshot has the next incarnation after {@code deletedIncarnation}.
+   */
+  boolean hasSuccessorOf(long deletedIncarnation) {
+    return incarnation > deletedIncarnation && replacedIncarnation <= deletedIncarnation;
   }
 
   long getSnapshotCount() {
@@ -233,6 +241,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     StreamInfo info = change.stream();
     snapshotInfo = info;
     incarnation = info == null ? 0 : info.incarnation();
+    replacedIncarnation = change.replacedIncarnation();
     snapshotCount++;
     nextOffset = info == null ? 0 : info.nextOffset();
     String endReason = info == null ? null : info.endReason();

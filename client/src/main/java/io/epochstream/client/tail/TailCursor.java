@@ -325,6 +325,14 @@ public final class TailCursor implements Cancellable {
     if (feed.getSnapshotCount() == 0) {
       return;
     }
+    StreamInfo info = feed.getSnapshotInfo();
+    if (info != null
+        && delivered.getIncarnation() == 0
+        && feed.hasSuccessorOf(maxDeletedIncarnation)) {
+      // During a query, the cursor would miss live records that a trim or delete may then remove.
+      onDescribed(new Response.Described(info));
+      return;
+    }
     // Either the stream was created or deleted, or the feed lags and another snapshot will follow.
     boolean incarnationsDiffer = delivered.getIncarnation() != feed.getIncarnation();
     // An incarnation may have existed between two snapshots of an absent stream.

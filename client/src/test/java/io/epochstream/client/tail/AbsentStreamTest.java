@@ -52,6 +52,26 @@ class AbsentStreamTest {
     assertRefused(reader, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void getsTheFirstRecordDespiteAnImmediateRemoval(boolean hasTombstone, boolean deletes) {
+    if (hasTombstone) {
+      stream.createStream();
+      stream.deleteStream();
+    }
+    CheckingReader reader = openReader(stream, hub);
+    stream.createStream();
+    stream.appendRecord(EPOCH, EPOCH + "/0");
+    if (deletes) {
+      stream.deleteStream();
+    } else {
+      stream.firstOffset = 1;
+    }
+    stream.runUntilIdle();
+
+    assertThat(reader.committed).containsExactly(EPOCH + "/0");
+  }
+
   @Test
   void ignoresAnEarlierIncarnationInALaggingFeed() {
     for (int seed = 0; seed < 200; seed++) {

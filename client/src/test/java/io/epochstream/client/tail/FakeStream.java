@@ -102,6 +102,16 @@ final class FakeStream implements ClusterChannel, EventLoop {
     records.forEach(record -> committedEpochs.add(epoch));
   }
 
+  /** Commits one record, which its change carries. */
+  void appendRecord(Epoch epoch, String record) {
+    publishChange(
+        false,
+        new StreamChange.Committed(
+            PRODUCER, epoch, committed.size(), 1, RecordBatch.ofStrings(record)));
+    committed.add(record);
+    committedEpochs.add(epoch);
+  }
+
   void endStream() {
     List.copyOf(visible.keySet()).forEach(this::withdrawAttempt);
     endReason = "completed";
@@ -208,7 +218,11 @@ final class FakeStream implements ClusterChannel, EventLoop {
           (epoch, records) ->
               attempts.add(new StreamChange.StagedAttempt(PRODUCER, epoch, records.size())));
     }
-    subscription.changes().add(new StreamChange.Snapshot(exists ? getInfo() : null, attempts));
+    subscription
+        .changes()
+        .add(
+            new StreamChange.Snapshot(
+                exists ? getInfo() : null, attempts, exists ? incarnation - 1 : 0));
   }
 
   private void publishChange(boolean provisionalOnly, StreamChange change) {

@@ -314,7 +314,14 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
                 FlushPriority.PROVISIONAL,
                 DelayBudget.computePushDelayMs(group.advisor.getBaseAdvice().lingerMs()))
             : output.getUrgentEncoder();
-    encoder.writeChange(subscriptionId, change);
+    encoder.writeChange(subscriptionId, convertToClientVersion(change));
+  }
+
+  private StreamChange convertToClientVersion(StreamChange change) {
+    return change instanceof StreamChange.Snapshot snapshot
+            && decoder.getClientVersion() == WireProtocol.OLDEST_VERSION
+        ? new StreamChange.Snapshot(snapshot.stream(), snapshot.attempts())
+        : change;
   }
 
   private Response.@Nullable Refused findSnapshotRefusal(StreamChange.Snapshot snapshot) {

@@ -25,6 +25,9 @@ final class ChangeCodec {
   private static final int SNAPSHOT = 4;
   private static final int ENDED = 5;
 
+  /** A snapshot with its replaced incarnation, which {@link #SNAPSHOT} omits because it is 0. */
+  private static final int REPLACING_SNAPSHOT = 6;
+
   private ChangeCodec() {}
 
   static void writeChange(ByteBuf output, StreamChange change) {
@@ -46,9 +49,13 @@ final class ChangeCodec {
       writeString(output, withdrawn.producer());
       writeEpoch(output, withdrawn.epoch());
     } else if (change instanceof StreamChange.Snapshot snapshot) {
-      output.writeByte(SNAPSHOT);
+      boolean replacesIncarnation = snapshot.replacedIncarnation() != 0;
+      output.writeByte(replacesIncarnation ? REPLACING_SNAPSHOT : SNAPSHOT);
       writeOptional(output, snapshot.stream(), ValueCodec::writeStreamInfo);
       writeList(output, snapshot.attempts(), ChangeCodec::writeStagedAttempt);
+      if (replacesIncarnation) {
+        writeVarLong(output, snapshot.replacedIncarnation());
+      }
     } else if (change instanceof StreamChange.Ended ended) {
       output.writeByte(ENDED);
       writeVarLong(output, ended.offset());
@@ -72,10 +79,11 @@ final class ChangeCodec {
               readVarLong(input),
               readOptional(input, RecordBatch::readFrom));
       case WITHDRAWN -> new StreamChange.Withdrawn(readString(input), readEpoch(input));
-      case SNAPSHOT ->
+      case SNAPSHOT, REPLACING_SNAPSHOT ->
           new StreamChange.Snapshot(
               readOptional(input, ValueCodec::readStreamInfo),
-              readList(input, ChangeCodec::readStagedAttempt));
+              readList(input, ChangeCodec::readStagedAttempt),
+              tag == SNAPSHOT ? 0 : readVarLong(input));
       case ENDED -> new StreamChange.Ended(readVarLong(input), readString(input));
       default -> throw new MalformedDataException("unknown change tag " + tag);
     };

@@ -49,6 +49,7 @@ public final class ClientMessageDecoder {
   private int boundCount;
   private int requestHandle;
   private boolean helloReceived;
+  private int clientVersion;
 
   /**
    * Creates a decoder that retains one character of each bound name, and one concurrent task, more
@@ -92,10 +93,16 @@ public final class ClientMessageDecoder {
     }
   }
 
+  /** Returns the protocol version of the accepted {@code HELLO}, or 0 before it. */
+  public int getClientVersion() {
+    return clientVersion;
+  }
+
   private void decodeHello(ByteBuf frame) {
     int version = readVarInt(frame);
     if (version >= WireProtocol.OLDEST_VERSION && version <= WireProtocol.VERSION) {
       helloReceived = true;
+      clientVersion = version;
       handler.onHello(new Hello(readString(frame), readVarInt(frame)));
     } else {
       frame.skipBytes(frame.readableBytes());

@@ -10,7 +10,10 @@ import io.epochstream.protocol.Request;
 public final class WireProtocol {
   public static final int VERSION = 2;
 
-  /** A node also accepts this version, which lacks only {@link Query.DescribeAwaited}. */
+  /**
+   * A node also accepts this version, which lacks only {@link Query.DescribeAwaited} and a
+   * snapshot's replaced incarnation.
+   */
   public static final int OLDEST_VERSION = 1;
 
   /** A sender starts a new frame once the current one has this size. */

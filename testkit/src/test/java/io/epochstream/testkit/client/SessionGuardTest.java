@@ -81,6 +81,20 @@ class SessionGuardTest implements Connection {
     assertThat(sentFrames).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"01010000, false", "01020000, true"})
+  void onlyVersionTwoGetsTheReplacedIncarnation(String hello, boolean expectsIncarnation) {
+    receiveFrame(hello + SUBSCRIBE);
+    sentFrames.clear();
+    for (long incarnation : new long[] {0, 7}) {
+      node.subscribers.get(0).onChange(new StreamChange.Snapshot(null, List.of(), incarnation));
+      cluster.runForMillis(10);
+    }
+
+    assertThat(sentFrames).hasSize(2);
+    assertThat(!sentFrames.get(1).equals(sentFrames.get(0))).isEqualTo(expectsIncarnation);
+  }
+
   @Test
   void largeSnapshotOnABackloggedConnectionEndsOnlyItsSubscription() {
     receiveFrame(HELLO + SUBSCRIBE);
