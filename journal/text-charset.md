@@ -12,7 +12,7 @@ The check precedes the log, so stored entries apply as before.
 Refusing the charset itself was rejected, because HTTP libraries label ASCII text as ISO-8859-1. Treating such a stream as binary would have changed
 the form of its events.
 
-**Cost.** One pass over each text record on the shard loop. Each record is checked alone, so a writer that never completes a split
-character is not detected. Records that are already stored are unchanged, and `GET` returns their bytes.
+**Cost.** One pass over each text record on the shard loop. Split characters have
+[their own check](text-split-characters.md). Records that are already stored are unchanged, and `GET` returns their bytes.
 
 **Tests.** `TextValidatorTest`, and `AttemptHandleTest.recordsOfATextStreamAreStillValidated`.

@@ -14,14 +14,12 @@ A query changes no state, so a reader must also send `RenewTtl`. Each caller did
 
 ## Fix
 
-The two layers that all reads pass now own the renewal.
-
-- `RoutingChannel` holds the response to a `Query.Read` of a stream with a TTL until its renewal has committed. A refused renewal
-  replaces the response. `PageRead` does the same for the empty page at the tail, which needs no `Query.Read`.
+- The leader commits a renewal before it serves a `Query.Read` of a stream with a TTL, and a refused renewal is the response. `PageRead`
+  sends `RenewTtl` for the empty page at the tail, which needs no `Query.Read`. See [Pages that waited for a renewal](ttl-held-pages.md).
 - `StreamFeed` awaits a renewal before a cursor starts, and renews every half TTL while it has a cursor. A waiting long poll is a cursor.
   Each snapshot restarts that timer, which covers a TTL that is configured after the reader connected.
 
-A read of a stream with a TTL now costs a log write, waits behind the earlier commands for that stream on its channel, and fails
+A read of a stream with a TTL now costs a log write, and fails
 if the shard cannot commit. Other streams are unaffected. The readers of one feed share its periodic renewals.
 
 ## Tests

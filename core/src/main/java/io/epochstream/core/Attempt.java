@@ -36,6 +36,9 @@ public final class Attempt {
   long stagedBytes;
   long lastWriteMs;
 
+  /** The {@link Utf8Suffix} of the staged text. Only a leader's speculative state maintains it. */
+  int textSuffix = Utf8Suffix.UNKNOWN;
+
   Attempt(
       String producer,
       Epoch epoch,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
@@ -106,10 +107,7 @@ final class PlainWrites {
       return reply;
     }
     String sequence = command.streamSequence();
-    if (sequence != null
-        && header.streamSequence != null
-        && Arrays.compareUnsigned(sequence.getBytes(UTF_8), header.streamSequence.getBytes(UTF_8))
-            <= 0) {
+    if (isSequenceStale(header, sequence)) {
       return Refusals.refuseStream(
           ErrorCode.STREAM_CONFLICT,
           stream,
@@ -117,6 +115,34 @@ final class PlainWrites {
     }
     applyAppend(command, stream);
     return buildReply(stream, /* duplicate= */ false, position);
+  }
+
+  /**
+   * Returns whether {@code command} addresses the tail of {@code stream}: it has that incarnation,
+   * and is neither a resend nor out of order.
+   */
+  static boolean isNextAppend(Command.PlainAppend command, StreamState stream) {
+    if ((command.incarnation() != IncarnationCommand.ANY
+            && command.incarnation() != stream.getIncarnation())
+        || isSequenceStale(stream.header, command.streamSequence())) {
+      return false;
+    }
+    PlainProducer position = command.producer();
+    if (position == null) {
+      return true;
+    }
+    PlainProducer accepted = stream.producers.get(position.id()).plainPosition;
+    if (accepted == null || position.epoch() > accepted.epoch()) {
+      return position.sequence() == 0;
+    }
+    return position.epoch() == accepted.epoch() && position.sequence() == accepted.sequence() + 1;
+  }
+
+  private static boolean isSequenceStale(StreamHeader header, @Nullable String sequence) {
+    return sequence != null
+        && header.streamSequence != null
+        && Arrays.compareUnsigned(sequence.getBytes(UTF_8), header.streamSequence.getBytes(UTF_8))
+            <= 0;
   }
 
   /** Returns null if {@code position} is its producer's next one, and otherwise the reply. */
@@ -184,6 +210,9 @@ final class PlainWrites {
     if (records.getRecordCount() > 0) {
       long offset = stream.header.nextOffset;
       stream.header.nextOffset += records.getRecordCount();
+      if (stream.getContentKind() == ContentKind.TEXT) {
+        stream.header.textSuffix = Utf8Suffix.appendRecords(stream.header.textSuffix, records);
+      }
       effects.onPlainRecordsCommitted(stream, shard.allocateAttemptNumber(), offset, records);
     }
   }

@@ -28,34 +28,64 @@ public final class RecordValidator {
         return validateJson(append.records());
       }
       TextValidator text = findTextValidator(stream);
-      return text == null ? null : text.validateRecords(append.records(), /* endsStream= */ false);
+      return text == null ? null : text.validateAppend(append, findWritableAttempt(append, stream));
+    }
+    if (command instanceof Command.Prepare prepare && prepare.close()) {
+      TextValidator text = findTextValidator(stream);
+      Attempt attempt = text == null ? null : findWritableAttempt(prepare, stream);
+      return text == null || attempt == null || attempt.recordCount != prepare.recordCount()
+          ? null
+          : text.validateRecords(attempt.textSuffix, RecordBatch.EMPTY, /* endsStream= */ true);
     }
     if (command instanceof Command.PlainAppend append) {
-      // The state machine refuses another content type, and that refusal takes precedence.
-      if (!stream.exists()
-          || stream.isClosed()
-          || !stream.header.matchesContentType(append.contentType())) {
-        return null;
-      }
-      Refused refusal =
-          validateRecords(stream.header.contentType, append.records(), append.close());
-      // The media types are equal, but the request may declare another charset.
-      return refusal != null
-              || stream.getContentKind() != ContentKind.TEXT
-              || append.contentType().equals(stream.header.contentType)
-          ? refusal
-          : validateRecords(append.contentType(), append.records(), append.close());
+      return validatePlainAppend(append, stream);
     }
     return command instanceof Command.Create create
-        ? validateRecords(create.contentType(), create.records(), create.close())
+        ? validateRecords(create.contentType(), Utf8Suffix.EMPTY, create.records(), create.close())
         : null;
   }
 
+  private static @Nullable Attempt findWritableAttempt(
+      Command.AttemptCommand command, StreamState stream) {
+    Attempt attempt = stream.findAttempt(command.attempt());
+    return attempt != null
+            && !attempt.isPrepared()
+            && attempt.getWriter().equals(command.attempt().writer())
+        ? attempt
+        : null;
+  }
+
+  private static @Nullable Refused validatePlainAppend(
+      Command.PlainAppend append, StreamState stream) {
+    boolean hasRecords = append.records().getRecordCount() > 0;
+    // The state machine refuses another content type, and that refusal takes precedence.
+    if (!stream.exists()
+        || stream.isClosed()
+        || (hasRecords && !stream.header.matchesContentType(append.contentType()))) {
+      return null;
+    }
+    boolean isText = stream.getContentKind() == ContentKind.TEXT;
+    // A resend does not continue the current text, and must get the state machine's response.
+    int suffix =
+        isText && PlainWrites.isNextAppend(append, stream)
+            ? stream.header.textSuffix
+            : Utf8Suffix.UNKNOWN;
+    Refused refusal =
+        validateRecords(stream.header.contentType, suffix, append.records(), append.close());
+    // The media types are equal, but the request may declare another charset.
+    return refusal != null
+            || !isText
+            || !hasRecords
+            || append.contentType().equals(stream.header.contentType)
+        ? refusal
+        : validateRecords(append.contentType(), suffix, append.records(), append.close());
+  }
+
   private static @Nullable Refused validateRecords(
-      String contentType, RecordBatch records, boolean endsStream) {
+      String contentType, int textSuffix, RecordBatch records, boolean endsStream) {
     return switch (ContentKind.of(contentType)) {
       case JSON -> validateJson(records);
-      case TEXT -> TextValidator.of(contentType).validateRecords(records, endsStream);
+      case TEXT -> TextValidator.of(contentType).validateRecords(textSuffix, records, endsStream);
       case BINARY -> null;
     };
   }

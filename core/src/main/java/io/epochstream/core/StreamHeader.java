@@ -45,6 +45,10 @@ final class StreamHeader {
   @Nullable String streamSequence;
   long firstOffset;
   long nextOffset;
+
+  /** For a text stream, the {@link Utf8Suffix} of its plain appends. */
+  int textSuffix = Utf8Suffix.EMPTY;
+
   long highestStartedAtMs;
   int undecidedAttemptCount;
 
@@ -80,6 +84,7 @@ final class StreamHeader {
     copy.streamSequence = streamSequence;
     copy.firstOffset = firstOffset;
     copy.nextOffset = nextOffset;
+    copy.textSuffix = textSuffix;
     copy.highestStartedAtMs = highestStartedAtMs;
     copy.undecidedAttemptCount = undecidedAttemptCount;
     copy.attemptDeadlineMs = attemptDeadlineMs;

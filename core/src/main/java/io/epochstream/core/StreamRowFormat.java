@@ -51,6 +51,9 @@ final class StreamRowFormat {
     writeOptionalString(output, header.streamSequence);
     writeVarLong(output, header.firstOffset);
     writeVarLong(output, header.nextOffset);
+    if (header.contentKind == ContentKind.TEXT) {
+      output.writeInt(header.textSuffix);
+    }
     writeVarLong(output, header.highestStartedAtMs);
     writeVarLong(output, stream.lastWriteMs);
     writeVarLong(output, stream.ttlRenewedAtMs - stream.lastWriteMs);
@@ -98,6 +101,13 @@ final class StreamRowFormat {
     header.streamSequence = readBoolean(input) ? readString(input) : null;
     header.firstOffset = readVarLong(input);
     header.nextOffset = readVarLong(input);
+    if (header.contentKind == ContentKind.TEXT) {
+      if (version >= RowCodec.TEXT_SUFFIX_VERSION) {
+        header.textSuffix = input.readInt();
+      } else if (header.nextOffset > 0) {
+        header.textSuffix = Utf8Suffix.UNKNOWN;
+      }
+    }
     header.highestStartedAtMs = readVarLong(input);
     stream.lastWriteMs = readVarLong(input);
     stream.ttlRenewedAtMs = stream.lastWriteMs + readVarLong(input);

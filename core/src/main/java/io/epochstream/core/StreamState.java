@@ -6,6 +6,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
@@ -145,6 +146,10 @@ public final class StreamState {
   /** Returns the name's last deleted incarnation, or 0 if none or if its tombstone was purged. */
   public long getDeletedIncarnation() {
     return header.deletedIncarnation;
+  }
+
+  public boolean hasTtl() {
+    return header.expiry.ttlMs() != Expiry.UNSET;
   }
 
   public long getFirstOffset() {

@@ -3,6 +3,7 @@ package io.epochstream.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response.Refused;
@@ -48,23 +49,68 @@ public final class TextValidator {
   /**
    * Returns the refusal of {@code records}, or null if they are valid.
    *
+   * @param suffix the {@link Utf8Suffix} of the preceding text
    * @param endsStream whether no later record can complete the last character
    */
-  public @Nullable Refused validateRecords(RecordBatch records, boolean endsStream) {
+  @Nullable Refused validateRecords(int suffix, RecordBatch records, boolean endsStream) {
     if (!records.allMatch(this::isValidRecord)) {
       return createRefusal(
           charset.equals(UTF_8)
               ? "a record is not valid UTF-8"
               : "a record has different text in UTF-8 and in the declared charset " + charset);
     }
-    int recordCount = records.getRecordCount();
-    if (endsStream && recordCount > 0) {
-      byte[] lastRecord = records.slice(recordCount - 1, recordCount).toList().get(0);
-      if (countIncompleteBytes(lastRecord, 0, lastRecord.length) > 0) {
-        return createRefusal("the stream would end inside a UTF-8 character");
+    BoundaryVisitor boundaries = new BoundaryVisitor(suffix);
+    records.forEachRecord(boundaries);
+    if (!boundaries.isValid) {
+      return createRefusal("a record does not continue the preceding bytes as valid UTF-8");
+    }
+    return endsStream && Utf8Suffix.isIncomplete(boundaries.suffix)
+        ? createRefusal("the stream would end inside a UTF-8 character")
+        : null;
+  }
+
+  /** Returns the refusal of {@code append} to {@code attempt}, or null if its records are valid. */
+  public @Nullable Refused validateAppend(Command.Append append, @Nullable Attempt attempt) {
+    return validateRecords(
+        attempt != null && append.sequence() == attempt.recordCount
+            ? attempt.textSuffix
+            : Utf8Suffix.UNKNOWN,
+        append.records(),
+        /* endsStream= */ false);
+  }
+
+  /**
+   * Records that the staged text of {@code attempt} now ends with the records of {@code append}.
+   */
+  public static void recordAppend(
+      Command.Append append, Attempt attempt, long previousRecordCount) {
+    attempt.textSuffix =
+        Utf8Suffix.appendRecords(
+            append.sequence() == previousRecordCount ? attempt.textSuffix : Utf8Suffix.UNKNOWN,
+            append.records());
+  }
+
+  /** Checks the characters that are split between records. */
+  private static final class BoundaryVisitor implements RecordBatch.RecordVisitor {
+    private int suffix;
+    private boolean isValid = true;
+
+    BoundaryVisitor(int suffix) {
+      this.suffix = suffix;
+    }
+
+    @Override
+    public void visitRecord(byte[] array, int offset, int length) {
+      for (int i = 0; i < length; i++) {
+        if (i == Integer.BYTES && length > 2 * Integer.BYTES) {
+          // isValidRecord has checked all but the first and the last character.
+          i = length - Integer.BYTES;
+          suffix = Utf8Suffix.UNKNOWN;
+        }
+        isValid &= Utf8Suffix.acceptsByte(suffix, array[offset + i]);
+        suffix = Utf8Suffix.appendByte(suffix, array[offset + i]);
       }
     }
-    return null;
   }
 
   private static Refused createRefusal(String cause) {
@@ -94,9 +140,7 @@ public final class TextValidator {
     for (int count = 1; count <= Math.min(MAX_CONTINUATION_BYTES, endIndex - startIndex); count++) {
       int value = Byte.toUnsignedInt(array[endIndex - count]);
       if (!isContinuation((byte) value)) {
-        int characterBytes =
-            value < 0xC2 || value > 0xF4 ? 1 : value < 0xE0 ? 2 : value < 0xF0 ? 3 : 4;
-        return characterBytes > count ? count : 0;
+        return Utf8Suffix.getCharacterBytes(value) > count ? count : 0;
       }
     }
     return 0;

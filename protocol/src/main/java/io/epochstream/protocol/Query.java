@@ -1,6 +1,6 @@
 package io.epochstream.protocol;
 
-/** A linearizable request that changes nothing. An incarnation of 0 matches any. */
+/** A linearizable request that changes nothing but a TTL. An incarnation of 0 matches any. */
 public sealed interface Query extends Request {
   /** A query about one stream. */
   sealed interface StreamQuery extends Query {
@@ -42,7 +42,7 @@ public sealed interface Query extends Request {
 
   /**
    * Reads about {@code maxBytes} of committed records, at least one below the tail. Answered by
-   * {@link Response.Records}.
+   * {@link Response.Records}. The leader restarts the stream's TTL before it reads.
    *
    * @param live whether a caught-up reader waits for the records. Such a read precedes queued reads
    *     of history. If it names its incarnation and finds records, it is not linearizable: the

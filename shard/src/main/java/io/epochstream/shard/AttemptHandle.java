@@ -61,19 +61,23 @@ public final class AttemptHandle {
    */
   boolean tryAppend(
       StreamStateMachine machine, Command.Append append, boolean isValidatedJson, long nowMs) {
-    return nowMs < deadlineMs
-        && (!requiresJson
-            || isValidatedJson
-            || RecordValidator.validateJson(append.records()) == null)
-        && (textValidator == null
-            || textValidator.validateRecords(append.records(), /* endsStream= */ false) == null)
-        && machine.tryAppend(
-            getView(),
-            getAttempt(),
-            append.sequence(),
-            append.records().getRecordCount(),
-            append.records().getSizeBytes(),
-            nowMs);
+    boolean isStaged =
+        nowMs < deadlineMs
+            && (!requiresJson
+                || isValidatedJson
+                || RecordValidator.validateJson(append.records()) == null)
+            && (textValidator == null || textValidator.validateAppend(append, attempt) == null)
+            && machine.tryAppend(
+                getView(),
+                getAttempt(),
+                append.sequence(),
+                append.records().getRecordCount(),
+                append.records().getSizeBytes(),
+                nowMs);
+    if (isStaged && textValidator != null) {
+      TextValidator.recordAppend(append, getAttempt(), append.sequence());
+    }
+    return isStaged;
   }
 
   Attempt getAttempt() {

@@ -125,6 +125,11 @@ final class FollowerReads {
         new PendingRead(query.stream()) {
           @Override
           void run() {
+            if (queryHandler.requiresTtlRenewal(query, stream.getState())) {
+              // Only the leader can log the renewal.
+              refuse();
+              return;
+            }
             queryHandler.answerQuery(
                 query,
                 stream,

@@ -9,7 +9,9 @@ import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.core.TextValidator;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -211,10 +213,33 @@ final class Leader {
     CachedStream stream = state.cache.getStream(query.stream(), null);
     Reply reply = pendingRequests.trackRequest(query, stream, callback);
     if (machine != null && QueryHandler.readsAppliedRecords(query, stream)) {
-      queryHandler.answerQuery(query, stream, reply::send);
+      answerAfterRenewal(query, stream, reply);
     } else {
-      whenReadable(stream, () -> queryHandler.answerQuery(query, stream, reply::send));
+      whenReadable(stream, () -> answerAfterRenewal(query, stream, reply));
     }
+  }
+
+  /** Commits the TTL renewal that {@code query} needs first, so that no page waits in memory. */
+  private void answerAfterRenewal(Query.StreamQuery query, CachedStream stream, Reply reply) {
+    if (!queryHandler.requiresTtlRenewal(query, stream.getState())) {
+      queryHandler.answerQuery(query, stream, reply::send);
+      return;
+    }
+    submit(
+        new Command.RenewTtl(stream.name),
+        null,
+        /* isValidatedJson= */ false,
+        renewal -> {
+          if (closed) {
+            // PendingRequests.close answers the query.
+            return;
+          }
+          if (renewal instanceof Response.Done) {
+            queryHandler.answerQuery(query, stream, reply::send);
+          } else {
+            reply.send(renewal);
+          }
+        });
   }
 
   private void submitCommand(
@@ -331,6 +356,12 @@ final class Leader {
             ? invalid
             : requireNonNull(machine)
                 .executeNewCommand(command, speculative, proposer.getOperationTimeMs());
+    if (command instanceof Command.Append append
+        && attempt != null
+        && attempt.getRecordCount() > sequence
+        && speculative.getContentKind() == ContentKind.TEXT) {
+      TextValidator.recordAppend(append, attempt, sequence);
+    }
     Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);

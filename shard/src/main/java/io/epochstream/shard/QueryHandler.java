@@ -80,6 +80,15 @@ final class QueryHandler {
         && read.offset() < stream.getNextOffset();
   }
 
+  /**
+   * Returns whether {@code query} is a valid read of the committed records of a stream with a TTL.
+   */
+  boolean requiresTtlRenewal(Query.StreamQuery query, StreamState stream) {
+    return query instanceof Query.Read read
+        && stream.hasTtl()
+        && checkOffset(stream, read.incarnation(), read.offset()) == null;
+  }
+
   /** Returns whether {@link #readColdAttempt} may serve {@code query}. */
   boolean isColdRead(Query.ReadStaged query) {
     return query.incarnation() != 0 && state.cache.findStream(query.stream()) == null;

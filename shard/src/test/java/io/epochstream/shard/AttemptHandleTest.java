@@ -70,6 +70,15 @@ class AttemptHandleTest {
   }
 
   @Test
+  void textMustContinueThePreviousAppend() {
+    callWithHandle(attempt.open());
+    callWithHandle(
+        new Command.Append(attempt.id(), 0, RecordBatch.of(List.of(new byte[] {(byte) 0xE9}))));
+
+    assertRefused(attempt.append(1, "a"), ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
   void handleForgetsAnAppendThatAnElectionDiscarded() {
     callWithHandle(attempt.open());
     shard.commitsStalled = true;

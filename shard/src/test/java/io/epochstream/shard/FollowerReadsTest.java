@@ -2,7 +2,10 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
@@ -48,6 +51,21 @@ class FollowerReadsTest {
     assertThat(submitToFollower(new Query.Read(STREAM, incarnation, 1, 100, true)))
         .as("a claim to be at the tail")
         .isEmpty();
+  }
+
+  @Test
+  void readOfAStreamWithATtlIsLeftToTheLeader() {
+    shard.execute(
+        new Command.Create(
+            "expiring",
+            "text/plain",
+            new Expiry(10_000, Expiry.UNSET),
+            RecordBatch.ofStrings("a"),
+            false));
+    List<Response> responses = submitToFollower(new Query.Read("expiring", 0, 0, 100));
+    answerReadIndexRequests();
+
+    assertThat(responses).containsExactly(NOT_LEADER);
   }
 
   @Test

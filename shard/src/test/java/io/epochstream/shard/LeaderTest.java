@@ -227,6 +227,44 @@ class LeaderTest {
             deleted);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "2, false"})
+  void onlyAValidReadRestartsTheTtl(long offset, boolean expectsRenewal) {
+    createExpiringStream();
+    shard.runFor(7_000);
+    shard.call(new Query.Read("chat", 0, offset, 100));
+    shard.runFor(7_000);
+
+    assertThat(shard.call(new Query.Describe("chat")) instanceof Response.Described)
+        .isEqualTo(expectsRenewal);
+  }
+
+  @Test
+  void snapshotHasTheIncarnationThatItsStreamReplaced() {
+    createExpiringStream();
+    long incarnation = shard.describeStream("chat").incarnation();
+    shard.execute(new Command.Delete("chat", 0));
+    RecordingSubscriber waiting = new RecordingSubscriber(shard, "chat", false);
+    shard.runFor(100);
+    createExpiringStream();
+    RecordingSubscriber later = new RecordingSubscriber(shard, "chat", false);
+    shard.runFor(100);
+
+    assertThat(List.of(waiting.changes.get(1), later.changes.get(0)))
+        .extracting(change -> ((StreamChange.Snapshot) change).replacedIncarnation())
+        .containsOnly(incarnation);
+  }
+
+  private void createExpiringStream() {
+    shard.execute(
+        new Command.Create(
+            "chat",
+            "text/plain",
+            new Expiry(10_000, Expiry.UNSET),
+            RecordBatch.ofStrings("a"),
+            false));
+  }
+
   @Test
   void invalidReadsAreRefusedWithTheirCause() {
     shard.execute(first.writeAll("a", "b"));

@@ -42,7 +42,7 @@ public record PageRead(
   private void resolveStart(TailPosition start, StreamInfo info) {
     long offset = start.resolveOffset(info);
     if (offset == info.nextOffset()) {
-      // The channel renews the TTL only for a Query.Read, which this page does not need.
+      // The leader renews the TTL only for a Query.Read, which this page does not need.
       TtlRenewer.deliverAfterRenewal(
           sender,
           new Response.Records(info, List.of()),

@@ -139,11 +139,11 @@ final class PendingRequest {
   }
 
   /**
-   * Returns whether this is a read whose page may be arriving now. After a timeout, its repetition
-   * would wait behind that page and time out too.
+   * Returns whether this is a reader's request whose response may be arriving now, or waiting
+   * behind a page. After a timeout, its repetition would wait behind that page and time out too.
    */
   boolean mayBeReceivingPage() {
-    return (request instanceof Query.Read || request instanceof Query.ReadStaged)
+    return (request instanceof Query || request instanceof Command.RenewTtl)
         && sent
         && connection != null
         && connection.isReceivingFrame();

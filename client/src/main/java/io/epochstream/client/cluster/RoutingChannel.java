@@ -4,10 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
-import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
-import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
@@ -93,12 +91,7 @@ public final class RoutingChannel implements ClusterChannel {
   @Override
   @InternalApi
   public void send(Request request, BindingGuard guard, Consumer<Response> callback) {
-    requests.addRequest(
-        request,
-        guard,
-        request instanceof Query.Read
-            ? response -> TtlRenewer.deliverAfterRenewal(this::send, response, callback)
-            : callback);
+    requests.addRequest(request, guard, callback);
     scheduleTick();
   }
 

@@ -15,8 +15,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Restarts the TTL of a stream that is read. A query changes nothing, so the renewal is a separate
- * command. Owned by the event loop.
+ * Restarts the TTL of a stream for a reader that sends no {@code Query.Read}, which the leader
+ * renews itself. Owned by the event loop.
  */
 @InternalApi
 public final class TtlRenewer implements Cancellable {
@@ -28,6 +28,7 @@ public final class TtlRenewer implements Cancellable {
   private final ClusterChannel channel;
   private final StreamInfo stream;
   private Cancellable timer = () -> {};
+  private long nextRenewalNanos;
   private boolean cancelled;
 
   private TtlRenewer(EventLoop loop, ClusterChannel channel, StreamInfo stream) {
@@ -47,8 +48,9 @@ public final class TtlRenewer implements Cancellable {
   }
 
   /**
-   * Passes the {@code response} of a query to {@code callback}. If it is a page or a description of
-   * a stream with a TTL, the renewal commits first, and its refusal replaces {@code response}.
+   * Passes the {@code response} of a query to {@code callback}. If it is an empty page or a
+   * description of a stream with a TTL, the renewal commits first, and its refusal replaces {@code
+   * response}.
    */
   public static void deliverAfterRenewal(
       BiConsumer<Request, Consumer<Response>> sender,
@@ -69,27 +71,28 @@ public final class TtlRenewer implements Cancellable {
     }
   }
 
+  /** The timer is independent of the responses, which can wait behind a backlog of records. */
   private void renewTtl() {
-    long intervalMs =
-        Longs.constrainToRange(stream.expiry().ttlMs() / 2, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
-    long sentNanos = loop.nanoTime();
-    channel.send(
-        new Command.RenewTtl(stream.name()),
-        response -> {
-          if (response instanceof Response.Refused refusal && refusal.code().isRetryable()) {
-            // The next regular renewal would arrive a whole TTL after the last successful one.
-            scheduleRenewal(Math.min(intervalMs, RETRY_DELAY_MS));
-          } else {
-            long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - sentNanos);
-            scheduleRenewal(Math.max(0, intervalMs - elapsedMs));
-          }
-        });
+    scheduleRenewal(
+        Longs.constrainToRange(stream.expiry().ttlMs() / 2, MIN_INTERVAL_MS, MAX_INTERVAL_MS));
+    channel.send(new Command.RenewTtl(stream.name()), this::handleResponse);
+  }
+
+  private void handleResponse(Response response) {
+    // The next regular renewal would arrive a whole TTL after the last successful one.
+    if (!cancelled
+        && response instanceof Response.Refused refusal
+        && refusal.code().isRetryable()
+        && nextRenewalNanos - loop.nanoTime() > TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS)) {
+      timer.cancel();
+      scheduleRenewal(RETRY_DELAY_MS);
+    }
   }
 
   private void scheduleRenewal(long delayMs) {
-    if (!cancelled) {
-      timer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), this::renewTtl);
-    }
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMs);
+    nextRenewalNanos = loop.nanoTime() + delayNanos;
+    timer = loop.schedule(delayNanos, this::renewTtl);
   }
 
   @Override

@@ -58,6 +58,18 @@ class ReadTtlTest extends HttpConnectionFixture {
     assertRenewsEverySecond();
   }
 
+  @Test
+  void tailRenewsWhileEarlierRenewalsAreUnanswered() {
+    openTail().onChange(new StreamChange.Snapshot(EXPIRING, List.of()));
+    cluster.requests.clear();
+
+    for (int second = 0; second < 10; second++) {
+      cluster.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(cluster.requests).hasSize(10).containsOnly(RENEWAL);
+  }
+
   private void assertRenewsEverySecond() {
     for (int second = 0; second < 5; second++) {
       cluster.requests.clear();

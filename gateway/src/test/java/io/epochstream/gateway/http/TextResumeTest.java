@@ -63,6 +63,19 @@ class TextResumeTest extends HttpConnectionFixture {
         () -> assertThat(response).doesNotContain("data:a\ndata:b\n"));
   }
 
+  /** An earlier release accepted these ISO-8859-1 bytes. */
+  @Test
+  void storedTextThatIsNotUtf8IsNotReplaced() throws Exception {
+    startReader(EVENTS_TARGET, 0);
+    String response =
+        commitRecords(0, RecordBatch.of(List.of(new byte[] {'c', 'a', 'f', (byte) 0xE9})));
+    assertThat(response).contains("event: records");
+
+    KnownIssues.expectFailure(
+        "Event streams alter stored text that is not UTF-8",
+        () -> assertThat(response).doesNotContain("[\"caf\"]"));
+  }
+
   private void startReader(String target, long offset) {
     sendText(
         "GET %s&offset=%s HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n"

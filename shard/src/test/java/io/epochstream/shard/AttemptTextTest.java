@@ -1,0 +1,69 @@
+package io.epochstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.testsupport.KnownIssues;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The first record of an attempt ends in 0xE9, which starts a UTF-8 character of three bytes. */
+class AttemptTextTest {
+  private static final String ISSUE_TITLE = "Event streams alter stored text that is not UTF-8";
+
+  private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
+  private final TestAttempt attempt = new TestAttempt("chat", 1, 1);
+
+  @BeforeEach
+  void appendIncompleteCharacter() {
+    shard.execute(attempt.open(), createAppend(0, "61e9"));
+  }
+
+  @Test
+  void refusesOtherTextAndAClose() {
+    assertThat(shard.getErrorCode(attempt.append(1, "b"))).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(shard.getErrorCode(new Command.Prepare(attempt.id(), 1, true)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void acceptsResendsAndTheRemainingBytes() {
+    assertThat(shard.call(createAppend(0, "61e9"))).isEqualTo(new Response.Appended(1));
+    assertThat(shard.call(createAppend(0, "61e9", "80"))).isEqualTo(new Response.Appended(2));
+    shard.electLeader(1);
+    assertThat(shard.call(createAppend(2, "80"))).isEqualTo(new Response.Appended(3));
+    assertThat(shard.call(new Command.Prepare(attempt.id(), 3, true)))
+        .isNotInstanceOf(Response.Refused.class);
+  }
+
+  @Test
+  void newLeaderRefusesOtherText() throws Exception {
+    shard.electLeader(1);
+    Response response = shard.call(attempt.append(1, "b"));
+
+    KnownIssues.expectFailure(
+        ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
+  }
+
+  @Test
+  void nextAttemptMustContinueTheCharacter() throws Exception {
+    TestAttempt next = new TestAttempt("chat", 2, 1);
+    shard.execute(attempt.prepare(1), attempt.commit(), next.open());
+    Response response = shard.call(next.append(0, "b"));
+
+    KnownIssues.expectFailure(
+        ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
+  }
+
+  private Command createAppend(long sequence, String... hexRecords) {
+    return new Command.Append(
+        attempt.id(),
+        sequence,
+        RecordBatch.of(Arrays.stream(hexRecords).map(HexFormat.of()::parseHex).toList()));
+  }
+}
