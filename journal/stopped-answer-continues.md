@@ -12,7 +12,11 @@ have missed the stops without a chunk.
 
 That rule alone was not enough. A later model-run test stopped an answer just after `start-step`, which the SDK does not publish, and after
 the page had answered a call, which the stream does not show. An `abort` after any tool chunk now counts too. The same test saw
-`onToolCall` run a call that the stop had ended, so such a call is now only displayed.
+`onToolCall` run a call that the stop had ended, so such a call is now only displayed. A third test showed that a large attempt
+can have the call and the `abort` in different events, which the transport now joins.
+
+**Still open.** A Stop within one heartbeat of the activity's end leaves no trace in the stream (`late-stop.test.js`). Not tried: the
+workflow could write `abort` in another activity, or the page could tell the transport.
 
 **Cost.** An answer that is written by hand needs a `finish` chunk to be continued after a worker's tool result.
 

@@ -196,18 +196,21 @@ function startProbes(url: string, deadlineMs: number, onResponse: () => void): (
   }
   const controller = new AbortController();
   const { signal } = controller;
+  const sendProbe = async () => {
+    const response = await fetch(`${url}/healthz`, { signal });
+    await response.text();
+    if (response.ok && !signal.aborted) {
+      onResponse();
+    }
+  };
   const sendProbes = async () => {
     while (!signal.aborted && performance.now() + PROBE_INTERVAL_MS < deadlineMs) {
       await waitForDelay(PROBE_INTERVAL_MS, signal);
-      const response = await fetch(`${url}/healthz`, { signal });
-      await response.text();
-      if (response.ok && !signal.aborted) {
-        onResponse();
-      }
+      // The request's own timeout reports a lasting failure.
+      await sendProbe().catch(() => {});
     }
   };
-  // The request's own timeout reports a failure.
-  sendProbes().catch(() => {});
+  void sendProbes();
   return () => controller.abort();
 }
 

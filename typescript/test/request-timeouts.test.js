@@ -48,6 +48,20 @@ test.each([3_000_000, 1_000_000])("an upload of %d bytes may take 20 s", async (
   expect(await settleInVirtualTime(reply)).toBe("stored");
 });
 
+test("one failed probe does not end an upload", async () => {
+  let probeCount = 0;
+  mockFetch(async ({ signal }, url) => {
+    if (!url.endsWith("/healthz")) {
+      await waitUnlessAborted(20_000, signal);
+    } else if (probeCount++ % 5 === 0) {
+      throw new TypeError("fetch failed");
+    }
+    return Response.json("stored");
+  });
+  const reply = new NodePool({ urls }).postJson("/v1/attempts/append", "x".repeat(1_000_000));
+  expect(await settleInVirtualTime(reply)).toBe("stored");
+});
+
 test("a large upload leaves a paused node within 10 s", async () => {
   mockFetch(({ signal }, url) =>
     waitUnlessAborted(url.startsWith(urls) ? 600_000 : 0, signal).then(() => Response.json("stored")),

@@ -131,6 +131,19 @@ test("the page does not run a call that a stop has ended", async () => {
   expect(chat.lastMessage.parts.at(-1)).toMatchObject({ state: "output-error", input: {} });
 });
 
+test("the page does not run a stopped call whose attempt spans several events", async () => {
+  const [callIndex, chunks] = await stopDuringTool().then((all) => [
+    all.findIndex(({ input }) => input),
+    all,
+  ]);
+  const largeChunks = Array.from({ length: 20 }, () => ({ type: "data-large", data: "x".repeat(100_000) }));
+  const onToolCall = vi.fn();
+  const { chat } = createAutomaticChat([chunks.toSpliced(callIndex + 1, 0, ...largeChunks)], { onToolCall });
+  await chat.sendMessage({ text: "?" });
+  expect(getToolStates(chat)).toEqual(["output-error"]);
+  expect(onToolCall).not.toHaveBeenCalled();
+});
+
 test("a finished answer is still continued automatically", async () => {
   const { chat, streams } = createAutomaticChat([
     [START_STEP, CALL, OUTPUT, FINISH, { type: "data-a", data: 1 }],

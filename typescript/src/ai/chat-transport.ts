@@ -7,6 +7,7 @@ import { waitForBackoff } from "../node-pool.js";
 import type { ReadOptions } from "../reader.js";
 import { ChunkSequencer } from "./chunk-sequencer.js";
 import { type Chunk, convertMessage, mergeDeltas } from "./chunks.js";
+import { joinToolCallPages } from "./page-joiner.js";
 
 type SendRequest<Message extends UIMessage> = Parameters<ChatTransport<Message>["sendMessages"]>[0];
 type ReconnectRequest = Parameters<ChatTransport<UIMessage>["reconnectToStream"]>[0];
@@ -148,7 +149,7 @@ export class EpochStreamChatTransport<
     let firstOffset: number | undefined;
     const readOptions = { view, signal, idleTimeoutMs, onRetry, parseNumber };
     try {
-      for await (const event of client.readEvents<Chunk>(stream, readOptions)) {
+      for await (const event of joinToolCallPages(client, client.readEvents<Chunk>(stream, readOptions))) {
         if ("offset" in event && (firstOffset ??= event.offset) > 0) {
           throw new Error(`the answer in ${stream} is incomplete: it is trimmed to offset ${firstOffset}`);
         }
