@@ -3,9 +3,11 @@ package io.epochstream.controller;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.Accepted;
 import io.epochstream.controller.network.ControlMessage.AddNode;
@@ -23,6 +25,7 @@ import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.PlacementLoader;
 import io.epochstream.controller.placement.Planner;
 import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,6 +56,11 @@ final class ControllerLeader {
   private final ControlContext context;
   private final ReplicaGroup group;
   private final long term;
+
+  /** At least {@link #term}. A lost history can have had more forced recoveries than this one. */
+  private final long planningTerm;
+
+  private final Runnable restartCallback;
   private final PlacementLoader loader;
   private final Cancellable mapSubscription;
   private final Set<Integer> pingedNodeIds = new HashSet<>();
@@ -75,22 +83,43 @@ final class ControllerLeader {
   private long logEntryCount;
   private long recordCount;
 
-  ControllerLeader(ControlContext context, ReplicaGroup group, long term) {
+  /** Whether the map has received a record that a forced recovery lost, after the loading began. */
+  private boolean isPlacementStale;
+
+  /**
+   * @param restartCallback must close this leader and create another, which loads the map again
+   */
+  ControllerLeader(
+      ControlContext context, ReplicaGroup group, long term, Runnable restartCallback) {
+    this.restartCallback = restartCallback;
     this.context = context;
     this.group = group;
     this.term = term;
     lastDiskCheckNanos = context.loop().nanoTime();
-    loader = new PlacementLoader(context.map());
+    planningTerm =
+        Math.max(
+            term,
+            requireNonNull(context.map().findPlan(ClusterMap.CONTROLLER_GROUP_ID))
+                .version()
+                .term());
+    loader = new PlacementLoader(context.map(), planningTerm);
     mapSubscription =
         context
             .map()
             .addListener(
                 record -> {
+                  isPlacementStale |= isLostRecord(record);
                   if (planner != null) {
                     planner.onRecordChanged(record);
                   }
                 });
     timer = context.loop().schedule(0, this::loadPlacement);
+  }
+
+  /** A node that returns after a forced recovery spreads the records of the lost entries. */
+  private boolean isLostRecord(MetadataRecord record) {
+    return ReplicationService.isForcedSince(0, planningTerm)
+        && (planner == null ? !(record instanceof ShardDescriptor) : planner.lacksRecord(record));
   }
 
   /** Drops the waiting replies, whose senders time out and repeat their requests. */
@@ -115,7 +144,7 @@ final class ControllerLeader {
                   logEntryCount,
                   recordCount),
               new TreeMap<>(diskStates),
-              proposing || planner.hasPendingChanges(),
+              proposing || isPlacementStale || planner.hasPendingChanges(),
               context.map().computeChecksum()));
       return;
     }
@@ -185,7 +214,9 @@ final class ControllerLeader {
     if (loader.loadRecords(RECORDS_PER_TASK)) {
       timer = context.loop().schedule(TASK_PAUSE_NANOS, this::loadPlacement);
     } else {
-      planner = new Planner(loader, context.settings().planner(), term, context.loop().nanoTime());
+      planner =
+          new Planner(
+              loader, context.settings().planner(), planningTerm, context.loop().nanoTime());
       timer = context.loop().schedule(TICK_NANOS, this::runPlanner);
     }
   }
@@ -204,6 +235,12 @@ final class ControllerLeader {
   }
 
   private void runPlanner() {
+    // The next loader needs the proposal in flight in the map. Until then, nothing is proposed.
+    if (isPlacementStale && !proposing) {
+      LOG.info("Loading the placement again, with records that a forced recovery had lost");
+      restartCallback.run();
+      return;
+    }
     checkDisks();
     timer =
         context

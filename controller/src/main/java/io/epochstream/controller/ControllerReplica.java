@@ -123,7 +123,12 @@ public final class ControllerReplica implements ReplicatedStateMachine {
   public void onLeadershipGained() {
     long term =
         requireNonNull(context.replication().getGroupStatus(ClusterMap.CONTROLLER_GROUP_ID)).term();
-    leader = new ControllerLeader(context, requireNonNull(group), term);
+    leader = new ControllerLeader(context, requireNonNull(group), term, this::restartLeader);
+  }
+
+  private void restartLeader() {
+    onLeadershipLost();
+    onLeadershipGained();
   }
 
   @Override

@@ -12,4 +12,12 @@ public interface RangeListener {
 
   /** A split is complete, or an installed snapshot has narrowed the range. */
   void onRangeChanged();
+
+  /**
+   * Returns whether the node has a replica of {@code shardId}, which can be the child of a split
+   * that a forced recovery has lost. A split with that child id waits until this is false.
+   */
+  default boolean isShardIdInUse(int shardId) {
+    return false;
+  }
 }

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * have passed the request validator.
  */
 public final class ShardReplica implements ShardService, ReplicatedStateMachine {
+  private static final long SPLIT_RETRY_NANOS = 50_000_000;
+
   private final ShardContext context;
   private final LogGate logGate;
   private final StoreTaskQueue storeTasks;
@@ -366,6 +368,18 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   private void announceSplit(long index, SplitEntry split) {
+    RangeListener listener = requireNonNull(rangeListener, "the replica has no range listener");
+    if (listener.isShardIdInUse(split.childShardId())) {
+      AppliedState waitingState = state;
+      context.loop.schedule(
+          SPLIT_RETRY_NANOS,
+          () -> {
+            if (state == waitingState) {
+              state.whenWritten(() -> announceSplit(index, split));
+            }
+          });
+      return;
+    }
     ShardRow childRow =
         new ShardRow(split.getChildRoute(getRoute()), index, index, state.shard.copy());
     ShardRow parentRow =
@@ -373,8 +387,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     ShardReplica child = new ShardReplica(context, childRow, /* storeReady= */ false);
     child.inheritsTerm = split.inheritsTerm();
     row = parentRow;
-    ShardSplit.start(
-        context, this, child, requireNonNull(rangeListener, "the replica has no range listener"));
+    ShardSplit.start(context, this, child, listener);
   }
 
   /** The replica does not resume if its state is discarded first. */

@@ -25,6 +25,7 @@ class SplitTest implements RangeListener {
   private ShardReplica child;
   private Runnable proceed;
   private int rangeChangeCount;
+  private int usedShardId = -1;
 
   @BeforeEach
   void prepareStreams() {
@@ -46,6 +47,30 @@ class SplitTest implements RangeListener {
   @Override
   public void onRangeChanged() {
     rangeChangeCount++;
+  }
+
+  @Override
+  public boolean isShardIdInUse(int shardId) {
+    return shardId == usedShardId;
+  }
+
+  @Test
+  void splitWaitsWhileTheNodeHasAReplicaWithTheChildId() {
+    usedShardId = 7;
+    assertThat(node.replica.proposeSplit(7, SPLIT_HASH)).isTrue();
+    parent.runUntilIdle();
+    parent.runFor(1000);
+    assertThat(child).isNull();
+    assertThat(node.replica.getRangeIndex()).isZero();
+
+    usedShardId = -1;
+    parent.runFor(1000);
+    proceed.run();
+    parent.runUntilIdle();
+
+    assertThat(child.getRoute().id()).isEqualTo(7);
+    assertThat(rangeChangeCount).isOne();
+    assertThat(parent.call(parentAttempts.get(0).commit())).isEqualTo(new Response.Committed(0, 1));
   }
 
   @Test

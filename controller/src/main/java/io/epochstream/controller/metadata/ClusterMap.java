@@ -2,9 +2,13 @@ package io.epochstream.controller.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Cancellable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -30,6 +34,8 @@ public final class ClusterMap {
 
   public static final int DIGEST_BUCKET_COUNT = 1024;
 
+  private static final long NO_START_HASH = -1;
+
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();
   private final RecordTable<ShardPlan> plans = new RecordTable<>();
@@ -39,8 +45,15 @@ public final class ClusterMap {
   private byte @Nullable [] encodedRecords;
 
   /**
+   * The ids that a plan or a descriptor has had at each start hash. Null until one of them follows
+   * a forced recovery, because no two ids share a start hash before that.
+   */
+  private @Nullable SetMultimap<Long, Integer> idsByStartHash;
+
+  /**
    * Stores {@code record} unless the map has that version or a later one, and returns whether it
-   * did.
+   * did. A split that a forced recovery has lost can be repeated with another id. The later shard's
+   * plan and descriptor then replace those of the lost one.
    */
   public boolean mergeRecord(MetadataRecord record) {
     if (record instanceof NodeRecord node) {
@@ -53,10 +66,23 @@ public final class ClusterMap {
 
   private <T extends MetadataRecord> boolean mergeInto(RecordTable<T> records, T record) {
     T previous = records.findRecord(record.id());
-    if (previous != null) {
-      if (!record.isAfter(previous)) {
+    if (previous != null && !record.isAfter(previous)) {
+      return false;
+    }
+    indexStartHash(record);
+    List<T> duplicates = listRecordsAt(records, getStartHash(record), record.id());
+    for (T other : duplicates) {
+      if (ReplicationService.isForcedSince(record.version().term(), other.version().term())) {
         return false;
       }
+    }
+    for (T other : duplicates) {
+      if (ReplicationService.isForcedSince(other.version().term(), record.version().term())) {
+        records.removeRecord(other.id());
+        addToDigest(other, -1);
+      }
+    }
+    if (previous != null) {
       addToDigest(previous, -1);
     }
     records.putRecord(record);
@@ -67,6 +93,45 @@ public final class ClusterMap {
     addToDigest(record, 1);
     listeners.forEach(listener -> listener.accept(record));
     return true;
+  }
+
+  private void indexStartHash(MetadataRecord record) {
+    if (getStartHash(record) == NO_START_HASH) {
+      return;
+    }
+    if (idsByStartHash == null && ReplicationService.isForcedSince(0, record.version().term())) {
+      idsByStartHash = TreeMultimap.create();
+      listRecords().forEach(this::indexStartHash);
+    }
+    if (idsByStartHash != null) {
+      idsByStartHash.put(getStartHash(record), record.id());
+    }
+  }
+
+  private <T extends MetadataRecord> List<T> listRecordsAt(
+      RecordTable<T> records, long startHash, int excludedId) {
+    return idsByStartHash == null
+        ? List.of()
+        : idsByStartHash.get(startHash).stream()
+            .filter(id -> id != excludedId)
+            .map(records::findRecord)
+            .filter(Objects::nonNull)
+            .filter(record -> getStartHash(record) == startHash)
+            .toList();
+  }
+
+  private static long getStartHash(MetadataRecord record) {
+    if (record instanceof NodeRecord || record.id() == CONTROLLER_GROUP_ID) {
+      return NO_START_HASH;
+    }
+    return record instanceof ShardPlan plan
+        ? plan.startHash()
+        : ((ShardDescriptor) record).startHash();
+  }
+
+  /** Returns the shards of other histories that have the start hash of {@code route}. */
+  public List<ShardDescriptor> listDuplicateShards(ShardRoute route) {
+    return listRecordsAt(shards, route.startHash(), route.id());
   }
 
   private void addToDigest(MetadataRecord record, int sign) {
@@ -138,6 +203,15 @@ public final class ClusterMap {
 
   public @Nullable ShardPlan findPlan(int shardId) {
     return plans.findRecord(shardId);
+  }
+
+  /**
+   * Returns whether {@code plan} predates a forced recovery of the controller, which issues each
+   * plan that it keeps again. The recovery may have lost {@code plan}, and reused its id.
+   */
+  public boolean isPlanObsolete(ShardPlan plan) {
+    return ReplicationService.isForcedSince(
+        plan.version().term(), requireNonNull(findPlan(CONTROLLER_GROUP_ID)).version().term());
   }
 
   /** Returns all nodes, including removed ones, by ascending id. */

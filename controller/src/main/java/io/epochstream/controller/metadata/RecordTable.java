@@ -33,6 +33,10 @@ final class RecordTable<T extends MetadataRecord> extends AbstractCollection<T> 
     recordCount += slots.set(record.id(), record) == null ? 1 : 0;
   }
 
+  void removeRecord(int id) {
+    recordCount -= slots.set(id, null) == null ? 0 : 1;
+  }
+
   /** Returns a read-only iterator, by ascending id. */
   @Override
   public Iterator<T> iterator() {

@@ -116,13 +116,13 @@ final class Placement {
   }
 
   /**
-   * Gives the upper half of {@code parent} to a new shard on the same nodes, and {@code halfWeight}
-   * to each half.
+   * Gives the upper half of {@code parent} to the new shard {@code childId} on the same nodes, and
+   * {@code halfWeight} to each half.
    */
-  void splitShard(PlacedShard parent, long halfWeight) {
+  void splitShard(PlacedShard parent, int childId, long halfWeight) {
     List<PlacedNode> voters = parent.voters;
     long splitHash = (parent.startHash + parent.endHash) / 2;
-    addShard(new PlacedShard(shards.lastKey() + 1, splitHash, parent.endHash, halfWeight), voters);
+    addShard(new PlacedShard(childId, splitHash, parent.endHash, halfWeight), voters);
     setVoters(parent, List.of());
     shardsByDescendingWeight.remove(parent);
     parent.endHash = splitHash;

@@ -4,8 +4,10 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.ReplicationService;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -179,6 +181,20 @@ public final class Planner {
     }
   }
 
+  /** Returns whether {@code record} is a node or a plan that is later than this planner's copy. */
+  public boolean lacksRecord(MetadataRecord record) {
+    if (record instanceof ShardPlan plan) {
+      PlacedShard shard = placement.shards.get(plan.id());
+      return shard == null || shard.issuedPlan == null || plan.isAfter(shard.issuedPlan);
+    } else if (record instanceof NodeRecord nodeRecord) {
+      PlacedNode node = placement.nodes.get(nodeRecord.id());
+      return node == null
+          ? !nodeRecord.equals(removedNodes.get(nodeRecord.info().address()))
+          : nodeRecord.version().isAfter(node.version);
+    }
+    return false;
+  }
+
   /** Must follow each change of the map. */
   public void onRecordChanged(MetadataRecord record) {
     mapChanged = true;
@@ -229,7 +245,8 @@ public final class Planner {
     if (converged) {
       for (PlacedShard shard : placement.changedShards) {
         Version version = shard.issuedPlan == null ? Version.INITIAL : shard.issuedPlan.version();
-        if (!shard.toPlan(version).equals(shard.issuedPlan)) {
+        if (!shard.toPlan(version).equals(shard.issuedPlan)
+            || ReplicationService.isForcedSince(version.term(), term)) {
           shard.issuedPlan = shard.toPlan(version.createSuccessor(term));
           records.add(shard.issuedPlan);
         }

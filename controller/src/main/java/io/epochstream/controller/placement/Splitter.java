@@ -138,7 +138,12 @@ final class Splitter {
   }
 
   private void splitShard(PlacedShard shard, long halfWeight) {
-    placement.splitShard(shard, halfWeight);
+    int childId = placement.shards.lastKey() + 1;
+    // After a forced recovery, the map can have ids that the placement lacks.
+    while (map.findPlan(childId) != null || map.findShard(childId) != null) {
+      childId++;
+    }
+    placement.splitShard(shard, childId, halfWeight);
     shard.voters.forEach(loadListener);
   }
 }

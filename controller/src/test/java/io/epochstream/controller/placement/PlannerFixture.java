@@ -40,8 +40,13 @@ final class PlannerFixture {
     planner = createPlanner();
   }
 
+  void forceRecovery() {
+    term += 65_536;
+    planner = createPlanner();
+  }
+
   Planner createPlanner() {
-    PlacementLoader loader = new PlacementLoader(map);
+    PlacementLoader loader = new PlacementLoader(map, term + 1);
     assertThat(loader.loadRecords(Integer.MAX_VALUE)).isFalse();
     return new Planner(loader, PlannerSettings.DEFAULTS, ++term, nowNanos);
   }

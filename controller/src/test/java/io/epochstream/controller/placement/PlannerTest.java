@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.NodeRecord.State;
+import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
@@ -30,6 +31,31 @@ final class PlannerTest {
         .allMatch(record -> record.version().equals(Version.INITIAL));
     assertThat(cluster.computeImbalance(3)).isEqualTo(1);
     assertThat(cluster.computeImbalance(1)).isEqualTo(1);
+  }
+
+  /** The map has only a part of the records that a forced recovery has lost. */
+  @Test
+  void forcedPlannerRepairsAGapAnOverlapAndAnUnknownVoter() {
+    PlannerFixture cluster = new PlannerFixture(3, 1, 1);
+    ShardPlan first = cluster.map.findPlan(1);
+    ShardPlan second = cluster.map.findPlan(2);
+    Version lostVersion = new Version(2, 1);
+    long firstMiddle = first.endHash() / 2;
+    long secondMiddle = (second.startHash() + second.endHash()) / 2;
+    cluster.map.mergeRecord(
+        new ShardPlan(lostVersion, 1, 0, firstMiddle, firstMiddle, first.voters()));
+    cluster.map.mergeRecord(
+        new ShardPlan(
+            lostVersion, 8, secondMiddle, second.endHash(), firstMiddle, List.of(1, 2, 9)));
+
+    cluster.forceRecovery();
+    cluster.runForSeconds(10);
+
+    cluster.checkRules();
+    assertThat(cluster.map.findPlan(1).endHash()).isEqualTo(first.endHash());
+    assertThat(cluster.map.findPlan(2).endHash()).isEqualTo(secondMiddle);
+    assertThat(cluster.map.findPlan(8).voters()).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(cluster.map.getPlans()).noneMatch(cluster.map::isPlanObsolete);
   }
 
   /** Each size has two shards per node, and {@code balancingSplitCounts} for even leader load. */

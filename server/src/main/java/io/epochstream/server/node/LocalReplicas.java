@@ -176,6 +176,19 @@ final class LocalReplicas {
     }
   }
 
+  /** Deletes each child of a lost split that was repeated with another id. */
+  void deleteReplacedReplicas() {
+    for (ShardReplica replica : List.copyOf(shards.values())) {
+      int shardId = replica.getRoute().id();
+      if (context.map().listDuplicateShards(replica.getRoute()).stream()
+          .anyMatch(
+              shard ->
+                  context.replication().isForcedSinceLastEntry(shardId, shard.version().term()))) {
+        deleteReplica(shardId);
+      }
+    }
+  }
+
   /** Returns whether {@code shard} has the range of {@code replica}, or that of a later split. */
   private static boolean canReachRange(ShardReplica replica, ShardDescriptor shard) {
     return replica.getRoute().startHash() == shard.startHash()
@@ -260,6 +273,11 @@ final class LocalReplicas {
             startChild(shardId, index, child);
             // A store that held the split without the child's log would never replay the entry.
             log.whenDurable(log.getAppendedPosition(), proceed);
+          }
+
+          @Override
+          public boolean isShardIdInUse(int childId) {
+            return groups.containsKey(childId) || deletingGroupIds.contains(childId);
           }
 
           @Override

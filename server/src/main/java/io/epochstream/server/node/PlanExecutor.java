@@ -66,6 +66,7 @@ final class PlanExecutor {
           .filter(
               child ->
                   child.startHash() > actual.startHash() && child.startHash() < actual.endHash())
+          .filter(child -> !context.map().isPlanObsolete(child))
           .min(Comparator.comparingInt(ShardPlan::id))
           // After a forced recovery, a plan can have the id of a running shard of another range.
           .filter(child -> replicas.findGroup(child.id()) == null)

@@ -129,6 +129,8 @@ final class ReplicaReconciler {
       } else {
         assignedGroups.remove(group.id());
       }
+      // The descriptor may have replaced that of a lost shard with another id.
+      assignedGroups.keySet().removeIf(groupId -> context.map().findShard(groupId) == null);
       context.replication().suggestMembers(group.id(), group.membership().voters());
     }
     if (!(record instanceof NodeRecord)
@@ -146,6 +148,7 @@ final class ReplicaReconciler {
   }
 
   private void runPass() {
+    replicas.deleteReplacedReplicas();
     replicas.publishMissingDescriptors();
     lostLog.deleteIfComplete();
     boolean busy = startMissingReplicas();

@@ -1,0 +1,243 @@
+package io.epochstream.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.controller.network.ControlClient;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.controller.placement.SplitCause;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.shard.ReplicaSettings;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Nodes 1 and 3 are restored from before some splits of shards 1 to 3, and forced to recover. Node
+ * 2 then returns with the plans, descriptors and replicas of those splits. It is not the preferred
+ * leader of the controller, so its return does not start a new term there.
+ */
+class LostSplitTest {
+  private static final long FORCED_TERM = 65_538;
+  private static final List<String> STREAMS =
+      IntStream.range(0, 24).mapToObj(index -> "stream" + index).toList();
+
+  /** Reports no node as down, so that the controller splits shards while node 2 is away. */
+  private static final ControllerSettings CONTROLLER_SETTINGS =
+      new ControllerSettings(
+          SimulationSettings.FIXED_PLACEMENT.planner(),
+          Duration.ofHours(1),
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          List.of());
+
+  private final SimulatedCluster cluster =
+      ClusterFixture.startCluster(
+          1,
+          new SimulationSettings(
+              3,
+              1,
+              3,
+              3,
+              250_000,
+              2_000_000,
+              new NodeSettings(
+                  ReplicaSettings.DEFAULT,
+                  ReplicationSettings.DEFAULTS,
+                  CONTROLLER_SETTINGS,
+                  64 << 10)));
+  private final ScriptedClient client = new ScriptedClient(cluster);
+  private final SimulatedClient sender = cluster.addClient("sender");
+  private final SimulatedNode staleNode = cluster.getNode(2);
+  private final List<SimulatedNode> restoredNodes = List.of(cluster.getNode(1), cluster.getNode(3));
+  private List<NodeStorage> backups = List.of();
+
+  @BeforeEach
+  void createBackups() {
+    cluster.runFor(Duration.ofSeconds(3));
+    STREAMS.forEach(stream -> client.createStream(stream, Expiry.UNSET));
+    cluster.runFor(Duration.ofSeconds(3));
+    backups = restoredNodes.stream().map(node -> node.getStorage().copy()).toList();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void splitAfterTheReturnGetsAnUnusedId() {
+    splitShards(1);
+    restoreBackups();
+    startStaleNode();
+
+    splitShards(2);
+
+    assertSettledWithShards(1, 4, 2, 5, 3);
+  }
+
+  @Test
+  void lostSplitIsDroppedIfAnotherRangeHasItsId() {
+    splitShards(1, 2);
+    restoreBackups();
+    splitShards(3);
+
+    startStaleNode();
+
+    assertSettledWithShards(1, 2, 5, 3, 4);
+  }
+
+  @Test
+  void lostSplitsAreRepeatedWithExchangedIds() {
+    splitShards(1, 2);
+    restoreBackups();
+    splitShards(2, 1);
+
+    startStaleNode();
+
+    assertSettledWithShards(1, 5, 2, 4, 3);
+  }
+
+  @Test
+  void lostSplitIsRepeatedWithALowerId() {
+    splitShards(1, 2);
+    restoreBackups();
+    splitShards(2);
+
+    startStaleNode();
+
+    assertSettledWithShards(1, 2, 4, 3);
+  }
+
+  @Test
+  void leaderIgnoresAPlanFromBeforeTheControllersForcedRecovery() {
+    publishSplitPlans(/* childId= */ 4, /* controllerTerm= */ FORCED_TERM);
+
+    assertShardsRun(1, 2, 3);
+  }
+
+  @Test
+  void leaderIgnoresAPlanWithTheIdOfARunningShard() {
+    publishSplitPlans(/* childId= */ 3, /* controllerTerm= */ 2);
+
+    assertShardsRun(1, 2, 3);
+  }
+
+  @Test
+  void leaderExecutesACurrentPlanWithAnUnusedId() {
+    publishSplitPlans(/* childId= */ 4, /* controllerTerm= */ 2);
+
+    assertShardsRun(1, 4, 2, 3);
+  }
+
+  /** Puts plans of term 2 that split shard 1 into each map, without the controller. */
+  private void publishSplitPlans(int childId, long controllerTerm) {
+    ShardPlan controller = getMap().findPlan(ClusterMap.CONTROLLER_GROUP_ID);
+    ShardPlan parent = getMap().findPlan(1);
+    long splitHash = parent.endHash() / 2;
+    Version version = new Version(2, 1000);
+    List<ShardPlan> plans =
+        List.of(
+            new ShardPlan(
+                new Version(controllerTerm, 1000),
+                controller.id(),
+                controller.startHash(),
+                controller.endHash(),
+                controller.weight(),
+                controller.voters()),
+            new ShardPlan(version, 1, 0, splitHash, splitHash, parent.voters()),
+            new ShardPlan(
+                version, childId, splitHash, parent.endHash(), splitHash, parent.voters()));
+    for (SimulatedNode node : cluster.nodes) {
+      node.runOnControlPlane(control -> plans.forEach(control.getMap()::mergeRecord));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
+  private void splitShards(int... shardIds) {
+    for (int shardId : shardIds) {
+      ControlMessage request =
+          new ControlMessage.RequestSplit(
+              shardId, getMap().findShard(shardId).endHash(), SplitCause.STORED_BYTES);
+      ControlMessage reply =
+          cluster.awaitResult(
+              "the controller's reply",
+              sender.loop,
+              callback ->
+                  new ControlClient(sender.loop, sender.network, SimulatedCluster.CLUSTER_ID)
+                      .sendToLeader(getMap(), ClusterMap.CONTROLLER_GROUP_ID, request, callback));
+      assertThat(reply).isInstanceOf(ControlMessage.Accepted.class);
+      cluster.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  private void restoreBackups() {
+    staleNode.kill();
+    for (int i = 0; i < restoredNodes.size(); i++) {
+      restoredNodes.get(i).replaceStorage(backups.get(i));
+    }
+    restoredNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    for (SimulatedNode node : restoredNodes) {
+      node.runOnReplication(
+          replication ->
+              replication
+                  .getGroupStatuses()
+                  .forEach(status -> replication.forceRecovery(status.shardId())));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(restoredNodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+  }
+
+  private void startStaleNode() {
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(15));
+  }
+
+  private void assertShardsRun(Integer... shardIds) {
+    for (String stream : STREAMS) {
+      assertThat(client.sendRequest(new Query.Describe(stream)))
+          .isInstanceOf(Response.Described.class);
+    }
+    for (SimulatedNode node : cluster.nodes) {
+      assertThat(node.getGroupStatuses())
+          .as(cluster.describeReplicas())
+          .filteredOn(status -> status.shardId() != ClusterMap.CONTROLLER_GROUP_ID)
+          .allMatch(status -> status.leaderId() != 0)
+          .extracting(GroupStatus::shardId)
+          .containsExactlyInAnyOrder(shardIds);
+      assertThat(node.isReady()).as("node %d is ready", node.getId()).isTrue();
+    }
+  }
+
+  /** {@code shardIds} are in the order of their ranges. */
+  private void assertSettledWithShards(Integer... shardIds) {
+    assertShardsRun(shardIds);
+    assertThat(
+            getMap().getShards().stream()
+                .filter(shard -> shard.id() != ClusterMap.CONTROLLER_GROUP_ID)
+                .sorted(Comparator.comparingLong(ShardDescriptor::startHash))
+                .map(ShardDescriptor::id))
+        .containsExactly(shardIds);
+    assertThat(getMap().getPlans())
+        .allMatch(plan -> plan.isFulfilledBy(getMap().findShard(plan.id())));
+  }
+
+  private ClusterMap getMap() {
+    return requireNonNull(restoredNodes.get(0).findMap());
+  }
+}
