@@ -21,5 +21,9 @@ Deleting that replica at the split was tried and undone, because it deleted a li
 **Cost.** After a forced recovery, the controller writes each plan once more, and each map keeps an index of start hashes. A request
 to the controller during a reload is repeated by its sender.
 
+**Still open.** A lost child that has moved to a majority of other nodes keeps running there, while its forced parent owns the same range
+until it repeats the split. The repeated child then stops, and its nodes are not ready. A second forced recovery deletes it, and keeps the
+older child.
+
 **Test.** `LostSplitTest`, `PlannerTest.forcedPlannerRepairsAGapAnOverlapAndAnUnknownVoter` and
 `SplitTest.splitWaitsWhileTheNodeHasAReplicaWithTheChildId`.

@@ -18,6 +18,7 @@ import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -124,6 +125,44 @@ class LostSplitTest {
   }
 
   @Test
+  void lostDescriptorWithAHigherGenerationIsReplaced() {
+    splitShards(1);
+    cluster.addNode("machine4");
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(getMap().findShard(4).generation()).isPositive();
+    cluster.getNode(4).kill();
+    restoreBackups();
+    splitShards(2);
+
+    startStaleNode();
+    cluster.getNode(4).start();
+    cluster.runFor(Duration.ofSeconds(25));
+
+    assertMapHasShards(1, 2, 4, 3);
+    assertStreamsExist();
+    assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+  }
+
+  /** Nodes 4 and 5 keep the child running, while its forced parent repeats the split. */
+  @Test
+  void lostChildWithAMajorityOnOtherNodesHasOneHistory() throws Exception {
+    splitShards(1);
+    cluster.addNode("machine4");
+    cluster.addNode("machine5");
+    cluster.runFor(Duration.ofSeconds(15));
+    ClusterFixture.moveGroup(cluster, 4, List.of(4, 5, staleNode.getId()));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    forceRestoredNodes();
+    startStaleNode();
+
+    assertStreamsExist();
+    KnownIssues.expectFailure(
+        "A child of a lost split keeps running on a majority of other nodes",
+        () -> assertThat(cluster.nodes).allMatch(SimulatedNode::isReady));
+  }
+
+  @Test
   void leaderIgnoresAPlanFromBeforeTheControllersForcedRecovery() {
     publishSplitPlans(/* childId= */ 4, /* controllerTerm= */ FORCED_TERM);
 
@@ -186,6 +225,11 @@ class LostSplitTest {
   }
 
   private void restoreBackups() {
+    forceRestoredNodes();
+    assertThat(restoredNodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+  }
+
+  private void forceRestoredNodes() {
     staleNode.kill();
     for (int i = 0; i < restoredNodes.size(); i++) {
       restoredNodes.get(i).replaceStorage(backups.get(i));
@@ -200,7 +244,6 @@ class LostSplitTest {
                   .forEach(status -> replication.forceRecovery(status.shardId())));
     }
     cluster.runFor(Duration.ofSeconds(10));
-    assertThat(restoredNodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
   }
 
   private void startStaleNode() {
@@ -208,11 +251,15 @@ class LostSplitTest {
     cluster.runFor(Duration.ofSeconds(15));
   }
 
-  private void assertShardsRun(Integer... shardIds) {
+  private void assertStreamsExist() {
     for (String stream : STREAMS) {
       assertThat(client.sendRequest(new Query.Describe(stream)))
           .isInstanceOf(Response.Described.class);
     }
+  }
+
+  private void assertShardsRun(Integer... shardIds) {
+    assertStreamsExist();
     for (SimulatedNode node : cluster.nodes) {
       assertThat(node.getGroupStatuses())
           .as(cluster.describeReplicas())
@@ -224,9 +271,13 @@ class LostSplitTest {
     }
   }
 
-  /** {@code shardIds} are in the order of their ranges. */
   private void assertSettledWithShards(Integer... shardIds) {
     assertShardsRun(shardIds);
+    assertMapHasShards(shardIds);
+  }
+
+  /** {@code shardIds} are in the order of their ranges. */
+  private void assertMapHasShards(Integer... shardIds) {
     assertThat(
             getMap().getShards().stream()
                 .filter(shard -> shard.id() != ClusterMap.CONTROLLER_GROUP_ID)
