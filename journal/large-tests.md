@@ -21,9 +21,14 @@ Two heap dumps during the million attempts had 14.7 and 14.8 MB of slabs, in ope
 The test waited 10 s, but its background load keeps a batch open for 20 s, and a free slab stays pooled for up to 40 s. The same slabs in the first sample could
 have hidden a leak of 13 MB. The limit and the load are unchanged. From 100,000 to 1,000,000 attempts, the heap now grows from 16,843 to 17,584 KiB.
 
+Its first run beside the other tests failed twice more. The test nodes' fault-injecting disk kept every write to `wal.end`, which is never
+synced; a class histogram showed 20,000 more of them, and it now keeps only the last. And a gateway resent a batch of 500 whole attempts, of which
+only the last 8 still had their offsets. The test took the others for uncommitted, although their commits said `ALREADY_RESOLVED`. It now
+expects their records, if a committed attempt's refused `open` proves the resend.
+
 ## Schedule
 
-The large tests run in a second Maven process beside the others. `LoopbackPorts` reserves ports across processes. The three cases that limit real delays run last, alone.
+The large tests run in a second Maven process beside the others. `LoopbackPorts` reserves ports across processes. The three cases that limit real delays run only in `bin/test large`.
 
 ## Exemptions that followed a failing run
 

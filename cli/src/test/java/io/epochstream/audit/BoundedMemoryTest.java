@@ -25,9 +25,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -229,6 +231,8 @@ class BoundedMemoryTest {
     Multimap<Long, Integer> indexesByOffset = TreeMultimap.create();
     // Keyed by stream and producer, over the attempts that follow the current one in the request.
     Map<List<String>, Long> nextOffsets = new HashMap<>();
+    // The producers with a committed attempt whose open was refused, which proves a resend.
+    Set<List<String>> resentProducers = new HashSet<>();
     for (int i = indexes.size() - 1; i >= 0; i--) {
       Attempt attempt = attempts.apply(indexes.get(i));
       List<String> producer = List.of(attempt.stream(), attempt.producer());
@@ -239,6 +243,13 @@ class BoundedMemoryTest {
         assertThat(offset).isLessThan(nextOffsets.getOrDefault(producer, Long.MAX_VALUE));
         nextOffsets.put(producer, offset);
         indexesByOffset.put(offset, indexes.get(i));
+        if (open.path("code").asText().equals("FENCED")) {
+          resentProducers.add(producer);
+        }
+      } else if (resentProducers.contains(producer)
+          && commit.path("code").asText().equals("ALREADY_RESOLVED")) {
+        // The gateway's first copy committed it, before the last 8 outcomes.
+        indexesByOffset.put(nextOffsets.merge(producer, -1L, Long::sum), indexes.get(i));
       } else if (open.path("code").asText().equals("FENCED")) {
         assertThat(nextOffsets).as("a successor of %s", attempt).containsKey(producer);
       } else {

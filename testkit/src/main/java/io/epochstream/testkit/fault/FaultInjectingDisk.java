@@ -1,5 +1,6 @@
 package io.epochstream.testkit.fault;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.netty.buffer.ByteBuf;
@@ -102,7 +103,13 @@ record FaultInjectingDisk(Disk delegate, Supplier<NodeFaults> faults) implements
     public synchronized void write(long offset, ByteBuffer source) {
       ByteBuf bytes =
           PooledByteBufAllocator.DEFAULT.directBuffer(source.remaining()).writeBytes(source);
-      writes.add(new UnsyncedWrite(offset, bytes));
+      UnsyncedWrite write = new UnsyncedWrite(offset, bytes);
+      // A file that is overwritten and never synced would otherwise fill the heap.
+      UnsyncedWrite last = Iterables.getLast(writes, null);
+      if (last != null && last.offset == offset && last.getEndOffset() == write.getEndOffset()) {
+        writes.remove(writes.size() - 1).bytes.release();
+      }
+      writes.add(write);
     }
 
     @Override
