@@ -171,15 +171,19 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | Entry | Bug |
 | --- | --- |
 | [abandoned-activities](abandoned-activities.md) | Writes after many abandoned activities |
+| [abandoned-header-growth](abandoned-header-growth.md) | Headers that fill the history |
+| [abandoned-tails](abandoned-tails.md) | Tails that disconnected during an outage exhausted the heap |
 | [abandoned-uploads](abandoned-uploads.md) | Uploads that timed out during an outage exhausted the heap |
 | [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
+| [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
 | [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
+| [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
 | [close-and-reset](close-and-reset.md) | A close that races with a reset |
 | [closed-stream-outcomes](closed-stream-outcomes.md) | A close forgot recent outcomes |
@@ -187,15 +191,20 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [completion-by-id](completion-by-id.md) | A completion by id from a TypeScript activity |
 | [connection-memory](connection-memory.md) | What a connection retained was outside every budget |
 | [content-kind-cache-size](content-kind-cache-size.md) | A gateway's cache of content types ignored its names' length |
+| [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
+| [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
 | [dbos-recovery-limit](dbos-recovery-limit.md) | A DBOS workflow past its recovery limit got no end marker |
 | [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
 | [dead-non-voters](dead-non-voters.md) | A cold start waited for dead non-voters |
 | [delayed-proxy-requests](delayed-proxy-requests.md) | A request that a proxy delays changes the next stream |
+| [deposed-leader-write](deposed-leader-write.md) | A deposed leader logs a superseded write |
 | [dev-damaged-map](dev-damaged-map.md) | `dev` did not restart with a damaged map on its first node |
 | [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
+| [downgrade-refusal](downgrade-refusal.md) | Release 0.2.0 took a newer directory for damaged |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
+| [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
 | [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
 | [foreign-seed-rejection](foreign-seed-rejection.md) | One node's rejection failed all of a client's work |
 | [foreign-segment-salvage](foreign-segment-salvage.md) | A salvage adopted a foreign record file |
@@ -210,6 +219,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [last-copy](last-copy.md) | A returning replica could discard the last copy |
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
+| [lost-plans](lost-plans.md) | The controller gave the id of a running shard to another range |
 | [lost-record-rows](lost-record-rows.md) | A lost record stopped a salvaged node |
 | [lost-split](lost-split.md) | A split that a forced recovery lost crashed every node |
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
@@ -219,18 +229,23 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
+| [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
 | [outbound-partition](outbound-partition.md) | Readers of a node that cannot send |
 | [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
+| [pre-upgrade-backup](pre-upgrade-backup.md) | A backup of an earlier release counted as original |
 | [premature-status](premature-status.md) | The status said safe before it was |
+| [prepare-total-timeout](prepare-total-timeout.md) | Slow queries for predecessors held a prepare for minutes |
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
+| [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
 | [relocated-segment-salvage](relocated-segment-salvage.md) | A salvage erased an intact segment after a relocation |
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
 | [remaining-waits](remaining-waits.md) | Waits that a second review left in place |
 | [removed-keys](removed-keys.md) | A removed key kept its connections |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
+| [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
 | [resident-limit-restart](resident-limit-restart.md) | A restart reset the limit on undecided attempts |
 | [resolver-child-attempts](resolver-child-attempts.md) | A resolver ignored a child's attempts under a namer with two prefixes |
 | [resolver-stale-membership](resolver-stale-membership.md) | Resolvers kept leases for ranges that they could not serve |
@@ -242,30 +257,42 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
+| [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
 | [short-padding-upgrade](short-padding-upgrade.md) | The upgrade from 0.1.0 took intact segments for foreign ones |
+| [short-timeout-after-restore](short-timeout-after-restore.md) | Short timeouts kept the routes from before a restore |
 | [silent-connections](silent-connections.md) | Callers without a token could occupy all sockets |
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
+| [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
+| [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
 | [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stream-ownership](stream-ownership.md) | Which execution owns a stream |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
+| [temporal-remaining-limits](temporal-remaining-limits.md) | Three limits of the Temporal plugins, and two unexplained events |
 | [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
 | [text-resume-at-trim-point](text-resume-at-trim-point.md) | A false 410 at the trim point of a text stream |
+| [text-split-characters](text-split-characters.md) | ISO-8859-1 text passed as a split UTF-8 character |
 | [throwing-subscriber](throwing-subscriber.md) | A throwing subscriber stopped other readers |
 | [token-expiry-overflow](token-expiry-overflow.md) | A token that expired long ago was accepted |
 | [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
+| [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
+| [ttl-renewal-timer](ttl-renewal-timer.md) | A stream expired under a reader on a slow link |
 | [typescript-merged-appends](typescript-merged-appends.md) | The TypeScript writer merged appends past the request limit |
 | [typescript-slow-transfers](typescript-slow-transfers.md) | Large requests and pages failed on slow links |
 | [typescript-surrogate-names](typescript-surrogate-names.md) | A TypeScript reader could read another stream |
 | [unanswered-outcome-query](unanswered-outcome-query.md) | One unanswered query stopped the TypeScript resolver |
 | [unequal-zones](unequal-zones.md) | Unequal zones put two replicas in one zone |
 | [unreachable-leader](unreachable-leader.md) | A client that reached only followers was not served |
+| [unreadable-inode-file](unreadable-inode-file.md) | An unreadable `inode` file failed every start |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped a node after every start |
 | [unsafe-integers](unsafe-integers.md) | A 64-bit integer was read as another number |
+| [unused-name-outage](unused-name-outage.md) | An unused name on an unavailable shard |
+| [upgrade-closing-outcomes](upgrade-closing-outcomes.md) | A closing commit forgot its producer's outcomes after an upgrade |
+| [upload-bursts](upload-bursts.md) | A burst of uploads on new connections was reset, or exhausted the heap |
 | [withdrawal-order](withdrawal-order.md) | A retry's records before the withdrawal |
