@@ -15,6 +15,8 @@ the page had answered a call, which the stream does not show. An `abort` after a
 `onToolCall` run a call that the stop had ended, so such a call is now only displayed. A third test showed that a large attempt
 can have the call and the `abort` in different events, which the transport now joins.
 
+The join asks the cluster whether more records follow. If that request fails, the page still runs such a call.
+
 **Still open.** A Stop within one heartbeat of the activity's end leaves no trace in the stream (`late-stop.test.js`). Not tried: the
 workflow could write `abort` in another activity, or the page could tell the transport.
 
