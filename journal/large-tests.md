@@ -11,11 +11,11 @@
 | Two cases of `LogRetentionTest` | They paused the next node before the previous one's [suspension](voter-suspension.md) had ended, and no status showed that end | `settled` now covers it, and the test waits for `settled` |
 | `BoundedMemoryTest`: 5.5 MB of growth against a limit of 4.2 | It measured the slabs of unwritten records, not retained state | It measures the heap after 65 s instead of 10 s |
 | `RandomWorkflowTest`: 3 of 40 seeds hung on a busy machine | Temporal's Java SDK threw "Signal received after workflow is completed" in every retry of a task | The seeds that end as those did wait for a timer before they complete |
-| `SecuredFaultsTest`, on a busy machine | A reader's first subscription took over 5 s after the nodes' start, which the client reports by design | The test reopens a reader that has had no event |
+| `SecuredFaultsTest`, on a busy machine | A reader's first subscription took over 5 s after the nodes' start, which the client reports by design | This test alone reopens a reader that has had no event, and starts its faults once each has one |
 
 All three hung seeds end with the cancellation of a child under `WAIT_CANCELLATION_REQUESTED`, as 14 of the 40 do. The SDK then resumes the workflow before it has handled the
-task's remaining events, so the workflow can complete before a signal of that task. The plugin adds no commands, so we infer that this also happens without it. A directed
-case still completes a workflow there, without signals.
+task's remaining events, so the workflow can complete before a signal of that task. In a model-run probe, 15 of 15 such workflows hung without the plugin too.
+Those seeds run a second time with evictions, and without signals or the timer. A directed case completes a workflow there after an eviction in every task.
 
 Two heap dumps during the million attempts had 14.7 and 14.8 MB of slabs, in open write batches and in `SlabPool`. Their size follows the write rate of the last minute.
 The test waited 10 s, but its background load keeps a batch open for 20 s, and a free slab stays pooled for up to 40 s. The same slabs in the first sample could

@@ -20,10 +20,10 @@ import java.util.Map;
 final class JavaReader {
   private JavaReader() {}
 
-  /** Returns the events from offset 0 through the end marker. */
-  static List<Event> readEvents(EpochStreamClient client, String stream, TailView view) {
+  /** Returns the events through the end marker, and closes {@code reader}. */
+  static List<Event> readEvents(StreamReader reader) {
     List<Event> events = new ArrayList<>();
-    try (StreamReader reader = startReader(client, stream, view)) {
+    try (reader) {
       reader.forEachRemaining(
           event -> {
             if (!(event instanceof TailEvent.CaughtUp)) {
@@ -38,7 +38,8 @@ final class JavaReader {
    * Returns a reader that has an event. One that has not started within 5 s fails by design, which
    * happens while new nodes are short of CPU time.
    */
-  private static StreamReader startReader(EpochStreamClient client, String stream, TailView view) {
+  static StreamReader openReaderWithRetries(
+      EpochStreamClient client, String stream, TailView view) {
     long deadlineNanos = System.nanoTime() + HttpApi.TIMEOUT.toNanos();
     while (true) {
       StreamReader reader = client.openReader(stream, view, TailPosition.START);

@@ -49,7 +49,7 @@ final class MixedLoad implements AutoCloseable {
   private final EpochStreamClient timedWriter;
   private final EpochStreamClient timedReader;
 
-  MixedLoad(List<URI> urls, ClientSecurity security) {
+  MixedLoad(List<URI> urls, ClientSecurity security, boolean retriesReaderStart) {
     HttpApi api = new HttpApi(urls, security);
     workers = new JavaWorkers(urls, security);
     timedWriter = security.createClientBuilder(urls).requestTimeout(HttpApi.TIMEOUT).build();
@@ -57,7 +57,8 @@ final class MixedLoad implements AutoCloseable {
     startCheck("refused requests", () -> AccessProbe.runUntil(api, isStopped::get));
     startCheck("complete listings", () -> new IdleAttempts(api).runUntil(isStopped::get));
     for (int index = 0; index < STREAM_COUNT; index++) {
-      StreamLoad load = new StreamLoad(api, "%s/attempts/%03d".formatted(prefix, index));
+      StreamLoad load =
+          new StreamLoad(api, "%s/attempts/%03d".formatted(prefix, index), retriesReaderStart);
       if (index % 4 == 1) {
         load.startLongAttempts(workers);
       } else {
@@ -83,11 +84,20 @@ final class MixedLoad implements AutoCloseable {
     ClientSecurity security =
         new ClientSecurity(Files.readString(Path.of(arguments[1])).strip(), caFile);
     try (MixedLoad load =
-        new MixedLoad(Arrays.stream(arguments).skip(3).map(URI::create).toList(), security)) {
+        new MixedLoad(
+            Arrays.stream(arguments).skip(3).map(URI::create).toList(),
+            security,
+            /* retriesReaderStart= */ false)) {
       load.startTimedCommits();
       Thread.sleep(1000 * Long.parseLong(arguments[0]));
       load.stopAndVerify();
       load.checkVisibility();
+    }
+  }
+
+  void awaitJavaReaders() throws Exception {
+    for (StreamLoad load : loads) {
+      load.awaitJavaReaders();
     }
   }
 

@@ -51,7 +51,8 @@ class SecuredFaultsTest {
               .map(url -> URI.create("https://" + url.getAuthority()))
               .toList();
       awaitReadyNodes(urls, security);
-      try (MixedLoad load = new MixedLoad(urls, security)) {
+      try (MixedLoad load = new MixedLoad(urls, security, /* retriesReaderStart= */ true)) {
+        load.awaitJavaReaders();
         load.startTimedCommits();
         for (Map.Entry<String, Callable<Fault>> entry : listMinorityFaults(injector).entrySet()) {
           System.out.println(Instant.now() + " " + entry.getKey());

@@ -3,6 +3,9 @@ package io.epochstream.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.StreamReader;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,14 +25,22 @@ final class StreamLoad implements AutoCloseable {
 
   private final HttpApi api;
   private final String stream;
+  private final boolean retriesReaderStart;
   private final Transcript transcript = new Transcript();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> workflows = new ArrayList<>();
   private final List<EventReader> readers;
+  private final List<Future<StreamReader>> javaReaderStarts = new ArrayList<>();
   private final List<Future<List<Event>>> javaReaders = new ArrayList<>();
   private final AtomicBoolean isStopped = new AtomicBoolean();
 
   StreamLoad(HttpApi api, String stream) {
+    this(api, stream, /* retriesReaderStart= */ false);
+  }
+
+  /** With {@code retriesReaderStart}, call {@link #awaitJavaReaders} before the first fault. */
+  StreamLoad(HttpApi api, String stream, boolean retriesReaderStart) {
+    this.retriesReaderStart = retriesReaderStart;
     this.api = api;
     this.stream = stream;
     readers =
@@ -63,8 +74,22 @@ final class StreamLoad implements AutoCloseable {
   private void startJavaReaders(JavaWorkers workers) {
     Random random = new Random(stream.hashCode());
     for (TailView view : TailView.values()) {
-      javaReaders.add(
-          executor.submit(() -> JavaReader.readEvents(workers.chooseClient(random), stream, view)));
+      EpochStreamClient client = workers.chooseClient(random);
+      Future<StreamReader> start =
+          executor.submit(
+              () ->
+                  retriesReaderStart
+                      ? JavaReader.openReaderWithRetries(client, stream, view)
+                      : client.openReader(stream, view, TailPosition.START));
+      javaReaderStarts.add(start);
+      javaReaders.add(executor.submit(() -> JavaReader.readEvents(start.get())));
+    }
+  }
+
+  /** Waits until no Java reader can be reopened any more. */
+  void awaitJavaReaders() throws Exception {
+    for (Future<StreamReader> start : javaReaderStarts) {
+      start.get();
     }
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.client.WorkflowNotFoundException;
 import io.temporal.client.WorkflowStub;
 import io.temporal.workflow.Async;
@@ -40,24 +41,38 @@ class RandomWorkflowTest extends TemporalTestBase {
 
   private final List<String> expectedRecords = new ArrayList<>();
 
-  /** Whether the last step that blocks ends in an {@link EarlyResumption}. */
-  private boolean endsInEarlyResumption;
+  private record Step(int failureCount, ChildWorkflowCancellationType type, int kind) {}
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("audit.seed", 1);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("audit.seedCount", 40));
   }
 
+  static LongStream listSeedsThatEndInEarlyResumption() {
+    return listSeeds().filter(seed -> endsInEarlyResumption(generateSteps(new Random(seed))));
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void recordsAppearOnceInProgramOrder(long seed) throws Exception {
+    checkRandomWorkflow(seed, /* sendsSignals= */ true);
+  }
+
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("listSeedsThatEndInEarlyResumption")
+  void evictedWorkflowCanCompleteInAnEarlyResumption(long seed) throws Exception {
+    checkRandomWorkflow(seed, /* sendsSignals= */ false);
+  }
+
+  private void checkRandomWorkflow(long seed, boolean sendsSignals) throws Exception {
     Random random = new Random(seed);
     worker.addScript("signal", () -> {});
     worker.addScript("waiting child", () -> Workflow.await(() -> false));
     worker.addScript(PARALLEL_RECORD, () -> writeAndFail(PARALLEL_RECORD, 2));
+    List<Step> generatedSteps = generateSteps(random);
     List<Runnable> steps = new ArrayList<>();
     for (int index = 0; index < STEP_COUNT; index++) {
-      steps.add(createStep(random, index));
+      steps.add(createStep(generatedSteps.get(index), index));
     }
     int parallelIndex = random.nextInt(STEP_COUNT);
     WorkflowStub workflow =
@@ -68,7 +83,7 @@ class RandomWorkflowTest extends TemporalTestBase {
                   Async.procedure(() -> TestWorker.runActivity(PARALLEL_RECORD));
               steps.subList(parallelIndex, STEP_COUNT).forEach(Runnable::run);
               parallel.get();
-              if (endsInEarlyResumption) {
+              if (sendsSignals && endsInEarlyResumption(generatedSteps)) {
                 // The SDK fails a task for good if its workflow completes in an early resumption
                 // and a signal follows in the same task.
                 Workflow.sleep(1);
@@ -83,7 +98,7 @@ class RandomWorkflowTest extends TemporalTestBase {
         Thread.sleep(random.nextInt(300));
         if (random.nextBoolean()) {
           worker.evictWorkflows();
-        } else {
+        } else if (sendsSignals) {
           workflow.signal("runInSignal", "signal");
         }
       }
@@ -99,27 +114,52 @@ class RandomWorkflowTest extends TemporalTestBase {
 
   @Test
   void workflowThatCompletesInAnEarlyResumptionKeepsItsLastRecord() {
+    replaceWorker(
+        createPluginBuilder(),
+        TestInterceptors.rewriteRequests(
+            RespondWorkflowTaskCompletedRequest.class,
+            completion -> {
+              worker.evictWorkflows();
+              return completion;
+            }));
     worker.addScript("waiting child", () -> Workflow.await(() -> false));
     startWorkflow(
         () -> {
+          EpochStream.write("first");
           cancelChild(ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED);
           EpochStream.write("last");
         });
 
-    assertThat(readStream()).containsExactly("last", "end:completed");
+    assertThat(readStream()).containsExactly("first", "last", "end:completed");
   }
 
-  private Runnable createStep(Random random, int index) {
-    int failureCount = random.nextInt(4) == 0 ? 1 : 0;
+  private static List<Step> generateSteps(Random random) {
     var types = ChildWorkflowCancellationType.values();
-    var type = types[random.nextInt(types.length)];
-    int kind = random.nextInt(8);
-    if (kind != 3 && kind != 4) {
-      endsInEarlyResumption =
-          kind > 5
-              || (kind == 5 && type == ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED);
+    List<Step> steps = new ArrayList<>();
+    for (int index = 0; index < STEP_COUNT; index++) {
+      int failureCount = random.nextInt(4) == 0 ? 1 : 0;
+      steps.add(new Step(failureCount, types[random.nextInt(types.length)], random.nextInt(8)));
     }
-    return switch (kind) {
+    return steps;
+  }
+
+  /** Returns whether the last step that blocks ends in an {@link EarlyResumption}. */
+  private static boolean endsInEarlyResumption(List<Step> steps) {
+    return steps.stream()
+        .filter(step -> step.kind() != 3 && step.kind() != 4)
+        .reduce((earlier, later) -> later)
+        .filter(
+            step ->
+                step.kind() > 5
+                    || (step.kind() == 5
+                        && step.type()
+                            == ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED))
+        .isPresent();
+  }
+
+  private Runnable createStep(Step step, int index) {
+    int failureCount = step.failureCount();
+    return switch (step.kind()) {
       case 0 -> addWritingStep("activity " + index, failureCount, TestWorker::runActivity);
       case 1 ->
           addWritingStep(
@@ -128,7 +168,7 @@ class RandomWorkflowTest extends TemporalTestBase {
               name -> TestWorker.runLocalActivity(name, Duration.ofSeconds(5)));
       case 2 -> addWritingStep("child " + index, 0, TestWorker::runChild);
       case 3, 4 -> addWritingStep("code " + index, 0, EpochStream::write);
-      case 5 -> () -> cancelChild(type);
+      case 5 -> () -> cancelChild(step.type());
       default -> () -> cancelChild(ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED);
     };
   }
