@@ -1,32 +1,85 @@
+import { once } from "node:events";
+import { createServer, request } from "node:http";
+import { pipeline } from "node:stream";
+import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { CandidateSearch } from "../src/temporal/candidate-search.js";
+import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
 import { HistoryReader } from "../src/temporal/history-reader.js";
+import { expectFailure } from "./support/known-issues.js";
+import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 
-test("an outage leaves at most 16 searches waiting, and affects no available shard", async () => {
-  vi.useFakeTimers();
-  onTestFinished(() => vi.useRealTimers());
-  const describeStream = (name) =>
-    new Promise((resolve) => name.startsWith("available") && setTimeout(resolve, 100));
-  const history = { getRunInfo: async ({ runId }) => ({ firstRunId: runId }) };
-  const search = new CandidateSearch({ admin: { describeStream } }, history, "");
-  const findClaims = (workflowId) => search.findClaims({ namespace: "default", workflowId, runId: "run" });
-  const errorCodes = [];
-  const startBlockedSearches = (count) =>
-    Array.from({ length: count }, () => findClaims("blocked").catch(({ code }) => errorCodes.push(code)));
+const SLOT_COUNT = 24;
+/** Longer than a failover, and shorter than the request timeout. */
+const OUTAGE_MS = 8_000;
 
-  startBlockedSearches(100);
-  await vi.advanceTimersByTimeAsync(5_000);
-  expect(errorCodes, "failures within the duration of a failover").toEqual([]);
-  await vi.advanceTimersByTimeAsync(1_000);
-  expect(errorCodes.length).toBeGreaterThanOrEqual(84);
-  expect(errorCodes.length).toBeLessThan(100);
+/** Starts an HTTP proxy to a node. It refuses each request for which `getProblem` returns a problem. */
+async function startRefusingProxy(context, getProblem) {
+  const server = createServer((incoming, response) => {
+    const { url, method, headers } = incoming;
+    const problem = getProblem(method);
+    if (problem) {
+      response.writeHead(problem.status, { "Content-Type": "application/problem+json" });
+      response.end(JSON.stringify(problem));
+      return;
+    }
+    const upstream = request(new URL(url, urls[0]), { method, headers }, (result) =>
+      pipeline(result, response.writeHead(result.statusCode, result.headers), () => {}),
+    );
+    pipeline(
+      incoming,
+      upstream.on("error", () => response.destroy()),
+      () => {},
+    );
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.onTestFinished(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${server.address().port}`;
+}
 
-  errorCodes.length = 0;
-  startBlockedSearches(1);
-  const availableSearch = findClaims("available");
-  await vi.advanceTimersByTimeAsync(300);
-  expect(errorCodes).toEqual(["UNAVAILABLE"]);
-  expect((await availableSearch).claims).toEqual([]);
+test.concurrent.for([
+  ["an outage", () => ({ status: 503, code: "UNAVAILABLE" })],
+  [
+    "a full disk",
+    (method) => (["GET", "HEAD"].includes(method) ? undefined : { status: 507, code: "STORAGE_FULL" }),
+  ],
+])("writing activities keep their only attempt through %s", async ([, getProblem], context) => {
+  const { expect, scripts, testId, temporalClient, startWorker } = await createFixture(context);
+  let hasRecovered = false;
+  const url = await startRefusingProxy(context, (method) => (hasRecovered ? undefined : getProblem(method)));
+  const plugin = new EpochStreamPlugin({
+    urls: [url],
+    streamPrefix: STREAM_PREFIX,
+    writeTimeoutMs: 100_000,
+  });
+  await startWorker({ plugins: [plugin], maxConcurrentActivityTaskExecutions: SLOT_COUNT });
+  let writeCount = 0;
+  let hasSilentActivityRun = false;
+  scripts.writing = () => {
+    writeCount++;
+    return write("record");
+  };
+  scripts.silent = () => void (hasSilentActivityRun = true);
+  const runActivity = (name, index) =>
+    temporalClient.workflow.execute("runSteps", {
+      workflowId: `${testId}/${name}${index}`,
+      taskQueue: "shared",
+      args: [[["activity", name, { taskQueue: testId, retry: { maximumAttempts: 1 } }]]],
+    });
+  const writingResults = Promise.allSettled(
+    Array.from({ length: SLOT_COUNT }, (_, index) => runActivity("writing", index)),
+  );
+  await expect.poll(() => writeCount).toBe(SLOT_COUNT);
+
+  const silentResult = runActivity("silent", 0);
+  await setTimeout(OUTAGE_MS);
+  const hasRunDuringOutage = hasSilentActivityRun;
+  hasRecovered = true;
+  await silentResult;
+
+  expect((await writingResults).map(({ status }) => status)).toEqual(Array(SLOT_COUNT).fill("fulfilled"));
+  await expectFailure("Activities that wait for the cluster can fill a worker's slots", () =>
+    expect(hasRunDuringOutage).toBe(true),
+  );
 });
 
 test("a run of a recreated namespace gets its new id, and an earlier run needs no request", async () => {

@@ -8,7 +8,6 @@ import {
   type RunInfo,
 } from "./history-reader.js";
 import { getClaimState, parseReference, type Run } from "./reference.js";
-import { WaitLimiter } from "./wait-limiter.js";
 
 /** A search ends after this many unclaimed names in a row, because fewer may have been deleted. */
 const FIRST_RUN_LOOKAHEAD = 2;
@@ -35,7 +34,6 @@ export class CandidateSearch {
   readonly #client: EpochStreamClient;
   readonly #history: HistoryReader;
   readonly #streamPrefix: string;
-  readonly #waitLimiter = new WaitLimiter();
 
   constructor(client: EpochStreamClient, history: HistoryReader, streamPrefix: string) {
     this.#client = client;
@@ -64,7 +62,7 @@ export class CandidateSearch {
         request.catch(() => {});
         requests.push(request);
       }
-      const stream = await this.#waitLimiter.awaitResult(requests[index]!);
+      const stream = await requests[index]!;
       if (stream === undefined) {
         continue;
       }
@@ -81,10 +79,6 @@ export class CandidateSearch {
     return { claims, index: freeIndex, isFirstNameForeign };
   }
 
-  #describeStream(name: string): Promise<StreamDescription | undefined> {
-    return this.#waitLimiter.awaitResult(this.#client.admin.describeStream(name));
-  }
-
   /** Names the stream that tells a search how far to read if the lookahead is too short. */
   async getIndexStreamName(run: Run): Promise<string> {
     const { firstRunId } = await this.#history.getRunInfo(run);
@@ -97,7 +91,7 @@ export class CandidateSearch {
   }
 
   async #readStoredIndex(run: Run): Promise<number> {
-    const stream = await this.#describeStream(await this.getIndexStreamName(run));
+    const stream = await this.#client.admin.describeStream(await this.getIndexStreamName(run));
     return stream?.reference.startsWith(INDEX_REFERENCE_PREFIX)
       ? Number(stream.reference.slice(INDEX_REFERENCE_PREFIX.length))
       : 0;
@@ -156,7 +150,7 @@ export class CandidateSearch {
 
   /** Only a reset makes a chain claim a second name. */
   async #usesNextCandidate(run: Run, index: number): Promise<boolean> {
-    const next = await this.#waitLimiter.awaitResult(this.#findClaimedStream(run, index + 1));
+    const next = await this.#findClaimedStream(run, index + 1);
     return (
       next !== undefined && isUnrevoked(next) && (await this.findEndBeforeOwner(next, run)) === undefined
     );

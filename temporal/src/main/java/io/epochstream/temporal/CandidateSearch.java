@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  * <p>The candidates are {@code name}, {@code name~<first run id>}, and that with {@code ~2}, {@code
  * ~3} and so on. The chain skips a candidate that another chain has claimed, that is revoked, or
  * that was closed before a reset revived the chain.
+ *
+ * @param waitLimiter null if each lookup waits for the client's whole request timeout
  */
 record CandidateSearch(
     EpochStreamClient client,
     HistoryReader history,
     UnaryOperator<String> streamNamer,
-    WaitLimiter waitLimiter) {
+    @Nullable WaitLimiter waitLimiter) {
   /**
    * A search ends after this many unclaimed names in a row, because fewer may have been deleted.
    */
@@ -233,7 +235,9 @@ record CandidateSearch(
 
   /** Every attempt starts with a search, so an outage first blocks a task here. */
   private <T> T awaitLookup(CompletableFuture<T> request) {
-    waitLimiter.awaitCompletion(request);
+    if (waitLimiter != null) {
+      waitLimiter.awaitCompletion(request);
+    }
     return awaitResult(request);
   }
 

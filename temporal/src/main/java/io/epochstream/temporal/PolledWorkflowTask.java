@@ -7,7 +7,6 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -86,13 +85,11 @@ final class PolledWorkflowTask {
       }
       // Attempt counters repeat under one started event id, so the start time orders attempts.
       writer =
-          streams.openAttempt(
+          streams.openWorkflowTaskAttempt(
               getRun(completion.getNamespace()),
-              null,
               output.getPosition(startedEventId),
               startedAtMicros,
-              TimeUnit.MICROSECONDS.toMillis(startedAtMicros),
-              Duration.ZERO);
+              TimeUnit.MICROSECONDS.toMillis(startedAtMicros));
       records.forEach(writer::append);
     }
     writer.prepare();

@@ -16,6 +16,7 @@ import io.epochstream.protocol.StreamInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes all workers and readers of a run chain agree on one stream. Thread-safe. Calls block.
@@ -47,9 +48,17 @@ final class StreamLocator {
 
   StreamLocator(
       EpochStreamClient client, HistoryReader history, UnaryOperator<String> streamNamer) {
+    this(client, history, streamNamer, /* waitLimiter= */ null);
+  }
+
+  StreamLocator(
+      EpochStreamClient client,
+      HistoryReader history,
+      UnaryOperator<String> streamNamer,
+      @Nullable WaitLimiter waitLimiter) {
     this.client = client;
     this.history = history;
-    search = new CandidateSearch(client, history, streamNamer, new WaitLimiter());
+    search = new CandidateSearch(client, history, streamNamer, waitLimiter);
   }
 
   /**

@@ -8,8 +8,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Bounds the task slots that wait for an unavailable cluster or shard, so that a worker still runs
- * its other tasks. Thread-safe.
+ * Bounds the workflow task slots that wait for an unavailable cluster or shard, so that a worker
+ * still runs its other workflows. Thread-safe.
+ *
+ * <p>Temporal retries a workflow task without a limit. An activity must not use this class, because
+ * each refusal would consume one of its attempts.
  *
  * <p>An outage starts when a request has been pending for longer than a failover takes. A request
  * that is answered within {@link #CHECK_INTERVAL} is never affected.
@@ -41,7 +44,7 @@ final class WaitLimiter {
           hasPermit = permits.tryAcquire();
           if (!hasPermit) {
             throw new IllegalStateException(
-                "the epochstream cluster has not answered, and %d other calls already wait for it"
+                "the epochstream cluster has not answered, and %d other workflow tasks wait for it"
                     .formatted(MAX_OUTAGE_WAITS));
           }
         }

@@ -45,6 +45,10 @@ final class WorkflowStreams implements AutoCloseable {
   private final HistoryReader history;
   private final TemporalOutcomeSource outcomes;
   private final StreamLocator locator;
+
+  /** Fails early during an outage. See {@link WaitLimiter}. */
+  private final StreamLocator workflowTaskLocator;
+
   private final PendingActivityReader pendingActivities;
   private final boolean separateChildStreams;
 
@@ -72,6 +76,7 @@ final class WorkflowStreams implements AutoCloseable {
     this.history = history;
     this.outcomes = outcomes;
     this.locator = new StreamLocator(client, history, streamNamer);
+    this.workflowTaskLocator = new StreamLocator(client, history, streamNamer, new WaitLimiter());
     this.pendingActivities = new PendingActivityReader(history);
     this.separateChildStreams = separateChildStreams;
   }
@@ -81,7 +86,7 @@ final class WorkflowStreams implements AutoCloseable {
     RunReference run =
         execution.withRunId(
             history.describeRun(execution).getWorkflowExecutionInfo().getExecution().getRunId());
-    RunReference owner = getOwner(run);
+    RunReference owner = getOwner(locator, run);
     String name = locateStreamWithRetries(owner);
     if (owner.equals(run)) {
       locator.checkStreamNotReplacedByReset(run);
@@ -119,6 +124,7 @@ final class WorkflowStreams implements AutoCloseable {
       producer = ACTIVITY_PRODUCER_PREFIX + run.runId() + "/" + eventId;
     }
     return openAttempt(
+        locator,
         run,
         producer,
         position,
@@ -127,8 +133,15 @@ final class WorkflowStreams implements AutoCloseable {
         activity.getStartToCloseTimeout());
   }
 
+  AttemptWriter openWorkflowTaskAttempt(
+      RunReference run, TaskPosition position, long attemptNumber, long startedAtMs) {
+    return openAttempt(
+        workflowTaskLocator, run, null, position, attemptNumber, startedAtMs, Duration.ZERO);
+  }
+
   /** A null {@code producer} selects the producer of the chain of {@code run}. */
-  AttemptWriter openAttempt(
+  private AttemptWriter openAttempt(
+      StreamLocator locator,
       RunReference run,
       @Nullable String producer,
       TaskPosition position,
@@ -136,7 +149,7 @@ final class WorkflowStreams implements AutoCloseable {
       long startedAtMs,
       Duration timeout) {
     HistoryReader.RunInfo info = history.getRunInfo(run);
-    RunReference owner = getOwner(run);
+    RunReference owner = getOwner(locator, run);
     String chainProducer =
         owner.equals(run) ? AttemptId.DEFAULT_PRODUCER : "child/" + info.firstRunId();
     return client.openAttempt(
@@ -155,10 +168,10 @@ final class WorkflowStreams implements AutoCloseable {
   /**
    * Returns the run whose stream {@code run} writes to. A child that outlives its root owns one.
    */
-  private RunReference getOwner(RunReference run) {
+  private RunReference getOwner(StreamLocator locator, RunReference run) {
     RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
     // This process may have cached the root's history before another one found it deleted.
-    if (root == null || history.findRunInfo(root).isEmpty() || usesOwnStream(run)) {
+    if (root == null || history.findRunInfo(root).isEmpty() || usesOwnStream(locator, run)) {
       return run;
     }
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
@@ -172,7 +185,7 @@ final class WorkflowStreams implements AutoCloseable {
   }
 
   /** Ignores the empty stream of an ended child, which a resolver creates for any reader. */
-  private boolean usesOwnStream(RunReference child) {
+  private boolean usesOwnStream(StreamLocator locator, RunReference child) {
     StreamInfo stream = locator.findStream(child).orElse(null);
     if (stream == null) {
       return false;
