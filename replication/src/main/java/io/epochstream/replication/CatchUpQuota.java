@@ -38,12 +38,20 @@ final class CatchUpQuota {
     return usedBytes > QUOTA_BYTES && criticalDiskCheck.getAsBoolean();
   }
 
+  /**
+   * Returns whether a replica that needs no catch-up may store {@code byteCount} more bytes. Such
+   * replicas share a second quota, so that another group's backlog does not block their deletes.
+   */
+  boolean hasReserveFor(long byteCount) {
+    return byteCount == 0 || usedBytes + byteCount <= 2 * QUOTA_BYTES;
+  }
+
   void addBytes(long byteCount) {
     usedBytes = criticalDiskCheck.getAsBoolean() ? usedBytes + byteCount : 0;
     if (usedBytes > QUOTA_BYTES && loop.nanoTime() - nextWarningNanos >= 0) {
       nextWarningNanos = loop.nanoTime() + WARNING_INTERVAL_NANOS;
       LOG.warn(
-          "The node stores no more entries or snapshots until its disk has more free space. Shards that need it for a majority are unavailable");
+          "The node stores no more backlog or snapshots until its disk has more free space. Shards that need a lagging replica on it for a majority are unavailable");
     }
   }
 }

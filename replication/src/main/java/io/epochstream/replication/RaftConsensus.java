@@ -70,6 +70,12 @@ final class RaftConsensus implements Leadership.Listener {
   /** Whether {@link #hasCommittedEntries} has been true since the current leader became known. */
   private boolean hasCaughtUp;
 
+  /**
+   * Whether the {@link CatchUpQuota} has refused entries of this leader. Its heartbeats are then
+   * ignored too, because each rejection would make it resend those entries.
+   */
+  private boolean awaitsSpace;
+
   private boolean reportedLogEnd;
   private boolean retired;
   private List<Integer> reportedUnreachableIds = List.of();
@@ -287,6 +293,7 @@ final class RaftConsensus implements Leadership.Listener {
     if (leaderId != peerId) {
       leaderId = peerId;
       hasCaughtUp = false;
+      awaitsSpace = false;
       election.reset();
     }
     leaderSilenceNanos = 0;
@@ -297,7 +304,12 @@ final class RaftConsensus implements Leadership.Listener {
       return; // A rejection would make the leader resend, or demand a state transfer.
     }
     CatchUpQuota quota = node.pressure().getCatchUpQuota();
-    if (quota.isExceeded()) {
+    long sizeBytes = EntryCache.sumSizeBytes(append.entries());
+    long matchIndex = append.previous().index() + append.entries().size();
+    boolean isBacklog = sizeBytes > 0 && matchIndex < append.commitIndex();
+    awaitsSpace =
+        quota.isExceeded() && (awaitsSpace || isBacklog || !quota.hasReserveFor(sizeBytes));
+    if (awaitsSpace) {
       hasCaughtUp = false;
       listener.onStateChange();
       return;
@@ -310,8 +322,7 @@ final class RaftConsensus implements Leadership.Listener {
       listener.onTransferRequired(peerId);
       return;
     }
-    quota.addBytes(EntryCache.sumSizeBytes(append.entries()));
-    long matchIndex = append.previous().index() + append.entries().size();
+    quota.addBytes(sizeBytes);
     hasCommittedEntries = matchIndex >= append.commitIndex();
     hasCaughtUp |= hasCommittedEntries;
     boolean eligible = isSuitableLeader() && driver.isKeepingUp();

@@ -93,6 +93,36 @@ class LogSpaceTest {
   }
 
   @Test
+  void pausedCatchUpBlocksNoOtherGroup() throws Exception {
+    TestCluster cluster = new TestCluster(1, 3, 2);
+    cluster.settings = ReplicationSettings.DEFAULTS;
+    cluster.start();
+    TestNode survivor = cluster.getNode(1);
+    TestNode fullNode = cluster.getNode(3);
+    exhaustDisk(cluster, 3);
+    cluster.proposing = false;
+    for (int i = 0; i < (2 * CatchUpQuota.QUOTA_BYTES) >> 18; i++) {
+      for (TestNode node : List.of(survivor, cluster.getNode(2))) {
+        node.loop.execute(() -> node.stateMachines.get(0).proposeIfLeading(1 << 18));
+      }
+      cluster.runMillis(20);
+    }
+    fullNode.service.setCriticalDiskCheck(() -> true);
+    cluster.getNode(2).crash();
+    cluster.runMillis(20_000);
+    long laggingCommitIndex = survivor.getStatus(0).commitIndex();
+    long currentCommitIndex = survivor.getStatus(1).commitIndex();
+
+    cluster.proposing = true;
+    cluster.runMillis(2000);
+
+    assertThat(survivor.getStatus(1).commitIndex()).isGreaterThan(currentCommitIndex);
+    KnownIssues.expectFailure(
+        "A shard waits for a lagging replica whose disk is almost full",
+        () -> assertThat(survivor.getStatus(0).commitIndex()).isGreaterThan(laggingCommitIndex));
+  }
+
+  @Test
   void groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog() throws Exception {
     TestCluster cluster = startClusterWithTwoGroups();
     TestNode survivor = cluster.getNode(1);
