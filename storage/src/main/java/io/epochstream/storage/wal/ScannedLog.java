@@ -23,9 +23,16 @@ public final class ScannedLog implements Closeable {
   /** Throws {@link IllegalStateException} if a segment does not belong to {@code owner}. */
   public ScannedLog(Disk disk, StorageOwner owner) {
     try {
-      Segment.listFileNames(disk)
-          .forEach(name -> scanSegment(name, new ZeroFillingFile(disk.openFile(name)), owner));
-      gapCount += LogEndFile.readPosition(disk, owner) > endPosition ? 1 : 0;
+      List<String> names = Segment.listFileNames(disk);
+      long durablePosition = LogEndFile.readPosition(disk, owner);
+      for (int i = 0; i < names.size(); i++) {
+        scanSegment(
+            names.get(i),
+            new ZeroFillingFile(disk.openFile(names.get(i))),
+            owner,
+            i + 1 < names.size() ? Segment.parseBasePosition(names.get(i + 1)) : durablePosition);
+      }
+      gapCount += durablePosition > endPosition ? 1 : 0;
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -50,11 +57,15 @@ public final class ScannedLog implements Closeable {
     files.forEach(DiskFile::close);
   }
 
-  private void scanSegment(String fileName, DiskFile file, StorageOwner owner) {
+  /** A block of the segment should end at {@code knownPosition}. */
+  private void scanSegment(String fileName, DiskFile file, StorageOwner owner, long knownPosition) {
     files.add(file);
     Segment segment = Segment.readHeader(fileName, file);
     if (segment == null) {
       segment = Segment.recoverHeader(fileName, file, owner);
+    }
+    if (segment == null) {
+      segment = Segment.recoverFromEnd(fileName, file, owner, knownPosition);
     }
     if (segment == null) {
       gapCount++;

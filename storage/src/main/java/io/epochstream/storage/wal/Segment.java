@@ -91,7 +91,7 @@ final class Segment {
     long storedStamp = header.getLong();
     Segment segment =
         new Segment(
-            Long.parseLong(fileName.substring(0, POSITION_DIGITS)),
+            parseBasePosition(fileName),
             header.getLong(),
             version == FORMAT_VERSION ? storedStamp : StorageOwner.NO_STAMP,
             null);
@@ -111,7 +111,7 @@ final class Segment {
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     file.read(0, header);
-    long basePosition = Long.parseLong(fileName.substring(0, POSITION_DIGITS));
+    long basePosition = parseBasePosition(fileName);
     long storedStamp =
         header.getInt(Integer.BYTES) == UNSTAMPED_FORMAT_VERSION
                 && header.getLong(Long.BYTES) == basePosition
@@ -127,6 +127,46 @@ final class Segment {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the segment in {@code file}, which has lost both its header and that of its first
+   * block, with the salt of an intact block that ends at {@code endPosition}, or else null. The log
+   * has written up to that position, so the block is not from an earlier use of the file.
+   */
+  static @Nullable Segment recoverFromEnd(
+      String fileName, DiskFile file, StorageOwner owner, long endPosition) {
+    long basePosition = parseBasePosition(fileName);
+    long endOffset = endPosition - basePosition;
+    if (endOffset > file.getSize()
+        || readChecksummed(file, HEADER_BYTES, BLOCK_HEADER_BYTES, endOffset) != null) {
+      return null;
+    }
+    // Searches forward, so that a block's header precedes any imitation in its payload.
+    for (long start = 0; start < endOffset; start += SEARCH_WINDOW_BYTES) {
+      ByteBuffer window =
+          ByteBuffer.allocate(
+              (int) Math.min(SEARCH_WINDOW_BYTES + BLOCK_HEADER_BYTES, endOffset - start));
+      file.read(start, window);
+      for (int i = 0; i + BLOCK_HEADER_BYTES <= window.capacity(); i += Disk.MIN_BLOCK_BYTES) {
+        int recordBytes = window.getInt(i + Long.BYTES);
+        int paddingBytes = window.getInt(i + Long.BYTES + Integer.BYTES);
+        if (recordBytes >= 0
+            && paddingBytes >= 0
+            && start + i + BLOCK_HEADER_BYTES + recordBytes + paddingBytes == endOffset) {
+          Segment segment = new Segment(basePosition, window.getLong(i), owner.stamp(), null);
+          segment.cachedFile = file;
+          if (segment.readBlock(start + i, endOffset) != null) {
+            return segment;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  static long parseBasePosition(String fileName) {
+    return Long.parseLong(fileName.substring(0, POSITION_DIGITS));
   }
 
   long getOwnerStamp() {

@@ -11,8 +11,11 @@ import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flips bits at the two ends of a log. */
 class LogDamageTest {
@@ -35,6 +38,31 @@ class LogDamageTest {
         assertThat(own.getGroup(1).getIndexes()).containsExactly(1L);
         assertThat(foreign.getGroupIds()).isEmpty();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {256, 1 << 20})
+  void zeroedFirstSectorCostsTheSalvageOneBlock(int segmentBytes) {
+    BlockingExecutor executor = loop.createExecutor(loop);
+    WriteAheadLog log = WriteAheadLog.open(disk, OWNER, loop, executor, executor, segmentBytes);
+    for (long index = 1; index <= 8; index++) {
+      log.appendEntry(1, createEntry(index));
+      loop.runUntilIdle();
+    }
+    MemoryDisk damaged = disk.copy();
+    List<String> fileNames = Segment.listFileNames(damaged);
+    byte[] contents = damaged.readFile(fileNames.get(0));
+    Arrays.fill(contents, 0, Segment.HEADER_BYTES + Segment.BLOCK_HEADER_BYTES, (byte) 0);
+    damaged.replaceFile(fileNames.get(0), contents);
+
+    try (ScannedLog own = new ScannedLog(damaged, OWNER)) {
+      assertThat(own.getGroup(1).getIndexes()).contains(2L, 3L, 4L, 5L, 6L, 7L, 8L);
+      assertThat(own.getGapCount()).isPositive();
+    }
+    fileNames.stream().skip(1).forEach(damaged::deleteFile);
+    try (ScannedLog foreign = new ScannedLog(damaged, StorageOwner.of("cluster", 2))) {
+      assertThat(foreign.getGroupIds()).isEmpty();
     }
   }
 
