@@ -26,7 +26,9 @@ import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.wal.OfflineLogWriter;
+import io.epochstream.storage.wal.ScannedGroup;
 import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.storage.wal.SnapshotMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +82,9 @@ public final class DirectorySalvage {
 
   /** The shards that the node rebuilds from their logs by repeating splits. */
   private final Set<Integer> replayedShardIds = new HashSet<>();
+
+  /** The shards that {@link #hasMovedAway} has excluded from some source. */
+  private final Set<Integer> movedShardIds = new HashSet<>();
 
   /** One way to rebuild a group. With {@code hasState} it keeps the state in {@code source}. */
   private record Candidate(
@@ -254,12 +259,48 @@ public final class DirectorySalvage {
       Candidate candidate =
           createCandidate(groupId, source, keepsState ? source.getAppliedIndex(groupId) : 0);
       Candidate previous = selections.get(groupId);
-      if (candidate != null
-          && (previous == null || BY_QUALITY.compare(candidate, previous) > 0)
-          && !overlapsSelectedState(candidate)) {
+      if (candidate == null || (previous != null && BY_QUALITY.compare(candidate, previous) <= 0)) {
+        continue;
+      }
+      if (hasMovedAway(candidate)) {
+        movedShardIds.add(groupId);
+      } else if (previous != null && contradictsState(candidate, previous)) {
+        report.accept(
+            "Shard %d has another history in %s, which is ignored because the node has since continued without it"
+                .formatted(groupId, source.directory));
+      } else if (!overlapsSelectedState(candidate)) {
         selections.put(groupId, candidate);
       }
     }
+  }
+
+  /**
+   * Returns whether an earlier salvage has replaced {@code candidate}, and a leader of a later term
+   * has reported members without this node. The log may have lost the replica's tombstone.
+   */
+  private boolean hasMovedAway(Candidate candidate) {
+    Path directory = candidate.source().directory;
+    ShardDescriptor shard = map.findShard(candidate.groupId());
+    return shard != null
+        && !shard.membership().contains(identity.node().id())
+        && shard.version().term() > candidate.plan().last().term()
+        && !directory.equals(request.dataDirectory())
+        && !new Quarantine(request.dataDirectory())
+            .listEntries(Quarantine.Kind.DAMAGED)
+            .contains(directory);
+  }
+
+  /**
+   * Returns whether the log of {@code older} lacks the position of the stored state of {@code
+   * newer}. That state is committed, so a higher term in {@code older} is from a lost history.
+   */
+  private static boolean contradictsState(Candidate older, Candidate newer) {
+    SnapshotMarker state = newer.plan().start();
+    ScannedGroup olderLog = older.source().log.getGroup(older.groupId());
+    return newer.hasState()
+        && (older.plan().last().index() < state.index()
+            || (olderLog.hasTerm(state.index())
+                && olderLog.estimateTerm(state.index()) != state.term()));
   }
 
   /** Returns null if {@code source} has neither a state nor the start of a log. */
@@ -421,7 +462,10 @@ public final class DirectorySalvage {
   private void reportGroup(int groupId) {
     Candidate selection = selections.get(groupId);
     if (selection == null) {
-      report.accept("Shard %d has lost the start of its log, and is left out".formatted(groupId));
+      report.accept(
+          movedShardIds.contains(groupId)
+              ? "Shard %d has moved to other nodes, and is left out".formatted(groupId)
+              : "Shard %d has lost the start of its log, and is left out".formatted(groupId));
       return;
     }
     for (String name : selection.listDamagedStreams()) {

@@ -1,0 +1,112 @@
+package io.epochstream.server.node;
+
+import static io.epochstream.server.node.DirectoryFixtures.copyDirectories;
+import static io.epochstream.server.node.DirectoryFixtures.replacePath;
+import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
+import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.replication.Membership;
+import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Salvages a node whose quarantine holds replicas that the cluster has since abandoned. */
+@Timeout(180)
+class SalvageHistoryTest {
+  @TempDir Path directory;
+  private Path node;
+  private Path earlier;
+
+  @BeforeEach
+  void writeNode() throws IOException {
+    node = writeCluster(directory.resolve("cluster"), 1, "own").get(0);
+    earlier = copyDirectories(List.of(node), directory.resolve("earlier")).get(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void storedStateWinsOverAnotherHistoryWithAHigherTerm(int abandonedCount) throws IOException {
+    for (int i = 0; i < 3; i++) {
+      appendRecords(earlier, "abandoned", i == 2 ? abandonedCount : 0);
+    }
+    appendRecords(node, "x", 20);
+    replacePath(earlier, node.resolve("quarantine/salvaged-0001"));
+
+    List<String> report = salvageNode();
+
+    try (EmbeddedCluster cluster = startNode(node)) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "GET", "/v1/stream/s0", "").body())
+          .isEqualTo("<own0>" + "x".repeat(20));
+    }
+    assertThat(report).anyMatch(line -> line.contains("has another history"));
+  }
+
+  @Test
+  void shardThatHasMovedIsLeftOut() throws IOException {
+    replacePath(earlier, node.resolve("quarantine/salvaged-0001"));
+    FileDisk disk = new FileDisk(node);
+    WriteAheadLog.listFileNames(disk).forEach(disk::deleteFile);
+    MoreFiles.deleteRecursively(node.resolve("store"));
+    ClusterMap map = ClusterMapFile.readMap(disk);
+    ShardDescriptor shard = requireNonNull(map.findShard(1));
+    List<MetadataRecord> records = new ArrayList<>(map.listRecords());
+    records.set(
+        records.indexOf(shard),
+        new ShardDescriptor(
+            shard.version().createSuccessor(100),
+            shard.id(),
+            shard.startHash(),
+            shard.endHash(),
+            shard.rangeIndex(),
+            new Membership(List.of(2), List.of())));
+    NodeIdentity identity = requireNonNull(NodeIdentity.readFrom(disk));
+    identity.initializeDisk(disk, records);
+
+    List<String> report = salvageNode();
+
+    try (ScannedLog log = DirectorySalvage.scanLog(identity, node)) {
+      assertThat(log.getGroupIds()).contains(0, 2).doesNotContain(1);
+    }
+    assertThat(report).anyMatch(line -> line.startsWith("Shard 1 has moved"));
+  }
+
+  private static void appendRecords(Path path, String text, int recordCount) throws IOException {
+    try (EmbeddedCluster cluster = startNode(path)) {
+      for (int i = 0; i < recordCount; i++) {
+        assertThat(
+                sendRequest(cluster.getUrls().get(0), "POST", "/v1/stream/s0", text).statusCode())
+            .isEqualTo(204);
+      }
+    }
+  }
+
+  private static EmbeddedCluster startNode(Path path) throws IOException {
+    return EmbeddedCluster.startNodes(List.of(path), "--io-threads=1");
+  }
+
+  private List<String> salvageNode() throws IOException {
+    List<String> report = new ArrayList<>();
+    DirectorySalvage.salvageDirectory(
+        new DirectorySalvage.Request(
+            node, List.of(), /* keepsDamagedShards= */ false, /* installsResult= */ true),
+        report::add);
+    return report;
+  }
+}
