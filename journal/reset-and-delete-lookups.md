@@ -13,15 +13,31 @@ The resolver has the third, and both plugins the others.
 ## Cost
 
 `getStreamName` searches once more. Closing events are cached. For an earlier run, it reads up to 64 of them, and after a refused claim it
-reads the execution's histories up to the first stamp.
+reads the histories of the execution and its descendants up to the first stamp.
 
 ## What remains
 
 - An execution without output whose empty stream was deleted, and one that never had a stream while another's was deleted, leave the same
   histories and tombstones. One of the two answers must be wrong unless tombstones store an owner. An empty stream with the right end marker
-  loses nothing, so that one returns. An execution with a child or a reset counts as having output.
+  loses nothing, so that one returns. [output-in-other-histories](output-in-other-histories.md) says when an execution counts as
+  having output.
 - A run that ended without a stream gets that of a later reset. A stream stores only its last run, so this looks like a stream that both
   runs share, which release 0.2.0 produced if a reset preceded the close. Refusing it would hide those records. Conversely, a run that
   does share a stream is refused after a delete of the previous name, if the first record is a child's, trimmed or unreadable for the token.
+- A child, or a run that a reset terminated, still gets a later reset's stream after its own is deleted. The check skips children, and does
+  not follow a terminated run to the end of its reset run. No fix was tried.
 
-`StreamOwnershipTest` and `temporal-ownership.test.js` have a case for each symptom, and the first has expected failures for the remainder.
+`StreamOwnershipTest` has a case for each symptom, and `temporal-ownership.test.js` for each of the plugin's. The first has expected failures for
+a deleted first or second name without records, for a run without a stream, and for the child and the terminated run. No test shows the refusal
+of a shared stream, or that of an execution that never wrote. An owner in the tombstone could remove both, and was not tried.
+
+## Exemptions in `RandomOwnershipTest`
+
+| Condition | What it accepts | Known issue |
+| --- | --- | --- |
+| `isFinallyDeleted` without `hasOutput` | A stream instead of `FENCED` | A deleted stream without records cannot be told from one that never existed |
+| `FENCED` for a run of an ended execution, after a delete in any execution | A refusal of an execution that never had a stream | The same |
+| `isLaterStream` | The answer is not recorded, so a change of it goes unseen | A run that ended without a stream gets the stream of a later reset |
+| `hasDeletedStream` | A later stream instead of `FENCED`, for any earlier run | A child or a run that a reset terminated gets a later reset's stream after a delete |
+
+The last three are wider than their issues. The test resets only the current run, looks up no child, has no waiting reader and purges no tombstone.

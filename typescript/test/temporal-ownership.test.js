@@ -318,3 +318,58 @@ test.concurrent("an earlier run keeps a shared stream after another stream is de
 
   await expect(getStreamName(earlierRunId)).resolves.toBe(name);
 });
+
+// A purge of unrelated tombstones refuses the same claim as the delete in this test.
+test.concurrent.for(["child", "reset"])(
+  "an execution with a %s and no output gets a stream after an earlier one is deleted",
+  async (operation, context) => {
+    const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+      await createOwnershipFixture(context);
+    await startExecution(["first"]);
+    await waitForStream(baseName, { closed: true });
+    let runId = await startExecution([["waitForSignal"], ...(operation === "child" ? [["child", []]] : [])]);
+    if (operation === "reset") {
+      runId = await resetRun(runId);
+    }
+    await deleteStream(baseName);
+    await waitForDelay(FENCE_DURATION_MS);
+    await getHandle().signal("resume");
+    await getHandle().result();
+
+    await expect(getStreamName(runId)).resolves.toBe(baseName);
+    await waitForStream(baseName, { nextOffset: 0, endReason: "completed" });
+  },
+);
+
+test.concurrent("a lookup does not recreate a deleted stream with records of a child", async (context) => {
+  const { expect, baseName, startExecution, getHandle, getStreamName, waitForStream } =
+    await createOwnershipFixture(context);
+  const runId = await startExecution([["child", ["record"]], ["waitForSignal"]]);
+  await waitForStream(baseName, { nextOffset: 1 });
+  await deleteStream(baseName);
+  await waitForDelay(FENCE_DURATION_MS);
+  await getHandle().signal("resume");
+  await getHandle().result();
+
+  await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
+});
+
+test.concurrent(
+  "a first run without output does not recreate the deleted stream of its reset",
+  async (context) => {
+    const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+      await createOwnershipFixture(context);
+    const firstRunId = await startExecution([["waitForSignal"], "record"]);
+    await expect.poll(async () => (await getHandle().describe()).historyLength).toBeGreaterThanOrEqual(4);
+    await getHandle().terminate();
+    const resetRunId = await resetRun(firstRunId);
+    await getHandle().signal("resume");
+    await waitForStream(baseName, { nextOffset: 1, endReason: "completed" });
+    await deleteStream(baseName);
+    await getStreamName(await startExecution([["waitForSignal"]]));
+
+    await expect(getStreamName(firstRunId)).rejects.toMatchObject({ code: "FENCED" });
+    await expect(getStreamName(resetRunId)).rejects.toMatchObject({ code: "FENCED" });
+    await getHandle().terminate();
+  },
+);

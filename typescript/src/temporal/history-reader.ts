@@ -25,6 +25,8 @@ export interface RunStatus {
   isRunning: boolean;
   /** Absent for a run that is running or has continued as new. */
   endReason: string | undefined;
+  /** The run that the latest reset from this one created, or an empty string. */
+  resetRunId: string;
   pendingActivities: temporal.api.workflow.v1.IPendingActivityInfo[];
 }
 
@@ -123,6 +125,7 @@ export class HistoryReader {
       startedAtMs: toMilliseconds(info.startTime!),
       isRunning: status === STATUS_RUNNING,
       endReason: END_REASONS[status],
+      resetRunId: description.workflowExtendedInfo?.resetRunId ?? "",
       pendingActivities: description.pendingActivities,
     };
   }
@@ -158,27 +161,43 @@ export class HistoryReader {
   }
 
   /**
-   * Resolves to the end of the chain of `run`, if its histories prove that it committed no record. The output
-   * of children and of reset runs is in other histories.
+   * Resolves to the last end of the chain of `run`, if no history of its runs and their descendants has a stamp
+   * with a writer id.
    */
   async findEndWithoutOutput(run: Run): Promise<RunEnd | undefined> {
-    let hasReachedRun = false;
-    for (let next = { ...run, runId: (await this.getRunInfo(run)).firstRunId }; ;) {
+    const { firstRunId } = await this.getRunInfo(run);
+    // The iteration of a map includes the keys that are added during it, once each.
+    const runsById = new Map([
+      [firstRunId, { ...run, runId: firstRunId }],
+      [run.runId, run],
+    ]);
+    let lastEnd: RunEnd | undefined;
+    for (const next of runsById.values()) {
+      // The end is read first, so that no event can follow the scan of an ended run.
       const end = await this.#findRunEnd(next);
-      if (end === undefined || end.isCausedByReset) {
-        return undefined;
-      }
-      for await (const event of this.#readEvents(next, "getWorkflowExecutionHistory")) {
-        if (readStamp(event) !== NO_WRITER || event.childWorkflowExecutionStartedEventAttributes) {
+      const info = await this.getRunInfo(next);
+      if (info.firstRunId === firstRunId) {
+        if (end === undefined) {
           return undefined;
         }
+        lastEnd = lastEnd === undefined || end.taskId > lastEnd.taskId ? end : lastEnd;
       }
-      hasReachedRun ||= next.runId === run.runId;
-      if (end.nextRunId === "") {
-        return hasReachedRun ? end : undefined;
+      for await (const event of this.#readEvents(next, "getWorkflowExecutionHistory")) {
+        if (readStamp(event) !== NO_WRITER) {
+          return undefined;
+        }
+        const child = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
+        if (child) {
+          runsById.set(child.runId!, { ...run, workflowId: child.workflowId!, runId: child.runId! });
+        }
       }
-      next = { ...run, runId: end.nextRunId };
+      for (const runId of [info.previousRunId, end?.nextRunId, (await this.describeRun(next)).resetRunId]) {
+        if (runId) {
+          runsById.set(runId, { ...next, runId });
+        }
+      }
     }
+    return lastEnd?.nextRunId === "" && !lastEnd.isCausedByReset ? lastEnd : undefined;
   }
 
   /** Resolves to `undefined` while `run` is running. */

@@ -23,8 +23,13 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlo
 import io.temporal.internal.retryer.GrpcRetryer;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -120,28 +125,52 @@ final class HistoryReader {
   }
 
   /**
-   * Returns the end of the chain of {@code run}, if its histories prove that it committed no
-   * record. The output of children and of reset runs is in other histories.
+   * Returns the last end of the chain of {@code run}, if no history of its runs and their
+   * descendants has a stamp with a writer id.
+   *
+   * @param skipsExpiredRuns whether a history that Temporal no longer retains counts as one without
+   *     output
    */
-  Optional<RunEnd> findEndWithoutOutput(RunReference run) {
-    boolean hasReachedRun = false;
-    for (RunReference next = run.withRunId(getRunInfo(run).firstRunId()); ; ) {
+  Optional<RunEnd> findEndWithoutOutput(RunReference run, boolean skipsExpiredRuns) {
+    String firstRunId = getRunInfo(run).firstRunId();
+    Queue<RunReference> pendingRuns = new ArrayDeque<>(List.of(run.withRunId(firstRunId), run));
+    Set<RunReference> visitedRuns = new HashSet<>();
+    RunEnd lastEnd = null;
+    while (!pendingRuns.isEmpty()) {
+      RunReference next = pendingRuns.remove();
+      if (!visitedRuns.add(next) || (skipsExpiredRuns && findRunInfo(next).isEmpty())) {
+        continue;
+      }
+      // The end is read first, so that no event can follow the scan of an ended run.
       RunEnd end = findRunEnd(next).orElse(null);
-      if (end == null
-          || end.isCausedByReset()
-          || Iterators.any(
-              readEvents(next),
-              event ->
-                  CompletionStamp.hasWriter(event)
-                      || event.hasChildWorkflowExecutionStartedEventAttributes())) {
-        return Optional.empty();
+      RunInfo info = getRunInfo(next);
+      if (info.firstRunId().equals(firstRunId)) {
+        if (end == null) {
+          return Optional.empty();
+        }
+        lastEnd = lastEnd == null || end.taskId() > lastEnd.taskId() ? end : lastEnd;
       }
-      hasReachedRun |= next.equals(run);
-      if (end.nextRunId().isEmpty()) {
-        return hasReachedRun ? Optional.of(end) : Optional.empty();
+      for (Iterator<HistoryEvent> events = readEvents(next); events.hasNext(); ) {
+        HistoryEvent event = events.next();
+        if (CompletionStamp.hasWriter(event)) {
+          return Optional.empty();
+        }
+        if (event.hasChildWorkflowExecutionStartedEventAttributes()) {
+          pendingRuns.add(
+              new RunReference(
+                  run.namespace(),
+                  event.getChildWorkflowExecutionStartedEventAttributes().getWorkflowExecution()));
+        }
       }
-      next = run.withRunId(end.nextRunId());
+      Stream.of(
+              info.previousRunId(),
+              end == null ? "" : end.nextRunId(),
+              describeRun(next).getWorkflowExtendedInfo().getResetRunId())
+          .filter(runId -> !runId.isEmpty())
+          .forEach(runId -> pendingRuns.add(next.withRunId(runId)));
     }
+    return Optional.ofNullable(lastEnd)
+        .filter(end -> end.nextRunId().isEmpty() && !end.isCausedByReset());
   }
 
   /** Returns empty if {@code query} fails with {@code NOT_FOUND}. */

@@ -104,13 +104,15 @@ final class StreamLocator {
    * Like {@link #locateStream}, but for a chain that ended without output, only a later deletion of
    * the name to claim refuses the claim. Any other deletion may have been that of another chain's
    * stream, because a tombstone has no owner.
+   *
+   * @param skipsExpiredRuns whether an expired history counts as one without output
    */
-  String locateStreamForReader(RunReference run, long startedAtMs) {
+  String locateStreamForReader(RunReference run, long startedAtMs, boolean skipsExpiredRuns) {
     try {
       return locateStream(run, startedAtMs);
     } catch (FencedException e) {
       RunEnd end =
-          HistoryReader.findRetained(() -> history.findEndWithoutOutput(run))
+          HistoryReader.findRetained(() -> history.findEndWithoutOutput(run, skipsExpiredRuns))
               .flatMap(found -> found)
               .orElseThrow(() -> e);
       return claimStream(

@@ -192,8 +192,10 @@ public final class TemporalResolverSource implements ResolverSource {
     }
     RunReference run = new RunReference(namespace, latest.getExecution());
     try {
+      // After a refusal the reader waits without a timeout, so only a stamp counts as output.
       return locator
-          .locateStreamForReader(run, Timestamps.toMillis(latest.getCloseTime()))
+          .locateStreamForReader(
+              run, Timestamps.toMillis(latest.getCloseTime()), /* skipsExpiredRuns= */ true)
           .equals(stream);
     } catch (FencedException e) {
       // The workflow's stream was deleted, so its reader awaits the next execution.

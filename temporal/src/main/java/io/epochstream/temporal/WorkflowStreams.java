@@ -100,7 +100,8 @@ final class WorkflowStreams implements AutoCloseable {
   private String locateStreamWithRetries(RunReference owner) {
     for (int retryCount = 0; ; retryCount++) {
       try {
-        return locator.locateStreamForReader(owner, System.currentTimeMillis());
+        return locator.locateStreamForReader(
+            owner, System.currentTimeMillis(), /* skipsExpiredRuns= */ false);
       } catch (FencedException e) {
         if (retryCount == MAX_CLAIM_RETRIES || history.findCurrentRun(owner).isEmpty()) {
           throw e;

@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.client.WorkflowStub;
@@ -150,6 +151,23 @@ class AbandonedActivitiesTest extends TemporalTestBase {
                 .map(event -> event.getActivityTaskScheduledEventAttributes().getHeader())
                 .map(header -> header.getFieldsOrThrow(TaskPosition.HEADER_NAME).getData().size()))
         .allMatch(byteCount -> byteCount < 128);
+  }
+
+  /** Temporal terminates a workflow whose task completion exceeds 4 MiB. */
+  @Test
+  void headersOfAFanOutBesideNonConsecutivePendingActivitiesFitInOneTask() throws Exception {
+    ImmutableRangeSet.Builder<Long> pending = ImmutableRangeSet.builder();
+    for (long number = 1; number <= 1200; number += 2) {
+      pending.add(Range.closedOpen(number, number + 1));
+    }
+    long headerBytes =
+        TaskPosition.createForActivity(1201, pending.build(), ImmutableRangeSet.of())
+            .toPayload()
+            .getSerializedSize();
+
+    KnownIssues.expectFailure(
+        "Headers can make Temporal terminate a fan-out beside many pending activities",
+        () -> assertThat(1000 * headerBytes).isLessThan(4L << 20));
   }
 
   private static void abandonActivities(int activityCount, ActivityOptions.Builder options) {

@@ -99,6 +99,18 @@ abstract class OwnershipTestBase extends TemporalTestBase {
     waitForIdleRun();
   }
 
+  void runChildWithoutOutput() {
+    worker.addScript("no output", () -> {});
+    sendSignal(
+        "child without output",
+        () -> {
+          runChild("no output");
+          finishedScripts.add("child without output");
+        });
+    poll().until(() -> finishedScripts.contains("child without output"));
+    waitForIdleRun();
+  }
+
   /** Starts an activity that blocks. The result lets it write, and waits until it has. */
   Runnable startZombie(WriterKind kind, String record) {
     CountDownLatch resumed = new CountDownLatch(1);

@@ -254,6 +254,7 @@ class RandomOwnershipTest extends OwnershipTestBase {
           .as("ends before a fenced run")
           .isLessThan(execution.endedRunCounts.size());
       assertThat(known == null || !exists(known)).as("%s is deleted", known).isTrue();
+      // Known issue: the delete of another execution's stream can refuse one that never had any.
       assertThat(executions).anyMatch(other -> other.hasDeletedStream);
       return;
     }
@@ -263,6 +264,7 @@ class RandomOwnershipTest extends OwnershipTestBase {
     String ownerRunId = StoredReference.fromText(stream.reference()).orElseThrow().run().runId();
     boolean isLaterStream =
         execution.countEndsBefore(ownerRunId) > execution.countEndsBefore(run.getRunId());
+    // Known issue: so does a run that a reset terminated, after a delete.
     if (run.equals(currentRun)
         || !(execution.hasDeletedStream || isLaterStream)
         || (known != null && exists(known))) {

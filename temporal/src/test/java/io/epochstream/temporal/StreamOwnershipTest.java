@@ -16,11 +16,23 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.epochstream.testsupport.KnownIssues;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall;
+import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import io.temporal.serviceclient.WorkflowServiceStubs;
+import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -201,8 +213,151 @@ class StreamOwnershipTest extends OwnershipTestBase {
         () -> assertThat(failure).isInstanceOf(FencedException.class));
   }
 
+  /** A purge of unrelated tombstones refuses the same claim as the delete in this test. */
+  @ParameterizedTest
+  @ValueSource(strings = {"child", "reset"})
+  void readerGetsTheEndOfAnExecutionWithoutOutputInSeveralHistories(String operation)
+      throws InterruptedException {
+    startSecondExecutionAndDeleteFirstStream();
+    if (operation.equals("child")) {
+      runChildWithoutOutput();
+    } else {
+      resetCurrentRun();
+    }
+    endRun("completed");
+
+    assertThat(createResolverSource().createStreamIfEnded(baseName)).isTrue();
+    assertThat(readStream(worker.getStreamName(currentRun))).containsExactly("end:completed");
+  }
+
+  @Test
+  void readerGetsTheEndOfAnExecutionWhoseFirstHistoryHasExpired() throws InterruptedException {
+    startSecondExecutionAndDeleteFirstStream();
+    String firstRunId = currentRun.getRunId();
+    endRun("continued");
+    endRun("completed");
+    WorkflowServiceStubs stubs =
+        WorkflowServiceStubs.newServiceStubs(
+            WorkflowServiceStubsOptions.newBuilder()
+                .setTarget(worker.getClient().getWorkflowServiceStubs().getOptions().getTarget())
+                .addGrpcClientInterceptor(new MissingHistoryInterceptor(firstRunId))
+                .build());
+    try {
+      var source = new TemporalResolverSource(client, stubs, "default", streamNamer);
+
+      assertThat(source.createStreamIfEnded(baseName)).isTrue();
+    } finally {
+      stubs.shutdownNow();
+    }
+  }
+
+  /** Requests an unknown run instead of {@code runId}, so Temporal answers {@code NOT_FOUND}. */
+  private record MissingHistoryInterceptor(String runId) implements ClientInterceptor {
+    @Override
+    public <Q, R> ClientCall<Q, R> interceptCall(
+        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+        @Override
+        @SuppressWarnings("unchecked")
+        public void sendMessage(Q message) {
+          Object request = message;
+          if (message instanceof GetWorkflowExecutionHistoryRequest read) {
+            request = read.toBuilder().setExecution(replaceRunId(read.getExecution())).build();
+          } else if (message instanceof GetWorkflowExecutionHistoryReverseRequest read) {
+            request = read.toBuilder().setExecution(replaceRunId(read.getExecution())).build();
+          }
+          super.sendMessage((Q) request);
+        }
+      };
+    }
+
+    private WorkflowExecution replaceRunId(WorkflowExecution run) {
+      return run.getRunId().equals(runId)
+          ? run.toBuilder().setRunId(UUID.randomUUID().toString()).build()
+          : run;
+    }
+  }
+
+  @Test
+  void readerDoesNotRecreateADeletedStreamWithRecordsOfAChild() throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(CHILD, "record");
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    endRun("completed");
+
+    assertThat(createResolverSource().createStreamIfEnded(baseName)).isFalse();
+    assertThatThrownBy(() -> worker.getStreamName(currentRun)).isInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void firstRunWithoutOutputDoesNotRecreateTheDeletedStreamOfItsReset() {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    endRun("terminated");
+    WorkflowExecution resetRun = resetCurrentRun();
+    writeRecord(ACTIVITY, "record");
+    endRun("completed");
+    readStream(baseName);
+    deleteStream(baseName);
+    worker.getStreamName(startExecution());
+
+    var unused = catchThrowable(() -> worker.getStreamName(firstRun));
+
+    assertThatThrownBy(() -> worker.getStreamName(resetRun)).isInstanceOf(FencedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childOrTerminatedRunDoesNotGetTheStreamOfALaterReset(boolean isChild) throws Exception {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    writeRecord(CHILD, "record");
+    WorkflowExecution child =
+        worker
+            .getClient()
+            .streamHistory(workflowId, firstRun.getRunId())
+            .filter(HistoryEvent::hasChildWorkflowExecutionStartedEventAttributes)
+            .findFirst()
+            .orElseThrow()
+            .getChildWorkflowExecutionStartedEventAttributes()
+            .getWorkflowExecution();
+    resetCurrentRun();
+    endRun("completed");
+    readStream(baseName);
+    assertThat(worker.getStreamName(resetCurrentRun())).isNotEqualTo(baseName);
+    deleteStream(baseName);
+
+    Throwable failure = catchThrowable(() -> worker.getStreamName(isChild ? child : firstRun));
+
+    KnownIssues.expectFailure(
+        "A child or a run that a reset terminated gets a later reset's stream after a delete",
+        () -> assertThat(failure).isInstanceOf(FencedException.class));
+  }
+
+  @Test
+  void deletedSecondNameWithoutRecordsDoesNotReturnAsTheFirstName() throws Exception {
+    String name = startSecondExecutionWithoutTheFirstStream(FENCE_DURATION_MS);
+    endRun("completed");
+    readStream(name);
+    deleteStream(name);
+
+    Throwable failure = catchThrowable(() -> worker.getStreamName(currentRun));
+
+    KnownIssues.expectFailure(
+        "A deleted stream without records cannot be told from one that never existed",
+        () -> assertThat(failure).isInstanceOf(FencedException.class));
+  }
+
   /** Deletes the first execution's stream while the second one runs. */
   private void endSecondExecutionWithoutOutput() throws InterruptedException {
+    startSecondExecutionAndDeleteFirstStream();
+    endRun("continued");
+    endRun("completed");
+  }
+
+  private void startSecondExecutionAndDeleteFirstStream() throws InterruptedException {
     startWorker(IDLE_RESOLVER);
     startExecution();
     writeRecord(ACTIVITY, "first");
@@ -211,8 +366,6 @@ class StreamOwnershipTest extends OwnershipTestBase {
     startExecution();
     deleteStream(baseName);
     Thread.sleep(FENCE_DURATION_MS);
-    endRun("continued");
-    endRun("completed");
   }
 
   @Test
