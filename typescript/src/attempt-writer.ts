@@ -52,6 +52,8 @@ export class AttemptWriter<T = unknown> {
   #lastRequest: Promise<void> = Promise.resolve();
   #unacknowledgedBytes = 0;
   #recordCount = 0;
+  /** The time that the current `prepare` has waited for `getOutcome`. */
+  #outcomeWaitMs = 0;
   /** The attempts that were prepared when this one opened. */
   #listedAttempts: PreparedAttempt[] = [];
   #state: "open" | "failed" | "sealed" = "open";
@@ -113,6 +115,7 @@ export class AttemptWriter<T = unknown> {
    */
   async prepare({ close = false } = {}): Promise<void> {
     this.#state = "sealed";
+    this.#outcomeWaitMs = 0;
     await this.flush();
     // The store orders only one producer's tasks, so a parent's reaction could precede its child's output.
     await this.#resolveOtherProducers();
@@ -202,10 +205,13 @@ export class AttemptWriter<T = unknown> {
       new EpochStreamError({
         status: 409,
         code: "IN_DOUBT",
-        detail: `getOutcome returned nothing within ${timeoutMs} ms for ${describeAttempt(attempt)}`,
+        detail: `the getOutcome calls took over ${timeoutMs} ms, the last one for ${describeAttempt(attempt)}`,
         prepared: [attempt],
       });
-    const outcome = await awaitCallback(this.#options.getOutcome?.(attempt), timeoutMs, createError);
+    const startMs = performance.now();
+    const remainingMs = Math.max(0, timeoutMs - this.#outcomeWaitMs);
+    const outcome = await awaitCallback(this.#options.getOutcome?.(attempt), remainingMs, createError);
+    this.#outcomeWaitMs += performance.now() - startMs;
     await new StreamAdmin(this.#pool).deliverOutcome(attempt, outcome ?? "unknown");
   }
 

@@ -125,3 +125,24 @@ test("a 401 for a token that another request has cached calls the token function
   validToken = "third";
   expect(await settleInVirtualTime(pausedReply)).toBe("ok");
 });
+
+test("the queries of one prepare share writeTimeoutMs", async () => {
+  const prepared = ["a", "b", "c", "d"].map((producer) => ({
+    stream: "s",
+    producer,
+    epoch: [0, 1, 1],
+    writer: "w",
+  }));
+  mockFetch(async () => Response.json({ prepared }));
+  const getOutcome = () => new Promise((resolve) => setTimeout(resolve, 20_000, "running"));
+  const writer = await new EpochStreamClient({ urls }).openAttempt({
+    stream: "s",
+    epoch: [0, 1, 1],
+    startedAtMs: 1,
+    getOutcome,
+  });
+  const onFailure = vi.fn();
+  writer.prepare().catch(onFailure);
+  await vi.advanceTimersByTimeAsync(30_100);
+  expect(onFailure).toHaveBeenCalledWith(expect.objectContaining({ code: "IN_DOUBT" }));
+});
