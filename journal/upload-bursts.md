@@ -12,6 +12,7 @@ the queued connections take half as much as the pool. Unlike silent sockets, tha
 and the 7,000 got 204 or 429. The refusal at `--max-connections` discards input for 250 ms, since more of it is now unread.
 
 **Cost.** While the port is paused, new connections of other nodes wait too. A burst that exceeds the pool before it sends its requests still loses
-its oldest connections; by arithmetic that takes 8,192 sockets or 1,600 TLS handshakes with this heap.
+its oldest connections; with this heap that takes 1,650 TLS handshakes (1,600 fit), or by arithmetic over 8,192 sockets.
+This fix missed [uploads with TLS](tls-upload-bursts.md).
 
 **Tests.** `ConnectionBurstTest`.

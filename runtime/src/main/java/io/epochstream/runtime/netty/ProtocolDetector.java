@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   private static final long FIRST_BYTES_TIMEOUT_SECONDS = 30;
 
-  /** The estimated size of a TLS handshake's state and of one incomplete record. */
+  /** The estimated size of a TLS handshake's state, and later of the first decrypted record. */
   private static final int TLS_HANDSHAKE_BYTES = 16 << 10;
 
   /** The size of Netty's first read. Further input waits in the kernel for the endpoint's loop. */
@@ -64,6 +64,11 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    if (security.serverTls() != null) {
+      // TLS yields no input until a record is complete, and Netty's reads would grow meanwhile.
+      LimitedReadHandle.install(
+          context.channel(), () -> isInputForwarded ? Integer.MAX_VALUE : FIRST_READ_BYTES);
+    }
     timeout =
         context
             .executor()
@@ -82,18 +87,23 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
-    int previousCapacity = received.capacity();
+    int sizeBytes = received.writerIndex() + bytes.readableBytes();
+    if (sizeBytes > received.capacity() && sizeBytes < TLS_HANDSHAKE_BYTES + 2 * FIRST_READ_BYTES) {
+      // Netty would double the capacity for a full TLS record with a small one beside it.
+      received.capacity(sizeBytes);
+    }
     received.writeBytes(bytes);
     bytes.release();
-    if (tryChargeBytes(context.channel(), received.capacity() - previousCapacity)
+    if (tryRaiseCharge(context.channel(), received.capacity())
         && received.readableBytes() >= FIRST_READ_BYTES) {
       // Ends the read loop, which could otherwise add a megabyte.
       channelReadComplete(context);
     }
   }
 
-  /** Closes {@code channel} if its account has no capacity for {@code byteCount}. */
-  private boolean tryChargeBytes(Channel channel, int byteCount) {
+  /** Raises the charge to at least {@code totalBytes}, or closes {@code channel}. */
+  private boolean tryRaiseCharge(Channel channel, int totalBytes) {
+    int byteCount = Math.max(0, totalBytes - chargedBytes);
     if (ConnectionBudget.getAccount(channel).tryAddBytes(byteCount)) {
       chargedBytes += byteCount;
       return true;
@@ -121,7 +131,6 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
       // A node without a cluster secret has no token keys either.
       boolean unused = ConnectionBudget.getAccount(channel).trySetAuthenticated(true);
     }
-    ConnectionBudget.setMigrating(channel, true);
     Endpoint endpoint = selector.selectEndpoint(service);
     requireNonNull(timeout).cancel(false);
     channel.config().setAutoRead(false);
@@ -129,6 +138,8 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
         service == null
             ? httpExecutors.computeIfAbsent(endpoint.loop(), PacedExecutor::new)
             : endpoint.loop();
+    // Only registerChannel ends the migration, so the calls that can throw precede it.
+    ConnectionBudget.setMigrating(channel, true);
     channel
         .deregister()
         .addListener(future -> executor.execute(() -> registerChannel(channel, endpoint)));
@@ -175,7 +186,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
       }
       return;
     }
-    if (!tryChargeBytes(channel, TLS_HANDSHAKE_BYTES)) {
+    if (!tryRaiseCharge(channel, TLS_HANDSHAKE_BYTES)) {
       return;
     }
     ByteBuf clientHello = received.copy();

@@ -15,16 +15,24 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +56,62 @@ class ConnectionBurstTest {
       assertThat(firstReadBytes.get(30, TimeUnit.SECONDS))
           .isLessThan(ConnectionBudget.GRANULARITY_BYTES);
     }
+  }
+
+  @Test
+  void tlsUploadIsChargedNoMoreThanItsHandshake(@TempDir Path directory) throws Exception {
+    byte[] request = ("POST " + "x".repeat(200_000)).getBytes(US_ASCII);
+    CompletableFuture<ProtocolDetector> detector = new CompletableFuture<>();
+    CompletableFuture<byte[]> input = new CompletableFuture<>();
+    var reader =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          private final ByteBuf bytes = Unpooled.buffer(request.length);
+
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf chunk) {
+            if (bytes.writeBytes(chunk).readableBytes() == request.length) {
+              input.complete(bytes.array());
+            }
+          }
+        };
+    Consumer<Channel> initializer =
+        channel ->
+            detector.complete(channel.pipeline().addLast(reader).get(ProtocolDetector.class));
+    SSLContext clientTls = SSLContext.getInstance("TLS");
+    clientTls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+    try (NettyEventLoop loop = new NettyEventLoop("accept");
+        PortListener listener =
+            PortListener.bind(
+                loop,
+                HostAndPort.fromParts("127.0.0.1", 0),
+                createServerSecurity(directory),
+                service -> new PortListener.Endpoint(loop, initializer));
+        Socket socket =
+            clientTls.getSocketFactory().createSocket("127.0.0.1", listener.getPort())) {
+      socket.getOutputStream().write(request);
+
+      assertThat(input.get(30, TimeUnit.SECONDS)).isEqualTo(request);
+      assertThat(detector.get())
+          .extracting("chargedBytes")
+          .isInstanceOfSatisfying(
+              Integer.class,
+              bytes ->
+                  assertThat(bytes).isLessThan((16 << 10) + ConnectionBudget.GRANULARITY_BYTES));
+    }
+  }
+
+  private static TransportSecurity createServerSecurity(Path directory) throws Exception {
+    Path file = directory.resolve("server.p12");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost"));
+    command.addAll(List.of("-storepass", "password", "-keystore", file.toString()));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    char[] password = "password".toCharArray();
+    KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keys.init(KeyStore.getInstance(file.toFile(), password), password);
+    return new TransportSecurity(
+        SslContextBuilder.forServer(keys).sslProvider(SslProvider.JDK).build(), null, null);
   }
 
   @Test
