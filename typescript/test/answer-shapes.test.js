@@ -132,8 +132,10 @@ async function runScenario(seed) {
   }
 
   let finalMessage;
+  // Each `records` event is the stream's tail when it is read.
+  const admin = { describeStream: async () => ({ nextOffset: committed.length }) };
   const chat = createPlainChat(
-    { client: { readEvents }, startAnswer: () => ({ stream: "s" }) },
+    { client: { readEvents, admin }, startAnswer: () => ({ stream: "s" }) },
     {
       onToolCall: ({ toolCall }) => void announced.push(toolCall),
       onData: (part) => isPreviewPart(part) || announced.push({ ...part }),
