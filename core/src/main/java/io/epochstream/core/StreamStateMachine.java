@@ -86,8 +86,14 @@ public final class StreamStateMachine {
     } else if (command instanceof Command.Abort abort) {
       refusal = lifecycle.checkStartAfterDelete(abort.attempt(), abort.startedAtMs(), stream);
       if (refusal instanceof Response.Refused refused && refused.code() == ErrorCode.FENCED) {
-        // The threshold already fences it, and its epoch means nothing in this incarnation.
-        return DONE;
+        // The arrival check ends with the skew margin and stores no fence, so DONE would let a
+        // delayed open succeed. Clients resend after OVERLOADED without searching for a leader.
+        return Refusals.refuseAttempt(
+            ErrorCode.OVERLOADED,
+            abort.attempt(),
+            "cannot be aborted within "
+                + shard.getSettings().clockSkewMarginMs()
+                + " ms of its stream's delete; resend the abort");
       }
     }
     return refusal != null ? refusal : execute(command, stream, nowMs);

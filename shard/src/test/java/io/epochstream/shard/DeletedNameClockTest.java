@@ -65,9 +65,40 @@ class DeletedNameClockTest {
     shard.runFor(1_300);
 
     assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
-    shard.call(new Command.Abort(zombie.id(), startedAtMs));
+    assertThat(shard.getErrorCode(new Command.Abort(zombie.id(), startedAtMs)))
+        .isEqualTo(ErrorCode.OVERLOADED);
     shard.runFor(1_000);
     shard.execute(first.open(shard.nowMs, 0));
+  }
+
+  @Test
+  void abortWithinSkewMarginOfDeleteFencesLaterOpenOnceAcknowledged() {
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(1_000);
+    long startedAtMs = shard.nowMs + 1_500;
+    Command abort = new Command.Abort(zombie.id(), startedAtMs);
+    ErrorCode code = shard.getErrorCode(abort);
+    shard.runFor(1_200);
+    if (code != null) {
+      assertThat(code.isRetryable()).isTrue();
+      shard.execute(abort);
+    }
+
+    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void openThatWasFencedByItsArrivalTimeStaysFenced() throws Exception {
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(1_000);
+    Command open = zombie.open(shard.nowMs + 1_500, 0);
+    assertThat(shard.getErrorCode(open)).isEqualTo(ErrorCode.FENCED);
+    shard.runFor(1_200);
+    ErrorCode code = shard.getErrorCode(open);
+
+    KnownIssues.expectFailure(
+        "A copy of an open that was fenced just after a delete is accepted later",
+        () -> assertThat(code).isEqualTo(ErrorCode.FENCED));
   }
 
   @Test
