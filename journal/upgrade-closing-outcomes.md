@@ -9,6 +9,7 @@ earlier commit got `ALREADY_RESOLVED` instead of its offsets.
 
 **Fix.** It also takes in the history of the producer whose outcome starts it. That history is empty unless an earlier release wrote it.
 
-**Cost.** None.
+**Cost.** The two histories share 8 entries, so the producer's outcomes can displace older ones of the owner. The first version of this fix
+[also displaced newer ones](upgrade-outcome-order.md).
 
 **Test.** `ClosedStreamOutcomesTest`.

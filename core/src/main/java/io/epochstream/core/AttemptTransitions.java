@@ -3,6 +3,7 @@ package io.epochstream.core;
 import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
+import java.util.Comparator;
 import java.util.function.Predicate;
 
 /**
@@ -10,6 +11,11 @@ import java.util.function.Predicate;
  * reports its effects.
  */
 final class AttemptTransitions {
+  /** Withdrawals come first. A commit without records precedes another at the same offset. */
+  private static final Comparator<AttemptDecision> OFFSET_ORDER =
+      Comparator.comparingLong(AttemptDecision::offset)
+          .thenComparingLong(AttemptDecision::recordCount);
+
   private final ShardState shard;
   private final StreamEffects effects;
 
@@ -111,13 +117,30 @@ final class AttemptTransitions {
       ImmutableList<AttemptDecision> outcomes = listRecentOutcomes(stream);
       if (header.finalOutcomes.isEmpty() && !producer.isOwner()) {
         // Only after a row of version 5 or earlier can the producer have outcomes of its own here.
-        for (AttemptDecision earlier : producer.listOutcomes()) {
-          outcomes = earlier.appendTo(outcomes);
-        }
+        outcomes = mergeHistories(producer.listOutcomes(), outcomes);
       }
       header.finalOutcomes = outcome.appendTo(outcomes);
     }
     producer.outcomeHistory = OutcomeHistory.addOutcome(producer.outcomeHistory, outcome);
+  }
+
+  /**
+   * Merges the histories of two producers, oldest first, by commit offset. A withdrawal has no
+   * offset, so it takes the earliest possible position and displaces no commit that may be newer.
+   */
+  private static ImmutableList<AttemptDecision> mergeHistories(
+      ImmutableList<AttemptDecision> left, ImmutableList<AttemptDecision> right) {
+    ImmutableList.Builder<AttemptDecision> merged = ImmutableList.builder();
+    int leftIndex = 0;
+    int rightIndex = 0;
+    while (leftIndex < left.size() || rightIndex < right.size()) {
+      boolean isLeftNext =
+          rightIndex == right.size()
+              || (leftIndex < left.size()
+                  && OFFSET_ORDER.compare(left.get(leftIndex), right.get(rightIndex)) <= 0);
+      merged.add(isLeftNext ? left.get(leftIndex++) : right.get(rightIndex++));
+    }
+    return merged.build();
   }
 
   /** Returns the last outcomes of all producers, oldest first. */

@@ -101,6 +101,30 @@ class ClosedStreamOutcomesTest {
     assertCommittedAt(closer, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderVersion5OutcomesOfProducerDoNotDisplaceCommitOfOwner(boolean areCommitted) {
+    for (int task = 1; task <= 7; task++) {
+      AttemptId attempt = withProducer(createId(1, task, 1), "child");
+      if (areCommitted) {
+        replica.writeCommitted(attempt, "a");
+      } else {
+        replica.writeUnprepared(attempt, "a");
+        assertAccepted(replica.abortAttempt(attempt));
+      }
+    }
+    replica.writeCommitted(OWNER, "b");
+    // An open stream's row of version 5 has no outcomes of other producers.
+    replica.stream.header.finalOutcomes = ImmutableList.of();
+    AttemptId latest = withProducer(createId(1, 8, 1), "child");
+    replica.writeCommitted(latest, "c");
+    replica.closeStream();
+
+    long ownerOffset = areCommitted ? 7 : 0;
+    assertCommittedAt(OWNER, ownerOffset);
+    assertCommittedAt(latest, ownerOffset + 1);
+  }
+
   private void assertCommittedAt(AttemptId attempt, long offset) {
     assertThat(replica.commitAttempt(attempt)).isEqualTo(new Response.Committed(offset, 1));
     assertRefused(replica.abortAttempt(attempt), ErrorCode.OUTCOME_CONFLICT);
