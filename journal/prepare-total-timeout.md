@@ -8,7 +8,7 @@
 **Cause.** Each query had a timeout, but their sequence had none.
 
 **Fix.** `prepare` fails with `UNAVAILABLE` 31 s after both its call and the acknowledgement of the `open`. The outcomes that it has
-delivered stay delivered, so the next attempt has fewer predecessors.
+delivered stay delivered, so the next attempt has fewer predecessors. A [longer `requestTimeout`](prepare-request-timeout.md) extends the limit.
 
 **Cost.** An attempt behind several slow queries fails instead of waiting.
 

@@ -196,15 +196,23 @@ public final class AsyncAttemptWriter {
   /** Limits the total time for which a prepare waits for the queries about its predecessors. */
   private void scheduleSettleTimeout() {
     if (opened && preparation != null && !predecessorsSettled && failure == null) {
-      long timeoutNanos = SETTLE_TIMEOUT_NANOS + MIN_QUERY_TIMEOUT_NANOS;
+      long timeoutNanos = getSettleTimeoutNanos() + MIN_QUERY_TIMEOUT_NANOS;
       var refusal =
           new Response.Refused(
               ErrorCode.UNAVAILABLE,
               "the attempt's predecessors were not settled within "
                   + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
-                  + " ms; check the OutcomeSource");
+                  + " ms; check the OutcomeSource and the cluster");
       settleTimer = client.getLoop().schedule(timeoutNanos, () -> failAttempt(refusal));
     }
+  }
+
+  /** Settling sends requests, which may each take the channel's request timeout. */
+  private long getSettleTimeoutNanos() {
+    // The upper bound keeps the timers' deadlines from overflowing.
+    long requestTimeoutNanos =
+        Math.min(client.getChannel().getRequestTimeoutNanos(), Long.MAX_VALUE / 4);
+    return Math.max(SETTLE_TIMEOUT_NANOS, requestTimeoutNanos);
   }
 
   /** Settles {@code listed}, and resends the open for more attempts while the list is full. */
@@ -329,7 +337,8 @@ public final class AsyncAttemptWriter {
       failAttempt(refusal);
       return;
     }
-    long remainingNanos = pending.startNanos() + SETTLE_TIMEOUT_NANOS - client.getLoop().nanoTime();
+    long remainingNanos =
+        pending.startNanos() + getSettleTimeoutNanos() - client.getLoop().nanoTime();
     Cancellable timeout =
         client
             .getLoop()

@@ -59,6 +59,12 @@ public interface ClusterChannel {
     return subscribe(stream, provisional, subscriber);
   }
 
+  /** Returns how long a request is resent before it is refused with {@code UNAVAILABLE}. */
+  @InternalApi
+  default long getRequestTimeoutNanos() {
+    return ChannelOptions.DEFAULT.requestTimeout().toNanos();
+  }
+
   /** Closes all connections, and refuses pending requests with {@code UNAVAILABLE}. */
   void close();
 

@@ -124,6 +124,12 @@ public final class RoutingChannel implements ClusterChannel {
   }
 
   @Override
+  @InternalApi
+  public long getRequestTimeoutNanos() {
+    return requests.options.requestTimeout().toNanos();
+  }
+
+  @Override
   public void close() {
     topology.close();
     idleTimer.cancel();

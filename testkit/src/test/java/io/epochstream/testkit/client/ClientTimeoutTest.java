@@ -64,6 +64,28 @@ class ClientTimeoutTest extends ChannelFixture {
         .withMessageContaining("predecessors were not settled");
   }
 
+  @Test
+  void prepareWaitsForPredecessorsUntilLongerRequestTimeout() {
+    List<AttemptInfo> predecessors = Collections.nCopies(7, PREDECESSORS.get(0));
+    cluster.script =
+        request -> request instanceof Command.Open ? new Response.Opened(predecessors) : null;
+    cluster.outcomeExecutor =
+        call -> cluster.scheduler.schedule(Duration.ofSeconds(20).toNanos(), call);
+    CompletableFuture<Void> prepared =
+        cluster
+            .createClient(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(120)))
+            .openAttempt(
+                AttemptSpec.builder("s", new Epoch(1, 2, 1), 5).build(), new AttemptListener() {})
+            .prepare(false);
+    cluster.runForMillis(119_900);
+    assertThat(prepared).isNotDone();
+    cluster.runForMillis(1200);
+    assertThat(prepared)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("not settled within 121000 ms");
+  }
+
   private void assertPrepareFailsAfter30Seconds(String expectedMessage) {
     cluster.outcomeExecutor = blockedCall -> {};
     CompletableFuture<Void> prepared =
