@@ -12,7 +12,11 @@ node, or a shard would stop whenever one machine fails. The node resumes with th
 A lease or a confirmation round only moves the check, which still precedes the write.
 
 **What could be narrowed.** The argument covers appends that the leader checked before the higher `open` was acknowledged. In the test, it
-checks the append later. A confirmation by a quorum before each batch is logged would exclude that order, at the cost of a second round trip in
-every write. This is not implemented: the same bytes would still reach the disk at the same time whenever the pause falls after the confirmation.
+checks the append later. That order needs no second round trip in every write: before it logs a batch, a leader could compare its monotonic
+clock with its last contact with a quorum, and confirm its leadership only if that contact is older than `failureTimeout`. This would cover
+every long pause before the check, but not an election after a closed connection, which only a confirmation of each batch covers.
+Overwriting a truncated entry would limit how long its bytes stay. None of these is implemented or measured. The bytes would still reach the
+disk whenever the pause falls after the check.
 
-**Test.** `DeposedLeaderWriteTest`, as an expected failure. It also checks that the write is refused and reaches no other disk.
+**Test.** `DeposedLeaderWriteTest`, as an expected failure. It also checks that the write is refused and reaches no other disk. It shows the
+order that could be narrowed; no test stalls the leader's disk after the check.
