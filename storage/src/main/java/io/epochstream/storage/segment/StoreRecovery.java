@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -33,6 +34,8 @@ final class StoreRecovery {
     Set<String> fileNames = Set.copyOf(SegmentFiles.listFileNames(disk));
     checkIndex(index, owner, !fileNames.isEmpty());
     List<SegmentUsage> outdatedSegments = new ArrayList<>();
+    Set<Long> formerStamps = new HashSet<>();
+    boolean mayLackFormerOwners = !hasAllFormerOwners(index);
     for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
       if (!fileNames.contains(SegmentFiles.getFileName(segment.segmentId()))) {
         throw createException(segment, "is missing");
@@ -44,8 +47,14 @@ final class StoreRecovery {
       if (stamp != owner.stamp()) {
         outdatedSegments.add(segment);
       }
+      if (mayLackFormerOwners) {
+        formerStamps.addAll(readFormerStamps(disk, segment));
+      }
     }
     List<Mutation> indexChanges = new ArrayList<>();
+    for (long stamp : formerStamps) {
+      indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(Longs.toByteArray(stamp), EMPTY_VALUE));
+    }
     outdatedSegments.forEach(
         segment -> indexChanges.add(appendStamp(disk, segment, owner.stamp()).toMutation()));
     byte[] storedStamp = IndexSpace.OWNER.get(index, EMPTY_KEY);
@@ -94,14 +103,42 @@ final class StoreRecovery {
     }
   }
 
-  static SegmentUsage appendStamp(Disk disk, SegmentUsage segment, long stamp) {
+  /** Returns the stamps before the blocks that {@link #appendStamp} put at the segment's end. */
+  private static List<Long> readFormerStamps(Disk disk, SegmentUsage segment) {
+    List<Long> stamps = new ArrayList<>();
+    int paddingBytes = createPadding(disk, StorageOwner.NO_STAMP).remaining();
+    int readBytes = Long.BYTES + paddingBytes;
+    try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
+      for (int offset = segment.fileBytes() - readBytes; offset >= 0; offset -= paddingBytes) {
+        ByteBuffer bytes = ByteBuffer.allocate(readBytes);
+        file.read(offset, bytes);
+        ByteBuffer expected = createPadding(disk, bytes.getLong(paddingBytes));
+        if (!bytes.slice(Long.BYTES, paddingBytes).equals(expected)) {
+          break;
+        }
+        stamps.add(BlockCodec.getStamp(bytes, Long.BYTES));
+      }
+      return stamps;
+    } catch (UnreadableFileException e) {
+      // The store can open without these stamps. A read of an affected row reports the damage.
+      return stamps;
+    }
+  }
+
+  private static ByteBuffer createPadding(Disk disk, long stamp) {
     ByteBuf padding = Unpooled.buffer();
     BlockCodec.encodePadding(padding, disk.getBlockBytes(), stamp);
+    return padding.nioBuffer();
+  }
+
+  static SegmentUsage appendStamp(Disk disk, SegmentUsage segment, long stamp) {
+    ByteBuffer padding = createPadding(disk, stamp);
+    int paddingBytes = padding.remaining();
     try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
-      file.write(segment.fileBytes(), padding.nioBuffer());
+      file.write(segment.fileBytes(), padding);
       file.sync();
     }
-    return segment.addBytes(padding.readableBytes(), 0, 0);
+    return segment.addBytes(paddingBytes, 0, 0);
   }
 
   private static CorruptStorageException createException(SegmentUsage segment, String reason) {

@@ -11,6 +11,7 @@ import io.epochstream.storage.Table;
 import io.epochstream.storage.UnreadableFileException;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -123,6 +124,38 @@ class SegmentDamageTest {
     flipBit(disk.readFile(FILE_NAME).length - 1);
     assertThat(repairSegments(OWNER)).isEmpty();
     assertThat(readRow(openStore(index, disk, OWNER), "b")).hasSize(10_000);
+  }
+
+  /** The index lacks both former stamps, as after two relocations by release 0.2.0. */
+  @Test
+  void repairKeepsTruncatedSegmentThatWasRelocatedBeforeTheUpgrade() {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a", "b");
+    long intermediateStamp = StorageOwner.of("intermediate", 1).stamp();
+    openStore(index, disk, new StorageOwner(intermediateStamp, OTHER_OWNER.stamp()));
+    openStore(index, disk, new StorageOwner(OWNER.stamp(), intermediateStamp));
+    index.write(
+        List.of(new Mutation.DeleteRange(Table.CHUNKS, new byte[] {'t'}, new byte[] {'u'})));
+    openStore(index, disk, OWNER);
+    disk.openFile(FILE_NAME).truncate(disk.readFile(FILE_NAME).length - 1);
+    assertThat(repairSegments(OWNER)).isEmpty();
+    disk.openFile(FILE_NAME).truncate(15_000);
+    assertThat(repairSegments(OWNER)).containsExactly("b");
+  }
+
+  /** Row "c" follows the relocation, so the segment's end does not show the former stamp. */
+  @Test
+  void repairKeepsSegmentThatLostAllWritesSinceARelocationBeforeTheUpgrade() throws Exception {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a", "b");
+    writeRows(openStore(index, disk, new StorageOwner(OWNER.stamp(), OTHER_OWNER.stamp())), "c");
+    index.write(
+        List.of(new Mutation.DeleteRange(Table.CHUNKS, new byte[] {'t'}, new byte[] {'u'})));
+    openStore(index, disk, OWNER);
+    disk.openFile(FILE_NAME).truncate(15_000);
+    List<String> lostKeys = repairSegments(OWNER);
+    assertThat(lostKeys).contains("b", "c");
+    KnownIssues.expectFailure(
+        "A salvage can drop a truncated segment that 0.2.0 relocated",
+        () -> assertThat(lostKeys).doesNotContain("a"));
   }
 
   @Test
