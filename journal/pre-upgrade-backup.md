@@ -8,6 +8,11 @@ An independent model-run test of recovery emptied A, and restored B from its bac
 **Fix.** A log without that file reports `UPGRADED`, which counts like `COPIED` beside an empty and an original replica. `COPIED` itself
 was rejected: it voids suspensions, so an upgrade with one dead machine would wait for an operator.
 
-**Cost.** The first start after an upgrade replaces one small file per group, and needs the space for it.
+**Cost.** The first start after an upgrade replaces one small file per group, and needs the space for it. A node that missed
+the upgrade cannot be told from a restored one until it has recovered. If another of three replicas is empty or damaged meanwhile, the
+shard waits for an operator, unless the late node has a committed suspension.
 
-**Test.** `CopiedDirectoryTest`.
+That exception came from a second model-run test, in which a suspended node missed the upgrade, and one replaced disk then stopped all
+shards. A suspended voter completes no quorum, so its copy hides no commit, and recovery does not even await its reply.
+
+**Test.** `CopiedDirectoryTest`, `SuspendedCopyTest`.

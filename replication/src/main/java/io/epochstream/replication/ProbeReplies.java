@@ -211,9 +211,17 @@ record ProbeReplies(
         memberIds.stream().anyMatch(this::isEmptyOrDamaged)
             && memberIds.stream().anyMatch(id -> getLoss(id).cause() == LogLoss.Cause.NONE);
     return memberIds.stream()
-        .filter(
-            id -> countsCopies ? getLoss(id).cause() != LogLoss.Cause.NONE : isEmptyOrDamaged(id))
+        .filter(id -> isEmptyOrDamaged(id) || (countsCopies && isUnsuspendedCopy(id)))
         .toList();
+  }
+
+  /**
+   * A voter whose committed suspension is in the best log has completed no later quorum, unless the
+   * other lost logs held a whole quorum that ended the suspension, and those block by themselves.
+   */
+  private boolean isUnsuspendedCopy(int nodeId) {
+    return getLoss(nodeId).cause().mayBeCopy()
+        && !findBestReply().getQuorum().hasCommittedSuspension(nodeId);
   }
 
   private boolean isEmptyOrDamaged(int nodeId) {
