@@ -173,9 +173,7 @@ class LostLogTest {
 
     cluster.nodes.forEach(LostLogTest::forceWaitingReplica);
     cluster.runFor(Duration.ofSeconds(10));
-    if (savesMap) {
-      cluster.pollCondition("the placement", cluster.placement::isSettled);
-    }
+    cluster.pollCondition("the placement", cluster.placement::isSettled);
     assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
     assertThat(cluster.nodes).noneMatch(node -> node.hasRole(GroupStatus.Role.RECOVERING));
     assertThat(client.readTailOffset()).isEqualTo(2);
