@@ -40,6 +40,12 @@ final class PeerLink {
   /** A frame that has been arriving for this long delays the messages of all groups. */
   private static final long SLOW_FRAME_NANOS = 2 * HEARTBEAT_NANOS;
 
+  /**
+   * The {@link #congestionNanos} from which incomplete frames count as silence. Without this limit,
+   * a leader with saturated links would never be replaced by a well-connected follower.
+   */
+  private static final long CONGESTION_LIMIT_NANOS = 1_000_000_000;
+
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** Leaders send no entries while more than this is waiting for the socket. */
@@ -78,6 +84,12 @@ final class PeerLink {
 
   /** The ticks since the first bytes of an incomplete frame arrived, as a duration, or -1. */
   private long incompleteFrameNanos = -1;
+
+  /**
+   * Rises in ticks with an incomplete frame and falls in other ticks, so it spans consecutive
+   * frames. Its maximum of twice {@link #CONGESTION_LIMIT_NANOS} provides hysteresis.
+   */
+  private long congestionNanos;
 
   private boolean peerReceivesSlowFrame;
 
@@ -118,13 +130,20 @@ final class PeerLink {
 
   /** Returns whether messages wait behind one frame, in either direction. */
   boolean isTransferringSlowFrame() {
-    return peerReceivesSlowFrame || incompleteFrameNanos >= SLOW_FRAME_NANOS;
+    return peerReceivesSlowFrame || isReceivingSlowFrame();
+  }
+
+  private boolean isReceivingSlowFrame() {
+    return incompleteFrameNanos >= SLOW_FRAME_NANOS && congestionNanos < CONGESTION_LIMIT_NANOS;
   }
 
   /** The sender awaits a reply to its incomplete frame, so heartbeats must stand in for it. */
   void recordFrameProgress() {
-    if (!peerRolledBack) {
-      incompleteFrameNanos = Math.max(incompleteFrameNanos, 0);
+    if (peerRolledBack) {
+      return;
+    }
+    incompleteFrameNanos = Math.max(incompleteFrameNanos, 0);
+    if (congestionNanos < CONGESTION_LIMIT_NANOS) {
       fastHeartbeatDue = true;
       detector.recordFrameProgress();
     }
@@ -182,6 +201,10 @@ final class PeerLink {
   void runTick() {
     if (incompleteFrameNanos >= 0) {
       incompleteFrameNanos += FailureDetector.TICK_NANOS;
+      congestionNanos =
+          Math.min(congestionNanos + FailureDetector.TICK_NANOS, 2 * CONGESTION_LIMIT_NANOS);
+    } else {
+      congestionNanos = Math.max(congestionNanos - FailureDetector.TICK_NANOS, 0);
     }
     if (roundTripSampleNanos >= 0) {
       detector.recordRoundTrip(roundTripSampleNanos);
@@ -216,7 +239,7 @@ final class PeerLink {
             .allocateFrame()
             .writeBoolean(remainingLeadingNanos > 0)
             .writeBoolean(sentTimeoutReport)
-            .writeBoolean(incompleteFrameNanos >= SLOW_FRAME_NANOS && !detector.isTimedOut())
+            .writeBoolean(isReceivingSlowFrame() && !detector.isTimedOut())
             .writeLong(now)
             .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
             .writeLong(loop.currentTimeMillis());
