@@ -20,5 +20,10 @@
       <artifactId>jackson-core</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

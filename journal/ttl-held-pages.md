@@ -15,6 +15,6 @@ A follower leaves such a read to the leader. Descriptions and the remaining `Ren
 
 A renewal by the client before each read was rejected: the client does not know whether the stream has a TTL, so every read would pay a round trip.
 
-**Cost.** Followers serve no pages of a stream with a TTL, so those pages cross one more link.
+**Cost.** Followers serve no pages of a stream with a TTL, so those pages cross one more link. [Live reads](ttl-live-read.md) are exempt.
 
 **Tests.** `LeaderTest.onlyAValidReadRestartsTheTtl`, `FollowerReadsTest.readOfAStreamWithATtlIsLeftToTheLeader`, and two cases of `SlowLinkTest`.

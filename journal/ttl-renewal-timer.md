@@ -10,4 +10,7 @@ rejected, because a longer backlog would reach it.
 
 **Cost.** One unanswered request per half TTL, until its response or timeout.
 
+**Open.** The timer starts at the snapshot with the TTL. If that waits behind a backlog for longer than the TTL, the stream expires. The leader
+would have to renew the TTL of subscribed streams, which has not been tried. `SubscriberTtlTest` has the expected failure.
+
 **Test.** `ReadTtlTest.tailRenewsWhileEarlierRenewalsAreUnanswered`.

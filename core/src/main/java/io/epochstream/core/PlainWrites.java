@@ -33,8 +33,13 @@ final class PlainWrites {
     this.lifecycle = lifecycle;
   }
 
+  /** Returns whether a create only compares its configuration with that of {@code stream}. */
+  static boolean isConfigured(StreamState stream) {
+    return stream.header.writeMode != WriteMode.UNCONFIGURED || stream.isClosed();
+  }
+
   Response executeCreate(Command.Create command, StreamState stream) {
-    if (stream.header.writeMode != WriteMode.UNCONFIGURED || stream.isClosed()) {
+    if (isConfigured(stream)) {
       return compareConfiguration(command, stream);
     }
     long incarnation = stream.exists() ? stream.getIncarnation() : shard.getLastIncarnation() + 1;

@@ -40,9 +40,15 @@ public final class RecordValidator {
     if (command instanceof Command.PlainAppend append) {
       return validatePlainAppend(append, stream);
     }
-    return command instanceof Command.Create create
-        ? validateRecords(create.contentType(), Utf8Suffix.EMPTY, create.records(), create.close())
-        : null;
+    return command instanceof Command.Create create ? validateCreate(create, stream) : null;
+  }
+
+  private static @Nullable Refused validateCreate(Command.Create create, StreamState stream) {
+    // A repeated create stores nothing, and may repeat unvalidated text.
+    return PlainWrites.isConfigured(stream)
+            && ContentKind.of(create.contentType()) == ContentKind.TEXT
+        ? null
+        : validateRecords(create.contentType(), Utf8Suffix.EMPTY, create.records(), create.close());
   }
 
   private static @Nullable Attempt findWritableAttempt(
@@ -65,11 +71,12 @@ public final class RecordValidator {
       return null;
     }
     boolean isText = stream.getContentKind() == ContentKind.TEXT;
-    // A resend does not continue the current text, and must get the state machine's response.
-    int suffix =
-        isText && PlainWrites.isNextAppend(append, stream)
-            ? stream.header.textSuffix
-            : Utf8Suffix.UNKNOWN;
+    // A resend stores nothing, may repeat unvalidated text, and must get the state machine's
+    // response.
+    if (isText && !PlainWrites.isNextAppend(append, stream)) {
+      return null;
+    }
+    int suffix = stream.header.textSuffix;
     Refused refusal =
         validateRecords(stream.header.contentType, suffix, append.records(), append.close());
     // The media types are equal, but the request may declare another charset.
@@ -78,7 +85,8 @@ public final class RecordValidator {
             || !hasRecords
             || append.contentType().equals(stream.header.contentType)
         ? refusal
-        : validateRecords(append.contentType(), suffix, append.records(), append.close());
+        : validateRecords(
+            append.contentType(), Utf8Suffix.UNKNOWN, append.records(), append.close());
   }
 
   private static @Nullable Refused validateRecords(

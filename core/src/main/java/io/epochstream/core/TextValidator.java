@@ -59,6 +59,10 @@ public final class TextValidator {
               ? "a record is not valid UTF-8"
               : "a record has different text in UTF-8 and in the declared charset " + charset);
     }
+    if (!charset.equals(UTF_8)) {
+      // The records have whole characters, and suffix may be unvalidated text in that charset.
+      return null;
+    }
     BoundaryVisitor boundaries = new BoundaryVisitor(suffix);
     records.forEachRecord(boundaries);
     if (!boundaries.isValid) {
@@ -71,6 +75,11 @@ public final class TextValidator {
 
   /** Returns the refusal of {@code append} to {@code attempt}, or null if its records are valid. */
   public @Nullable Refused validateAppend(Command.Append append, @Nullable Attempt attempt) {
+    if (attempt != null
+        && append.sequence() <= attempt.recordCount - append.records().getRecordCount()) {
+      // A resend stores nothing, and may repeat unvalidated text.
+      return null;
+    }
     return validateRecords(
         attempt != null && append.sequence() == attempt.recordCount
             ? attempt.textSuffix

@@ -42,7 +42,8 @@ public sealed interface Query extends Request {
 
   /**
    * Reads about {@code maxBytes} of committed records, at least one below the tail. Answered by
-   * {@link Response.Records}. The leader restarts the stream's TTL before it reads.
+   * {@link Response.Records}. The leader restarts the stream's TTL before it reads, unless {@code
+   * live} is set.
    *
    * @param live whether a caught-up reader waits for the records. Such a read precedes queued reads
    *     of history. If it names its incarnation and finds records, it is not linearizable: the

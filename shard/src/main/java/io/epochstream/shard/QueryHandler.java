@@ -82,9 +82,11 @@ final class QueryHandler {
 
   /**
    * Returns whether {@code query} is a valid read of the committed records of a stream with a TTL.
+   * A live read is exempt: its tail renews the TTL, and a delete could precede its renewal.
    */
   boolean requiresTtlRenewal(Query.StreamQuery query, StreamState stream) {
     return query instanceof Query.Read read
+        && !read.live()
         && stream.hasTtl()
         && checkOffset(stream, read.incarnation(), read.offset()) == null;
   }

@@ -42,6 +42,13 @@ class AttemptTextTest {
   }
 
   @Test
+  void resendOfStagedRecordsIsNotValidated() {
+    assertThat(shard.call(createAppend(0, "ff"))).isEqualTo(new Response.Appended(1));
+    assertThat(shard.getErrorCode(createAppend(0, "61e9", "ff")))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
   void newLeaderRefusesOtherText() throws Exception {
     shard.electLeader(1);
     Response response = shard.call(attempt.append(1, "b"));

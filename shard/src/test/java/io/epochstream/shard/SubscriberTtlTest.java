@@ -1,0 +1,54 @@
+package io.epochstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.testsupport.KnownIssues;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SubscriberTtlTest {
+  private static final int TTL_MS = 10_000;
+  private static final Command CREATE =
+      new Command.Create(
+          "chat",
+          "text/plain",
+          new Expiry(TTL_MS, Expiry.UNSET),
+          RecordBatch.ofStrings("a"),
+          false);
+
+  private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
+
+  @Test
+  void liveReadPrecedesTheNextDelete() {
+    shard.execute(CREATE);
+    long incarnation = shard.describeStream("chat").incarnation();
+    List<Response> responses = new ArrayList<>();
+    ShardService leader = shard.getLeader().replica;
+    leader.submit(new Command.Delete("chat", 0), response -> {});
+    leader.submit(new Query.Read("chat", incarnation, 0, 100, /* live= */ true), responses::add);
+    shard.runFor(100);
+
+    assertThat(responses).singleElement().isInstanceOf(Response.Records.class);
+  }
+
+  /** The subscriber sends no renewal, like a client whose snapshot waits behind a backlog. */
+  @Test
+  void streamOutlivesItsTtlWhileTheSnapshotIsInTransit() throws Exception {
+    RecordingSubscriber subscriber = new RecordingSubscriber(shard, "chat", false);
+    shard.runFor(100);
+    shard.execute(CREATE);
+    shard.runFor(2 * TTL_MS);
+    assertThat(subscriber.ended).isFalse();
+    Response response = shard.call(new Query.Describe("chat"));
+
+    KnownIssues.expectFailure(
+        "A stream can expire under a reader with a backlog",
+        () -> assertThat(response).isInstanceOf(Response.Described.class));
+  }
+}
