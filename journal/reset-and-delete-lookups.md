@@ -38,6 +38,7 @@ of a shared stream, or that of an execution that never wrote. An owner in the to
 | `isFinallyDeleted` without `hasOutput` | A stream instead of `FENCED` | A deleted stream without records cannot be told from one that never existed |
 | `FENCED` for a run of an ended execution, after a delete in any execution | A refusal of an execution that never had a stream | The same |
 | `isLaterStream` | The answer is not recorded, so a change of it goes unseen | A run that ended without a stream gets the stream of a later reset |
-| `hasDeletedStream` | A later stream instead of `FENCED`, for any earlier run | A child or a run that a reset terminated gets a later reset's stream after a delete |
+| `runsEndedByReset` | A later stream instead of `FENCED` | A child or a run that a reset terminated gets a later reset's stream after a delete |
+| `hasDeletedStream` | An earlier run's new answer is not recorded, and may be a later stream if its own was deleted before it ended | A run that ended without a stream gets the stream of a later reset |
 
-The last three are wider than their issues. The test resets only the current run, looks up no child, has no waiting reader and purges no tombstone.
+The second, third and last are wider than their issues. The test resets only the current run, looks up no child, has no waiting reader and purges no tombstone.

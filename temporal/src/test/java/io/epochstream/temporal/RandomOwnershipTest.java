@@ -50,6 +50,9 @@ class RandomOwnershipTest extends OwnershipTestBase {
     boolean hasDeletedStream;
     boolean hasOutput;
 
+    /** The runs that a reset terminated, and their predecessors since the previous end. */
+    final List<WorkflowExecution> runsEndedByReset = new ArrayList<>();
+
     int countEndsBefore(String runId) {
       int index = Iterables.indexOf(runs, run -> run.getRunId().equals(runId));
       return (int) endedRunCounts.stream().filter(runCount -> runCount <= index).count();
@@ -152,6 +155,9 @@ class RandomOwnershipTest extends OwnershipTestBase {
     if (isRunning() || !hasUnclaimedStream()) {
       checkStreams();
       operations.add("reset");
+      Execution execution = getExecution();
+      int firstIndex = Iterables.getLast(execution.endedRunCounts, 0);
+      execution.runsEndedByReset.addAll(execution.runs.subList(firstIndex, execution.runs.size()));
       getExecution().endReason = "";
       getExecution().runs.add(resetCurrentRun());
     }
@@ -265,6 +271,9 @@ class RandomOwnershipTest extends OwnershipTestBase {
     boolean isLaterStream =
         execution.countEndsBefore(ownerRunId) > execution.countEndsBefore(run.getRunId());
     // Known issue: so does a run that a reset terminated, after a delete.
+    if (endReasons.containsKey(known) && !execution.runsEndedByReset.contains(run)) {
+      assertThat(isLaterStream).as("a later stream replaces the ended stream %s", known).isFalse();
+    }
     if (run.equals(currentRun)
         || !(execution.hasDeletedStream || isLaterStream)
         || (known != null && exists(known))) {
