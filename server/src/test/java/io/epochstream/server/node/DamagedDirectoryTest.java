@@ -18,14 +18,19 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +149,41 @@ class DamagedDirectoryTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .untilAsserted(() -> assertThat(nodes.get(0).resolve("quarantine")).isEmptyDirectory());
+    }
+  }
+
+  @Test
+  void damagedRecordsOfDifferentShardsOnTwoNodesStopNoShard() throws Exception {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    List<Integer> streamIndexes =
+        IntStream.range(0, DirectoryFixtures.STREAM_COUNT)
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> StreamHash.hashName("s" + index)))
+            .toList();
+    List<Integer> damagedIndexes =
+        List.of(streamIndexes.get(0), streamIndexes.get(streamIndexes.size() - 1));
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      for (int i = 0; i < 2; i++) {
+        cluster.stopNode(i);
+        flipBit(nodes.get(i).resolve(RECORD_FILE), formatRecord("own", damagedIndexes.get(i)));
+        // The read that finds the damage leaves this marker.
+        Files.writeString(
+            nodes.get(i).resolve("store").resolve(CorruptionMarker.FILE_NAME), "checksum");
+      }
+      cluster.startNode(0);
+      cluster.startNode(1);
+      URI url = cluster.getUrls().get(0);
+      Callable<Boolean> isReady = () -> sendRequest(url, "GET", "/readyz", "").statusCode() == 200;
+      Callable<Boolean> needsOperator =
+          () ->
+              sendRequest(url, "POST", "/v1/cluster/recover", "")
+                  .body()
+                  .matches(".*\"lostNodeIds\":\\[\\d.*");
+      await().atMost(Duration.ofMinutes(1)).until(() -> isReady.call() || needsOperator.call());
+
+      KnownIssues.expectFailure(
+          "One damaged record on each of two nodes stops shards that have two intact copies",
+          () -> assertThat(isReady.call()).isTrue());
     }
   }
 
