@@ -163,6 +163,7 @@ that a later one has replaced in whole or in part.
 | [scale-out](scale-out.md) | Remove the costs that grew faster than the cluster, up to 1,000 machines |
 | [unusual-loads](unusual-loads.md) | Skip the outcomes of parallel tasks, and let a reader's pages grow with its backlog |
 | [soak](soak.md) | Measure memory growth by the live heap plus native memory |
+| [cost-of-fixes](cost-of-fixes.md) | Keep the fixes of 0.3.0, which had no measurable cost at a quarter of the load |
 
 ## Bugs
 
@@ -175,6 +176,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [abandoned-tails](abandoned-tails.md) | Tails that disconnected during an outage exhausted the heap |
 | [abandoned-uploads](abandoned-uploads.md) | Uploads that timed out during an outage exhausted the heap |
 | [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
+| [abort-within-skew-margin](abort-within-skew-margin.md) | An acknowledged abort just after a delete stored no fence |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
 | [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
@@ -193,6 +195,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [content-kind-cache-size](content-kind-cache-size.md) | A gateway's cache of content types ignored its names' length |
 | [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
 | [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
+| [damage-in-different-shards](damage-in-different-shards.md) | One damaged record on each of two nodes stops other shards |
 | [dbos-recovery-limit](dbos-recovery-limit.md) | A DBOS workflow past its recovery limit got no end marker |
 | [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
 | [dead-non-voters](dead-non-voters.md) | A cold start waited for dead non-voters |
@@ -204,6 +207,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
+| [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
 | [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
 | [foreign-seed-rejection](foreign-seed-rejection.md) | One node's rejection failed all of a client's work |
@@ -230,13 +234,18 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
+| [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
 | [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
 | [outbound-partition](outbound-partition.md) | Readers of a node that cannot send |
+| [output-in-other-histories](output-in-other-histories.md) | Output in the histories of children and reset runs |
 | [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
+| [paused-catch-up](paused-catch-up.md) | One shard's catch-up blocked every shard |
+| [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
 | [pre-upgrade-backup](pre-upgrade-backup.md) | A backup of an earlier release counted as original |
 | [premature-status](premature-status.md) | The status said safe before it was |
+| [prepare-request-timeout](prepare-request-timeout.md) | A prepare ignored a longer request timeout |
 | [prepare-total-timeout](prepare-total-timeout.md) | Slow queries for predecessors held a prepare for minutes |
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
@@ -244,6 +253,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
 | [remaining-waits](remaining-waits.md) | Waits that a second review left in place |
 | [removed-keys](removed-keys.md) | A removed key kept its connections |
+| [replayed-latin-1-text](replayed-latin-1-text.md) | A replayed ISO-8859-1 stream refused every append |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
 | [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
 | [resident-limit-restart](resident-limit-restart.md) | A restart reset the limit on undecided attempts |
@@ -253,6 +263,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
 | [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
+| [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
+| [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
 | [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
@@ -270,6 +282,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
+| [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
 | [stream-ownership](stream-ownership.md) | Which execution owns a stream |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
@@ -278,9 +291,11 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [text-resume-at-trim-point](text-resume-at-trim-point.md) | A false 410 at the trim point of a text stream |
 | [text-split-characters](text-split-characters.md) | ISO-8859-1 text passed as a split UTF-8 character |
 | [throwing-subscriber](throwing-subscriber.md) | A throwing subscriber stopped other readers |
+| [tls-upload-bursts](tls-upload-bursts.md) | With TLS, a burst of uploads was still reset |
 | [token-expiry-overflow](token-expiry-overflow.md) | A token that expired long ago was accepted |
 | [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
+| [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
 | [ttl-renewal-timer](ttl-renewal-timer.md) | A stream expired under a reader on a slow link |
 | [typescript-merged-appends](typescript-merged-appends.md) | The TypeScript writer merged appends past the request limit |
@@ -294,5 +309,6 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [unsafe-integers](unsafe-integers.md) | A 64-bit integer was read as another number |
 | [unused-name-outage](unused-name-outage.md) | An unused name on an unavailable shard |
 | [upgrade-closing-outcomes](upgrade-closing-outcomes.md) | A closing commit forgot its producer's outcomes after an upgrade |
+| [upgrade-outcome-order](upgrade-outcome-order.md) | A producer's old outcomes displaced a newer commit after an upgrade |
 | [upload-bursts](upload-bursts.md) | A burst of uploads on new connections was reset, or exhausted the heap |
 | [withdrawal-order](withdrawal-order.md) | A retry's records before the withdrawal |

@@ -249,6 +249,7 @@ class BoundedMemoryTest {
       } else if (resentProducers.contains(producer)
           && commit.path("code").asText().equals("ALREADY_RESOLVED")) {
         // The gateway's first copy committed it, before the last 8 outcomes.
+        assertThat(open.path("code").asText()).isIn("FENCED", "OVERLOADED");
         indexesByOffset.put(nextOffsets.merge(producer, -1L, Long::sum), indexes.get(i));
       } else if (open.path("code").asText().equals("FENCED")) {
         assertThat(nextOffsets).as("a successor of %s", attempt).containsKey(producer);
