@@ -73,7 +73,7 @@ class ClientTimeoutTest extends ChannelFixture {
         call -> cluster.scheduler.schedule(Duration.ofSeconds(20).toNanos(), call);
     CompletableFuture<Void> prepared =
         cluster
-            .createClient(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(120)))
+            .createClient(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofMinutes(2)))
             .openAttempt(
                 AttemptSpec.builder("s", new Epoch(1, 2, 1), 5).build(), new AttemptListener() {})
             .prepare(false);
