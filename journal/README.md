@@ -233,6 +233,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
+| [open-recovery-cases](open-recovery-cases.md) | Four open bugs in salvage, forced recovery and catch-up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
 | [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
