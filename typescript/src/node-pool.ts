@@ -249,6 +249,16 @@ function isNodeResponse({ status, headers }: Response): boolean {
   );
 }
 
+/** Throws for the two names that `fetch` removes from a path, even if they are percent-encoded. */
+export function createStreamPath(stream: string): string {
+  if (stream === "." || stream === "..") {
+    throw new TypeError(
+      `the stream name "${stream}" is a dot segment, which fetch removes from a URL's path`,
+    );
+  }
+  return `/v1/stream/${encodeURIComponent(stream)}`;
+}
+
 export function createQuery<Name extends string>(
   options: Partial<Record<NoInfer<Name>, string | number | boolean>>,
   names: Name[],

@@ -1,5 +1,5 @@
 import { parseJson } from "./json.js";
-import { createQuery, type NodePool } from "./node-pool.js";
+import { createQuery, createStreamPath, type NodePool } from "./node-pool.js";
 import type { ReadOptions } from "./reader.js";
 
 export interface PageOptions extends Pick<ReadOptions, "offset" | "last" | "parseNumber"> {
@@ -24,10 +24,7 @@ export async function readRecords<T>(
   options: PageOptions,
 ): Promise<RecordPage<T>> {
   const query = createQuery(options, ["offset", "last", "limit"]);
-  const { headers, text } = await pool.sendRequest(
-    "GET",
-    `/v1/stream/${encodeURIComponent(stream)}?${query}`,
-  );
+  const { headers, text } = await pool.sendRequest("GET", `${createStreamPath(stream)}?${query}`);
   const contentType = headers.get("Content-Type") ?? "";
   if (!/^application\/json\s*(;|$)/i.test(contentType)) {
     throw new TypeError(

@@ -1,6 +1,6 @@
 import { hasCode } from "./error.js";
 import type { AttemptId, PreparedAttempt } from "./events.js";
-import type { NodePool } from "./node-pool.js";
+import { createStreamPath, type NodePool } from "./node-pool.js";
 
 /** The producer that owns a stream. */
 export const DEFAULT_PRODUCER = "workflow";
@@ -81,8 +81,7 @@ export class StreamAdmin {
   /** Deletes the described incarnation with its prepared attempts, unless it has been deleted. */
   async deleteStream({ stream, incarnation }: StreamDescription): Promise<void> {
     const headers = { "Stream-Incarnation": String(incarnation) };
-    const path = `/v1/stream/${encodeURIComponent(stream)}`;
-    const reply = this.#pool.sendRequest("DELETE", path, undefined, headers);
+    const reply = this.#pool.sendRequest("DELETE", createStreamPath(stream), undefined, headers);
     await ignoreRefusals(reply, DELETED_CODES);
   }
 

@@ -127,6 +127,15 @@ test("a reader refuses a name that its URL would change into another stream's na
   await expect(startReader(client, "text/\ud800").finished).rejects.toThrow("unpaired surrogate");
 });
 
+test.each([".", ".."])(
+  "a request that cannot carry the name %s in its path names the cause",
+  async (name) => {
+    const client = new EpochStreamClient({ urls: writerUrl });
+    await expect(client.readRecords(name)).rejects.toThrow("dot segment");
+    await expect(client.admin.deleteStream({ stream: name, incarnation: 1 })).rejects.toThrow("dot segment");
+  },
+);
+
 test("a failure of parseNumber ends the read, and skips no record", async () => {
   const client = new EpochStreamClient({ urls: writerUrl });
   await commitRecords(client, "text/unparsed", [0, 1, 1], [2n ** 60n], { close: true });
