@@ -203,6 +203,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [deposed-leader-write](deposed-leader-write.md) | A deposed leader logs a superseded write |
 | [dev-damaged-map](dev-damaged-map.md) | `dev` did not restart with a damaged map on its first node |
 | [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
+| [dot-segment-names](dot-segment-names.md) | The names `.` and `..` gave unrelated errors in TypeScript |
 | [downgrade-refusal](downgrade-refusal.md) | Release 0.2.0 took a newer directory for damaged |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
@@ -284,7 +285,6 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
-| [stream-ownership](stream-ownership.md) | Which execution owns a stream |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
 | [temporal-remaining-limits](temporal-remaining-limits.md) | Three limits of the Temporal plugins, and two unexplained events |
