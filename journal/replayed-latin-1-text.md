@@ -7,8 +7,10 @@ killed the nodes, and upgraded them. Every append and the close then got 400.
 
 **Fix.** A stream with another charset than UTF-8 has no boundary check, because each of its new records has whole characters. It costs nothing.
 
-**Open.** Without a declared charset, such a replayed stream refuses appends until the character is completed. A close with a reason and a delete work.
-The entries of 0.2.0 have the current version, so the state machine cannot tell them from validated ones. A new entry version has not been tried.
-A node that was stopped with SIGTERM before the upgrade is not affected.
+**Second fix.** Without a declared charset, such a stream still refused appends, and only on the nodes that had replayed it. The entries of 0.2.0 had
+the current version, so the state machine could not tell them from validated ones. Entries now have version 7. Text of an earlier version leaves the
+stream's last bytes unknown, as a row of that release does.
 
-**Tests.** `StoredTextTest.latin1StreamAcceptsAsciiAndAClose`. `streamWithoutACharsetAcceptsAscii` is the expected failure.
+**Cost.** The first boundary after the upgrade is unchecked on every node.
+
+**Tests.** `StoredTextTest` and `LegacyEntryTest`.

@@ -10,7 +10,7 @@ Both were accepted, and `/v1/events` altered both.
 | Preceding bytes | Source |
 | --- | --- |
 | In the same request | The request |
-| Of a plain stream | The stream's row. A row of an earlier release has none, so one boundary is unchecked, unless [its log is replayed](replayed-latin-1-text.md) |
+| Of a plain stream | The stream's row. A row of an earlier release has none, nor has [its replayed log](replayed-latin-1-text.md), so one boundary is unchecked |
 | Of an attempt | The leader's speculative state. The fast path applies appends without their bytes, so no row has them |
 
 The check precedes the log, so stored entries apply as before. A resend is not compared with the tail, which already contains it.

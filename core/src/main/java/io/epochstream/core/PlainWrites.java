@@ -216,7 +216,11 @@ final class PlainWrites {
       long offset = stream.header.nextOffset;
       stream.header.nextOffset += records.getRecordCount();
       if (stream.getContentKind() == ContentKind.TEXT) {
-        stream.header.textSuffix = Utf8Suffix.appendRecords(stream.header.textSuffix, records);
+        // The text of a legacy entry was not validated, so its last bytes may not be UTF-8.
+        stream.header.textSuffix =
+            shard.isLegacyEntry()
+                ? Utf8Suffix.UNKNOWN
+                : Utf8Suffix.appendRecords(stream.header.textSuffix, records);
       }
       effects.onPlainRecordsCommitted(stream, shard.allocateAttemptNumber(), offset, records);
     }

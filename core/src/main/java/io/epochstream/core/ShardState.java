@@ -10,6 +10,9 @@ public final class ShardState {
   private long purgedIncarnation;
   private WallClockEstimate wallClock;
 
+  /** Set by each log entry, so it is neither stored nor copied. */
+  private boolean legacyEntry;
+
   /** Creates the state of a shard that has applied nothing. */
   public ShardState() {
     this(ShardSettings.DEFAULT, 0, 0, 0, StartThreshold.NONE, 0, WallClockEstimate.NONE);
@@ -42,6 +45,18 @@ public final class ShardState {
         purgeHorizon,
         purgedIncarnation,
         wallClock);
+  }
+
+  /**
+   * Returns whether the running operation is from a log entry of version 6 or earlier. It must
+   * leave the state that a replica reads from the rows of that release.
+   */
+  public boolean isLegacyEntry() {
+    return legacyEntry;
+  }
+
+  public void setLegacyEntry(boolean legacyEntry) {
+    this.legacyEntry = legacyEntry;
   }
 
   public ShardSettings getSettings() {

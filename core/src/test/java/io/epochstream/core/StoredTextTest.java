@@ -9,7 +9,6 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,16 +46,17 @@ class StoredTextTest {
   }
 
   @Test
-  void streamWithoutACharsetAcceptsAscii() throws Exception {
+  void streamWithoutACharsetAcceptsAscii() {
+    replica.shard.setLegacyEntry(true);
     replica.execute(
         new Command.Create(STREAM, "text/plain", Expiry.NEVER, encodeLatin1("café"), false));
+
     Response refusal =
         RecordValidator.validate(
             new Command.PlainAppend(STREAM, "text/plain", encodeLatin1(" noir"), false, null, null),
             replica.stream);
 
-    KnownIssues.expectFailure(
-        "Replayed text that is not UTF-8 can block appends", () -> assertThat(refusal).isNull());
+    assertThat(refusal).isNull();
   }
 
   @Test

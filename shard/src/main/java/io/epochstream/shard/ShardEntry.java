@@ -20,13 +20,20 @@ import org.jspecify.annotations.Nullable;
  * @param settings the settings that take effect with this entry, or null if they are unchanged
  */
 record ShardEntry(
-    long timeMs, long wallClockMs, @Nullable ShardSettings settings, List<Operation> operations) {
+    int version,
+    long timeMs,
+    long wallClockMs,
+    @Nullable ShardSettings settings,
+    List<Operation> operations) {
   static final long NO_WALL_CLOCK = 0;
 
-  /** Version 5 differs only in that it never has a wall clock. */
+  /** Version 5 differs from 6 only in that it never has a wall clock. */
   private static final int OLDEST_VERSION = 5;
 
-  private static final int VERSION = 6;
+  /** The last version for which {@link ShardState#isLegacyEntry} holds. */
+  private static final int LAST_LEGACY_VERSION = 6;
+
+  private static final int VERSION = 7;
   private static final int SETTINGS_FLAG = 1;
   private static final int WALL_CLOCK_FLAG = 2;
 
@@ -34,8 +41,13 @@ record ShardEntry(
   private static final int USUAL_OPERATION_BYTES = 256;
   private static final int MAX_INITIAL_OPERATIONS = 512;
 
+  ShardEntry(
+      long timeMs, long wallClockMs, @Nullable ShardSettings settings, List<Operation> operations) {
+    this(VERSION, timeMs, wallClockMs, settings, operations);
+  }
+
   void writeHeader(ByteBuf output) {
-    output.writeByte(VERSION);
+    output.writeByte(version);
     Fields.writeVarLong(output, timeMs);
     boolean hasWallClock = wallClockMs != NO_WALL_CLOCK;
     output.writeByte((hasWallClock ? WALL_CLOCK_FLAG : 0) | (settings != null ? SETTINGS_FLAG : 0));
@@ -49,6 +61,7 @@ record ShardEntry(
 
   /** Applies the fields that precede the operations. */
   void applyHeader(ShardState shard) {
+    shard.setLegacyEntry(version <= LAST_LEGACY_VERSION);
     shard.advanceTime(timeMs);
     if (wallClockMs != NO_WALL_CLOCK) {
       shard.recordWallClock(wallClockMs);
@@ -72,7 +85,7 @@ record ShardEntry(
       return new ShardEntry(0, NO_WALL_CLOCK, null, List.of());
     }
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
-    Fields.readFormatVersion(input, "log entry", OLDEST_VERSION, VERSION);
+    int version = Fields.readFormatVersion(input, "log entry", OLDEST_VERSION, VERSION);
     long timeMs = Fields.readVarLong(input);
     int flags = input.readByte();
     long wallClockMs = (flags & WALL_CLOCK_FLAG) != 0 ? Fields.readVarLong(input) : NO_WALL_CLOCK;
@@ -89,6 +102,6 @@ record ShardEntry(
               ? StreamOperation.readFrom(tag, input)
               : AttemptOperation.readFrom(pool, tag, input));
     }
-    return new ShardEntry(timeMs, wallClockMs, settings, operations);
+    return new ShardEntry(version, timeMs, wallClockMs, settings, operations);
   }
 }

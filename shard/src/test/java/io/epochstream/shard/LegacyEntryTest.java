@@ -1,0 +1,47 @@
+package io.epochstream.shard;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.RecordBatch;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 replays entries of version 6, as after an upgrade from 0.2.0, and then leads. */
+class LegacyEntryTest {
+  private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
+
+  @BeforeEach
+  void disconnectFollower() {
+    shard.nodes.get(1).receivesEntries = false;
+  }
+
+  @Test
+  void replayedLatin1TextBlocksNoAppendAndLaterTextIsValidated() {
+    shard.execute(
+        new Command.Create("chat", "text/plain", Expiry.NEVER, encodeLatin1("café"), false));
+    replayAsVersion6();
+
+    shard.execute(createPlainAppend(" noir"), createPlainAppend(" sucré"));
+
+    assertThat(shard.getErrorCode(createPlainAppend("!"))).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  private void replayAsVersion6() {
+    shard.log.stream().filter(entry -> entry.length > 0).forEach(entry -> entry[0] = 6);
+    shard.nodes.get(1).receivesEntries = true;
+    shard.electLeader(1);
+  }
+
+  private static Command createPlainAppend(String text) {
+    return new Command.PlainAppend("chat", "text/plain", encodeLatin1(text), false, null, null);
+  }
+
+  private static RecordBatch encodeLatin1(String text) {
+    return RecordBatch.of(List.of(text.getBytes(ISO_8859_1)));
+  }
+}
