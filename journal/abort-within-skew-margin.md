@@ -13,7 +13,15 @@ zombie into the next incarnation.
 
 **Cost.** The abort takes up to `--clock-skew-ms` longer.
 
-**What remains.** The `FENCED` of such an `open` is not stored either, so a second copy that arrives after the margin is accepted. A retryable
-refusal would admit every zombie that resends. Raising the threshold to its start time needs a new logged operation, and has not been tried.
+**Second fix.** The `FENCED` of such an `open` was not stored either, so a second copy that arrived after the margin was accepted. The leader now logs
+that `open`, and the threshold keeps its exact start time. Later incarnations and the purge horizon inherit it.
 
-**Tests.** `DeletedNameClockTest`, with the remaining case as an expected failure.
+| Alternative | Flaw |
+| --- | --- |
+| A retryable refusal | It admits every zombie that resends |
+| Raise the threshold to that start time | One zombie blocks the name for up to 2 s more. This is only the fallback beyond eight start times |
+| Fence the epoch | A zombie's epoch can be above those of the next incarnation |
+
+**Cost.** One log entry for each such attempt, and one byte in each threshold. Another attempt with the same `startedAtMs` is fenced too, and is retried.
+
+**Tests.** `DeletedNameClockTest`.

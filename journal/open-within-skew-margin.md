@@ -9,7 +9,7 @@ an attempt with a correct clock got `FENCED`.
 times](future-start-after-delete.md) tolerates.
 
 **Fix.** No attempt starts after its first command arrives. An unopened attempt that arrives before the delete's time plus the margin is
-therefore fenced whatever its start time, and its abort [must be resent](abort-within-skew-margin.md). Only the leader checks this, so logged commands apply as before.
+therefore fenced whatever its start time, and its abort [must be resent](abort-within-skew-margin.md). Commands that an earlier release logged apply as before.
 
 **Cost.** A clock that is ahead no longer shortens the 2 s for which a deleted name refuses attempts.
 

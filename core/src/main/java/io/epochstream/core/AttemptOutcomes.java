@@ -57,7 +57,7 @@ final class AttemptOutcomes {
   Response executeAbort(Command.Abort command, StreamState stream) {
     AttemptId id = command.attempt();
     if (command.startedAtMs() != 0
-        && command.startedAtMs() <= lifecycle.getStartThresholdMs(stream)
+        && lifecycle.isStartFenced(stream, command.startedAtMs())
         && !hasOpened(command, stream)) {
       // The threshold already fences it, and its epoch means nothing in this incarnation.
       return StreamStateMachine.DONE;

@@ -80,15 +80,16 @@ final class AttemptWrites {
   private @Nullable Refused checkOpen(
       Command.Open command, StreamState stream, ProducerState producer, TaskFences fences) {
     AttemptId id = command.attempt();
-    long thresholdMs = lifecycle.getStartThresholdMs(stream);
-    if (command.startedAtMs() <= thresholdMs) {
+    if (lifecycle.isStartFenced(stream, command.startedAtMs())) {
+      long thresholdMs = lifecycle.getStartThresholdMs(stream);
       return Refusals.refuseAttempt(
           ErrorCode.FENCED,
           id,
           "may belong to a deleted stream: startedAtMs "
               + command.startedAtMs()
-              + " is not after the threshold "
-              + thresholdMs);
+              + (command.startedAtMs() <= thresholdMs
+                  ? " is not after the threshold " + thresholdMs
+                  : " belongs to an open that arrived just after the delete"));
     }
     if (stream.isClosed()) {
       return Refusals.refuseClosed(stream, shard.getTimeMs());

@@ -32,6 +32,9 @@ public final class RowCodec {
   /** The first version in which a text stream's row has its {@link Utf8Suffix}. */
   static final int TEXT_SUFFIX_VERSION = 6;
 
+  /** The first version that has {@link StartThreshold#fencedStartsMs}. */
+  static final int FENCED_STARTS_VERSION = 6;
+
   private static final int OLDEST_ROW_VERSION = 3;
   private static final int ROW_VERSION = 6;
   private static final int LOWEST_OFFSET_VERSION = 5;

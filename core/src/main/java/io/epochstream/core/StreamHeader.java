@@ -29,7 +29,7 @@ final class StreamHeader {
   final long incarnation;
 
   /** Fences the attempts of earlier incarnations. For an absent stream, it is the tombstone. */
-  final StartThreshold startThreshold;
+  StartThreshold startThreshold;
 
   /** The incarnation whose deletion left this tombstone or the one that this replaced, or 0. */
   long deletedIncarnation;

@@ -40,6 +40,18 @@ final class StreamLifecycle {
     return getStartThreshold(stream).toWallClockMs(shard.getWallClock());
   }
 
+  /** Returns whether an unopened attempt with {@code startedAtMs} is permanently refused. */
+  boolean isStartFenced(StreamState stream, long startedAtMs) {
+    return startedAtMs <= getStartThresholdMs(stream)
+        || stream.header.startThreshold.fencedStartsMs().contains(startedAtMs);
+  }
+
+  /** Refuses {@code startedAtMs} in this and all later incarnations of a deleted name. */
+  void fenceStart(StreamState stream, long startedAtMs) {
+    stream.header.startThreshold = stream.header.startThreshold.withFencedStart(startedAtMs);
+    stream.markChanged();
+  }
+
   private StartThreshold getStartThreshold(StreamState stream) {
     StartThreshold threshold = stream.header.startThreshold;
     return stream.exists() ? threshold : threshold.mergeWith(shard.getPurgeHorizon());
@@ -110,7 +122,7 @@ final class StreamLifecycle {
     long aheadMs = LongMath.saturatedSubtract(startedAtMs, getMaxWallClockMs());
     long deleteTimeMs = header.startThreshold.getDeleteTimeMs(shard.getWallClock());
     if (startedAtMs - deleteTimeMs > shard.getSettings().maxFutureStartMs()
-        || startedAtMs <= getStartThresholdMs(stream)
+        || isStartFenced(stream, startedAtMs)
         || stream.isClosed()
         || !stream.producers.get(id.producer()).getFences().isAboveFence(id.epoch())) {
       return null;
@@ -309,7 +321,7 @@ final class StreamLifecycle {
       long recheckTimeMs =
           getRecheckTimeMs(
               LongMath.saturatedAdd(
-                  threshold.acceptedStartMs(), shard.getSettings().tombstoneGraceMs()),
+                  threshold.getLatestStartMs(), shard.getSettings().tombstoneGraceMs()),
               shard.getWallClock().getMinOffsetMs());
       if (recheckTimeMs > shard.getTimeMs()) {
         stream.header.retentionDeadlineMs = recheckTimeMs;

@@ -8,10 +8,12 @@ import static io.epochstream.protocol.Fields.writeString;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.ImmutableLongArray;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +135,8 @@ final class StreamRowFormat {
       writeVarLong(output, threshold.acceptedStartMs());
       writeVarLong(output, threshold.deleteWallClockMs());
       writeVarLong(output, threshold.deleteShardTimeMs());
+      writeVarLong(output, threshold.fencedStartsMs().length());
+      threshold.fencedStartsMs().forEach(startedAtMs -> writeVarLong(output, startedAtMs));
     }
   }
 
@@ -141,8 +145,19 @@ final class StreamRowFormat {
       return StartThreshold.ofStartTime(readVarLong(input));
     }
     return readBoolean(input)
-        ? new StartThreshold(readVarLong(input), readVarLong(input), readVarLong(input))
+        ? new StartThreshold(
+            readVarLong(input),
+            readVarLong(input),
+            readVarLong(input),
+            readFencedStarts(input, version))
         : StartThreshold.NONE;
+  }
+
+  private static ImmutableLongArray readFencedStarts(ByteBuf input, int version) {
+    long[] startsMs =
+        new long[version < RowCodec.FENCED_STARTS_VERSION ? 0 : Fields.readLength(input)];
+    Arrays.setAll(startsMs, index -> readVarLong(input));
+    return ImmutableLongArray.copyOf(startsMs);
   }
 
   private static void writeClosure(ByteBuf output, StreamHeader.Closure closure) {

@@ -73,8 +73,8 @@ public final class StreamState {
   }
 
   /**
-   * Returns a counter that rises whenever a command or maintenance changes anything. Refusals and
-   * duplicates leave it.
+   * Returns a counter that rises whenever a command or maintenance changes anything. Duplicates
+   * leave it, and so do refusals that store no fence.
    */
   public long getChangeCount() {
     return changeCount;

@@ -11,7 +11,8 @@ import io.epochstream.protocol.Response;
  * the next state depend only on the arguments and the {@link ShardState}. Not thread-safe.
  *
  * <p>A refusal or a duplicate changes no stream and has no effect, which {@link
- * StreamState#getChangeCount} shows, so the leader need not log it.
+ * StreamState#getChangeCount} shows, so the leader need not log it. The one exception is in {@link
+ * #executeNewCommand}.
  */
 public final class StreamStateMachine {
   /** The end marker's reason after an attempt that was prepared with {@code close} commits. */
@@ -75,19 +76,23 @@ public final class StreamStateMachine {
   }
 
   /**
-   * Like {@link #execute}, for a command that is not yet in the log. Its additional check does not
-   * apply to logged commands, which an earlier release may have accepted.
+   * Like {@link #execute}, with a check that does not apply to a {@linkplain
+   * ShardState#isLegacyEntry legacy entry}, whose command an earlier release accepted. An open that
+   * is fenced by its arrival time changes the stream, so that its later copies are fenced too.
    */
   public Response executeNewCommand(Command command, StreamState stream, long nowMs) {
     shard.advanceTime(nowMs);
     Response refusal = null;
     if (command instanceof Command.Open open) {
       refusal = lifecycle.checkStartAfterDelete(open.attempt(), open.startedAtMs(), stream);
+      if (refusal instanceof Response.Refused refused && refused.code() == ErrorCode.FENCED) {
+        lifecycle.fenceStart(stream, open.startedAtMs());
+      }
     } else if (command instanceof Command.Abort abort) {
       refusal = lifecycle.checkStartAfterDelete(abort.attempt(), abort.startedAtMs(), stream);
       if (refusal instanceof Response.Refused refused && refused.code() == ErrorCode.FENCED) {
-        // The arrival check ends with the skew margin and stores no fence, so DONE would let a
-        // delayed open succeed. Clients resend after OVERLOADED without searching for a leader.
+        // The arrival check ends with the skew margin and an abort stores no fence, so DONE would
+        // let a delayed open succeed. Clients resend after OVERLOADED without a leader search.
         return Refusals.refuseAttempt(
             ErrorCode.OVERLOADED,
             abort.attempt(),

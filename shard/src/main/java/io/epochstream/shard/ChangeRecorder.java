@@ -115,7 +115,10 @@ final class ChangeRecorder implements StreamEffects {
     StreamState state = stream.getState();
     long changeCount = state.getChangeCount();
     if (command != null) {
-      operation.response = machine.execute(command, state, shard.getTimeMs());
+      operation.response =
+          shard.isLegacyEntry()
+              ? machine.execute(command, state, shard.getTimeMs())
+              : machine.executeNewCommand(command, state, shard.getTimeMs());
     } else {
       machine.runMaintenance(state, shard.getTimeMs());
     }

@@ -366,6 +366,9 @@ final class Leader {
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);
     }
+    if (response instanceof Response.Refused refusal) {
+      countRefusal(refusal.code());
+    }
     if (speculative.getChangeCount() != changeCount) {
       Operation operation =
           attempt == null
@@ -380,9 +383,6 @@ final class Leader {
           command,
           callback);
       return;
-    }
-    if (response instanceof Response.Refused refusal) {
-      countRefusal(refusal.code());
     }
     Reply reply = pendingRequests.trackRequest(command, stream, callback);
     proposer.awaitBarrier(() -> reply.send(response));

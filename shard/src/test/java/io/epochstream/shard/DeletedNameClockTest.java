@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.storage.Table;
 import io.epochstream.testsupport.KnownIssues;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,9 +67,10 @@ class DeletedNameClockTest {
     shard.execute(new Command.Delete("chat", 0));
     shard.runFor(1_300);
 
-    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
     assertThat(shard.getErrorCode(new Command.Abort(zombie.id(), startedAtMs)))
         .isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
+    shard.execute(new Command.Abort(zombie.id(), startedAtMs));
     shard.runFor(1_000);
     shard.execute(first.open(shard.nowMs, 0));
   }
@@ -88,17 +92,42 @@ class DeletedNameClockTest {
   }
 
   @Test
-  void openThatWasFencedByItsArrivalTimeStaysFenced() throws Exception {
+  void openThatWasFencedByItsArrivalTimeStaysFenced() {
     shard.execute(new Command.Delete("chat", 0));
     shard.runFor(1_000);
     Command open = zombie.open(shard.nowMs + 1_500, 0);
     assertThat(shard.getErrorCode(open)).isEqualTo(ErrorCode.FENCED);
     shard.runFor(1_200);
-    ErrorCode code = shard.getErrorCode(open);
+    int entryCount = shard.log.size();
 
-    KnownIssues.expectFailure(
-        "A copy of an open that was fenced just after a delete is accepted later",
-        () -> assertThat(code).isEqualTo(ErrorCode.FENCED));
+    assertThat(shard.getErrorCode(open)).isEqualTo(ErrorCode.FENCED);
+    assertThat(shard.log).hasSize(entryCount);
+
+    shard.execute(first.open(shard.nowMs, 0));
+    shard.writeCheckpoints();
+    shard.crashNode(1);
+    shard.electLeader(1);
+    assertThat(shard.getErrorCode(open)).isEqualTo(ErrorCode.FENCED);
+    shard.execute(first.prepare(0), first.commit());
+  }
+
+  @Test
+  void manyFencedOpensStayFencedAfterARestartAndThePurge() {
+    shard.execute(new Command.Delete("chat", 0));
+    shard.writeCheckpoints();
+    shard.runFor(1_000);
+    List<Command> opens = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      opens.add(new TestAttempt("chat", 2 + i, 1).open(shard.nowMs + 1_500 + i * 7 % 20, 0));
+    }
+
+    for (long delayMs : List.of(0L, 3_000L, TimeUnit.DAYS.toMillis(2))) {
+      shard.runFor(delayMs);
+      shard.writeCheckpoints();
+      shard.crashNode(0);
+      assertThat(opens).extracting(shard::getErrorCode).containsOnly(ErrorCode.FENCED);
+    }
+    assertThat(shard.getLeader().dumpRows(Table.STATE)).as("the shard row").hasSize(1);
   }
 
   @Test

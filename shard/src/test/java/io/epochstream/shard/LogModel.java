@@ -42,7 +42,7 @@ final class LogModel implements StreamEffects {
         if (command == null) {
           machine.runMaintenance(stream, entry.timeMs());
         } else {
-          machine.execute(command, stream, entry.timeMs());
+          machine.executeNewCommand(command, stream, entry.timeMs());
         }
         assertThat(stream.getChangeCount())
             .as("change count after %s", command)
