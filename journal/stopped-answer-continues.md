@@ -17,8 +17,7 @@ can have the call and the `abort` in different events, which the transport now j
 
 The join asks the cluster whether more records follow. If that request fails, the page still runs such a call.
 
-**Still open.** A Stop within one heartbeat of the activity's end leaves no trace in the stream (`late-stop.test.js`). Not tried: the
-workflow could write `abort` in another activity, or the page could tell the transport.
+[late-stop](late-stop.md) covers a Stop that the activity does not learn of.
 
 **Cost.** An answer that is written by hand needs a `finish` chunk to be continued after a worker's tool result.
 

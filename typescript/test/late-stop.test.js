@@ -2,15 +2,21 @@ import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { bundleWorkflowCode, DefaultLogger } from "@temporalio/worker";
 import { lastAssistantMessageIsCompleteWithToolCalls } from "ai";
-import { expect, inject, test } from "vitest";
+import { expect, inject, test, vi } from "vitest";
 import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
+import { EpochStreamChatTransport } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
 import { createPlainChat } from "./support/chat.js";
-import { expectFailure } from "./support/known-issues.js";
 import { requireProgram } from "./support/programs.js";
+import { commitRecords } from "./support/streams.js";
 import { startTemporalServer } from "./support/temporal-server.js";
 
 const urls = inject("nodeUrls");
+const client = new EpochStreamClient({ urls });
+const START_STEP = { type: "start-step" };
+const CALL = { type: "tool-input-available", toolCallId: "call", toolName: "pay", input: {} };
+const OUTPUT = { type: "tool-output-available", toolCallId: "call", output: "paid" };
+const FINISH = { type: "finish" };
 
 test("a stop that the activity does not learn of before it completes starts no other answer", async (context) => {
   const server = await startTemporalServer(requireProgram(context, "temporal"));
@@ -37,11 +43,12 @@ test("a stop that the activity does not learn of before it completes starts no o
     } else {
       hasStopped = true;
       await temporalClient.workflow.getHandle(workflowIds[0]).signal("stop");
-      await write({ type: "tool-input-available", toolCallId: "call", toolName: "pay", input: {} });
+      await write(CALL);
     }
     await write({ type: "finish" });
   };
-  const workerOptions = { taskQueue: "late-stop", activities: { generateAnswer }, plugins, workflowBundle };
+  const activities = { generateAnswer, writeAbort: () => write({ type: "abort" }) };
+  const workerOptions = { taskQueue: "late-stop", activities, plugins, workflowBundle };
   context.onTestFinished(await server.startWorker(workerOptions));
   const startAnswer = async ({ answerId, messages }) => {
     workflowIds.push(answerId);
@@ -50,7 +57,7 @@ test("a stop that the activity does not learn of before it completes starts no o
     return { stream: await plugins[0].getStreamName(temporalClient, handle) };
   };
   const chat = createPlainChat(
-    { client: new EpochStreamClient({ urls }), startAnswer },
+    { client, startAnswer },
     {
       sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls,
       onToolCall: () => void chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" }),
@@ -60,7 +67,68 @@ test("a stop that the activity does not learn of before it completes starts no o
   await chat.sendMessage({ text: "?" });
 
   expect(chat.error).toBeUndefined();
-  await expectFailure("A Stop just before an activity's end is lost", () =>
-    expect(workflowIds).toHaveLength(1),
-  );
+  expect(workflowIds).toHaveLength(1);
+
+  const stream = await plugins[0].getStreamName(temporalClient, { workflowId: workflowIds[0] });
+  const onToolCall = vi.fn();
+  const reloadedChat = createPlainChat({ client, findAnswer: () => ({ stream }) }, { onToolCall });
+  await reloadedChat.resumeStream();
+  expect(onToolCall).not.toHaveBeenCalled();
+  expect(reloadedChat.lastMessage.parts.at(-1).state).toBe("output-error");
 });
+
+test.each([
+  ["provisional", [CALL], { state: "output-error", errorText: expect.stringContaining("stopped") }],
+  ["committed", [CALL], { state: "output-error", errorText: expect.stringContaining("stopped") }],
+  ["provisional", [CALL, OUTPUT], { state: "output-available", output: "paid" }],
+])(
+  "a stop that only the transport knows ends that answer alone, case %# in the %s view",
+  async (view, chunks, expectedPart) => {
+    const streams = [0, 1, 2].map(() => `late-stop/${crypto.randomUUID()}`);
+    const writer = await client.openAttempt({
+      stream: streams[0],
+      epoch: [0, 1, 1],
+      startedAtMs: Date.now(),
+    });
+    await Promise.all([START_STEP, ...chunks, FINISH].map((chunk) => writer.append(chunk)));
+    await writer.prepare({ close: true });
+    await commitRecords(
+      client,
+      streams[1],
+      [0, 1, 1],
+      [START_STEP, { ...CALL, toolCallId: "next" }, FINISH],
+      { close: true },
+    );
+    await commitRecords(client, streams[2], [0, 1, 1], [START_STEP, { type: "data-a", data: 1 }, FINISH], {
+      close: true,
+    });
+    const startAnswer = () => ({ stream: streams.shift() });
+    const transport = new EpochStreamChatTransport({ client, view, startAnswer });
+    const callIds = [];
+    const onToolCall = ({ toolCall: { toolCallId } }) => {
+      callIds.push(toolCallId);
+      void chat.addToolOutput({ tool: "pay", toolCallId, output: "paid" });
+    };
+    const chat = createPlainChat(
+      {},
+      { transport, onToolCall, sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls },
+    );
+
+    const answered = chat.sendMessage({ text: "?" });
+    await expect
+      .poll(() => (view === "committed" ? streams.length === 2 : chat.lastMessage?.parts.at(-1)?.toolCallId))
+      .toBeTruthy();
+    transport.markAnswerStopped(chat.id);
+    await writer.commit();
+    await answered;
+
+    expect(callIds).toEqual([]);
+    expect(streams).toHaveLength(2);
+    expect(chat.status).toBe("ready");
+    expect(chat.lastMessage.parts).toMatchObject([{ type: "step-start" }, { ...expectedPart, input: {} }]);
+
+    await chat.sendMessage({ text: "?" });
+    expect(callIds).toEqual(["next"]);
+    expect(streams).toHaveLength(0);
+  },
+);

@@ -87,7 +87,7 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
   );
   await writeFile(join(directory, "activities.js"), activityCode + MODEL);
   await writeFile(join(directory, "workflows.js"), workflowCode);
-  const { generateAnswer, responses } = await import(join(directory, "activities.js"));
+  const { responses, ...activities } = await import(join(directory, "activities.js"));
   const plugins = [new EpochStreamPlugin({ urls })];
   const workflowBundle = await bundleWorkflowCode({
     workflowsPath: join(directory, "workflows.js"),
@@ -95,7 +95,7 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
     logger: new DefaultLogger("ERROR"),
   });
   const startWorker = async () => {
-    const options = { taskQueue: "chat", activities: { generateAnswer }, maxHeartbeatThrottleInterval: 200 };
+    const options = { taskQueue: "chat", activities, maxHeartbeatThrottleInterval: 200 };
     // Without a cache, no workflow task waits for a stopped worker.
     const stopWorker = await server.startWorker({
       ...options,

@@ -83,6 +83,14 @@ function createApprovalClosingChunks(message: UIMessage | undefined): Map<string
   return closingChunks;
 }
 
+/** Returns the results with which a stop ends the calls that have none in `chunks`. */
+export function createStoppedResults(chunks: UIMessageChunk[]): UIMessageChunk[] {
+  const closingChunks = new Map<string, UIMessageChunk>();
+  const callIdsByApproval = new Map<string, string>();
+  chunks.forEach((chunk) => trackOpenParts(chunk, closingChunks, callIdsByApproval));
+  return [...closingChunks.values()].filter(({ type }) => type.startsWith("tool-output-"));
+}
+
 function createStoppedResult(toolCallId: string, isApproved = true): UIMessageChunk {
   return isApproved
     ? { type: "tool-output-error", toolCallId, errorText: STOPPED_TOOL_TEXT }

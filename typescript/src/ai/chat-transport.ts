@@ -44,6 +44,12 @@ export interface ChatTransportOptions<Message extends UIMessage> extends Pick<
   view?: ReadOptions["view"];
 }
 
+interface AnswerState {
+  /** Absent until `startAnswer` has returned. */
+  stream?: string;
+  isStopRequested: boolean;
+}
+
 /** The errors of a failed `fetch`, and of `json()` on a proxy's error page. */
 const TRANSIENT_ERROR_NAMES = ["TypeError", "TimeoutError", "SyntaxError"];
 const BACKEND_RETRY_TIMEOUT_MS = 60_000;
@@ -54,19 +60,36 @@ export class EpochStreamChatTransport<
 > implements ChatTransport<Message> {
   readonly resumeStreamIsReplay = true;
   readonly #options: ChatTransportOptions<Message>;
+  /** The latest answer of each chat, by chat id. */
+  readonly #answerStates = new Map<string, AnswerState>();
 
   constructor(options: ChatTransportOptions<Message>) {
     this.#options = options;
   }
 
+  /**
+   * Call it when the user stops the latest answer of `chatId`, beside the request to the backend. The page
+   * reads on, but runs no further tool call of that answer and does not continue it, even if the worker
+   * finishes before it learns of the stop.
+   */
+  markAnswerStopped(chatId: string): void {
+    const state = this.#answerStates.get(chatId);
+    if (state !== undefined) {
+      state.isStopRequested = true;
+    }
+  }
+
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
+    const state: AnswerState = { isStopRequested: false };
+    this.#answerStates.set(request.chatId, state);
     const continuedMessage = findContinuedMessage(request);
     const answerId = crypto.getRandomValues(new Uint32Array(4)).join("-");
     const answer = await this.#callBackend("startAnswer", request.abortSignal, () =>
       this.#options.startAnswer({ ...request, answerId, continuedMessage }),
     );
     checkAnswer("startAnswer", answer);
-    return this.#openAnswer({ ...answer, continuedMessage }, false, request.abortSignal);
+    state.stream = answer.stream;
+    return this.#openAnswer({ ...answer, continuedMessage }, state, false, request.abortSignal);
   }
 
   async reconnectToStream(request: ReconnectRequest): Promise<ReadableStream<Chunk> | null> {
@@ -76,7 +99,12 @@ export class EpochStreamChatTransport<
       return null;
     }
     checkAnswer("findAnswer", answer);
-    return this.#openAnswer(answer, true, request.abortSignal);
+    let state = this.#answerStates.get(request.chatId);
+    if (state?.stream !== answer.stream) {
+      state = { stream: answer.stream, isStopRequested: false };
+      this.#answerStates.set(request.chatId, state);
+    }
+    return this.#openAnswer(answer, state, true, request.abortSignal);
   }
 
   async #callBackend(
@@ -107,6 +135,7 @@ export class EpochStreamChatTransport<
 
   #openAnswer(
     answer: Answer,
+    state: AnswerState,
     isReplay: boolean,
     abortSignal: AbortSignal | undefined,
   ): ReadableStream<Chunk> {
@@ -114,7 +143,7 @@ export class EpochStreamChatTransport<
     const cancellation = new AbortController();
     abortSignal?.throwIfAborted();
     abortSignal?.addEventListener("abort", () => cancellation.abort(abortSignal.reason));
-    const chunks = this.#readChunks(answer, isReplay, cancellation.signal);
+    const chunks = this.#readChunks(answer, state, isReplay, cancellation.signal);
     return new ReadableStream(
       {
         async pull(controller) {
@@ -134,6 +163,7 @@ export class EpochStreamChatTransport<
 
   async *#readChunks(
     { stream, messageId, continuedMessage }: Answer,
+    state: AnswerState,
     isReplay: boolean,
     signal: AbortSignal,
   ): AsyncGenerator<Chunk, void> {
@@ -153,7 +183,7 @@ export class EpochStreamChatTransport<
         if ("offset" in event && (firstOffset ??= event.offset) > 0) {
           throw new Error(`the answer in ${stream} is incomplete: it is trimmed to offset ${firstOffset}`);
         }
-        for (const chunk of mergeDeltas(sequencer.convertEvent(event))) {
+        for (const chunk of mergeDeltas(sequencer.convertEvent(event, state.isStopRequested))) {
           isFinished = chunk.type === "finish" || chunk.type === "abort";
           yield chunk;
         }

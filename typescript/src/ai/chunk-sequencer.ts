@@ -1,5 +1,6 @@
 import { getAttemptKey, type StreamEvent } from "../events.js";
 import { StreamState } from "../stream-state.js";
+import { createStoppedResults } from "./answer-writer.js";
 import { type Chunk, convertSettledCall, isContentChunk, isDataChunk } from "./chunks.js";
 import { CommittedMessage } from "./committed-message.js";
 import { Preview } from "./preview.js";
@@ -25,7 +26,8 @@ export class ChunkSequencer {
     return this.#message.isStoppedAfterCalls;
   }
 
-  *convertEvent(event: StreamEvent<Chunk>): Generator<Chunk> {
+  /** With `isStopRequested`, the calls that `event` commits are ended, as if the worker had seen the stop. */
+  *convertEvent(event: StreamEvent<Chunk>, isStopRequested = false): Generator<Chunk> {
     const committedCount = this.#state.committed.length;
     this.#state.applyEvent(event);
     let completedPreview: Preview | undefined;
@@ -38,14 +40,23 @@ export class ChunkSequencer {
       this.#preview = undefined;
     }
     const newChunks = this.#state.committed.slice(committedCount);
+    const abortIndex = newChunks.findLastIndex(({ type }) => type === "abort");
+    const isLateStop = isStopRequested || newChunks[abortIndex - 1]?.type === "finish";
+    if (isLateStop) {
+      const endIndex = newChunks.findLastIndex(({ type }) => type !== "finish" && type !== "abort") + 1;
+      newChunks.splice(endIndex, 0, ...createStoppedResults(newChunks));
+    }
     const stoppedCallIds = findStoppedCalls(newChunks);
     for (const chunk of newChunks) {
       const converted = [...this.#convertCommittedChunk(chunk)].flatMap((call) =>
-        call.type === "tool-input-available" && stoppedCallIds.has(call.toolCallId)
+        call.type === "tool-input-available" && (isLateStop || stoppedCallIds.has(call.toolCallId))
           ? convertSettledCall(call)
           : call,
       );
       yield* completedPreview?.hasAppended(chunk) ? [] : converted;
+    }
+    if (isStopRequested) {
+      this.#message.addChunk({ type: "abort" });
     }
     for (const chunks of this.#state.provisional.values()) {
       yield* this.#preview === undefined ? this.#startPreview(chunks) : [];
