@@ -21,24 +21,6 @@ reads the histories of the execution and its descendants up to the first stamp.
   histories and tombstones. One of the two answers must be wrong unless tombstones store an owner. An empty stream with the right end marker
   loses nothing, so that one returns. [output-in-other-histories](output-in-other-histories.md) says when an execution counts as
   having output.
-- A run that ended without a stream gets that of a later reset. A stream stores only its last run, so this looks like a stream that both
-  runs share, which release 0.2.0 produced if a reset preceded the close. Refusing it would hide those records. Conversely, a run that
-  does share a stream is refused after a delete of the previous name, if the first record is a child's, trimmed or unreadable for the token.
-- A child, or a run that a reset terminated, still gets a later reset's stream after its own is deleted. The check skips children, and does
-  not follow a terminated run to the end of its reset run. No fix was tried.
+- [ends-between-resets](ends-between-resets.md) has the later corrections for resets, and the exemptions in `RandomOwnershipTest`.
 
-`StreamOwnershipTest` has a case for each symptom, and `temporal-ownership.test.js` for each of the plugin's. The first has expected failures for
-a deleted first or second name without records, for a run without a stream, and for the child and the terminated run. No test shows the refusal
-of a shared stream, or that of an execution that never wrote. An owner in the tombstone could remove both, and was not tried.
-
-## Exemptions in `RandomOwnershipTest`
-
-| Condition | What it accepts | Known issue |
-| --- | --- | --- |
-| `isFinallyDeleted` without `hasOutput` | A stream instead of `FENCED` | A deleted stream without records cannot be told from one that never existed |
-| `FENCED` for a run of an ended execution, after a delete in any execution | A refusal of an execution that never had a stream | The same |
-| `isLaterStream` | The answer is not recorded, so a change of it goes unseen | A run that ended without a stream gets the stream of a later reset |
-| `runsEndedByReset` | A later stream instead of `FENCED` | A child or a run that a reset terminated gets a later reset's stream after a delete |
-| `hasDeletedStream` | An earlier run's new answer is not recorded, and may be a later stream if its own was deleted before it ended | A run that ended without a stream gets the stream of a later reset |
-
-The second, third and last are wider than their issues. The test resets only the current run, looks up no child, has no waiting reader and purges no tombstone.
+`StreamOwnershipTest` has a case for each symptom, and `temporal-ownership.test.js` for each of the plugin's.

@@ -1,10 +1,9 @@
-# Three limits of the Temporal plugins, and two unexplained events
+# Two limits of the Temporal plugins, and two unexplained events
 
-Earlier audits listed these. A model-run review checked each argument again.
+Earlier audits listed these. A model-run review checked each argument again. [undetected-resumption](undetected-resumption.md) removed a third.
 
 | Limit | Why it remains | Expected failure |
 | --- | --- | --- |
-| The Java plugin detects an early resumption by an SDK class on the stack | No public API tells it from a replay. The three imported classes fail loudly if they disappear. Refusing every untested SDK would close the gap, but block users' SDK upgrades for a change that no release is known to have made | `EarlyResumptionTest` substitutes the class, and a record is lost |
 | Run order rests on `task_id` | A run has no ordinal, and a reset run copies its base run's start. A counter in the stream would order runs, but a failover can also undo a completion whose records readers have seen, which no order repairs | `StreamOwnershipTest` stores a higher run number, and the next run's write is refused |
 | A retry or a reset shows steps again | Temporal has recorded both completions, and committed records are immutable. A new stream for each such run would end its readers' tails, and lack the steps before the reset point | `StreamOwnershipTest` |
 

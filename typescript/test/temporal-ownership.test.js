@@ -4,6 +4,7 @@ import { test } from "vitest";
 import { CandidateSearch } from "../dist/temporal/candidate-search.js";
 import { HistoryReader } from "../dist/temporal/history-reader.js";
 import { write } from "../dist/temporal/index.js";
+import { StreamLocator } from "../dist/temporal/stream-locator.js";
 import { createFixture, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 import { followStream } from "./support/transcript.js";
 
@@ -371,5 +372,102 @@ test.concurrent(
     await expect(getStreamName(firstRunId)).rejects.toMatchObject({ code: "FENCED" });
     await expect(getStreamName(resetRunId)).rejects.toMatchObject({ code: "FENCED" });
     await getHandle().terminate();
+  },
+);
+
+test.concurrent("a child or a terminated run does not get the stream of a later reset", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, baseName, resetRun, getHandle, getStreamName, waitForStream, temporalClient } = fixture;
+  const firstRunId = await fixture.startExecution([["child", ["record"]], ["waitForSignal"]]);
+  await expect
+    .poll(
+      async () =>
+        (await getHandle().fetchHistory()).events.at(-4)?.childWorkflowExecutionCompletedEventAttributes,
+    )
+    .toBeTruthy();
+  const secondRunId = await resetRun(firstRunId, "findLast");
+  await getHandle().signal("resume");
+  await waitForStream(baseName, { endReason: "completed" });
+  expect(await getStreamName(await resetRun(secondRunId, "findLast"))).not.toBe(baseName);
+  await deleteStream(baseName);
+
+  await expect(getStreamName(firstRunId)).rejects.toMatchObject({ code: "FENCED" });
+  const child = { workflowId: `${fixture.testId}#1` };
+  await expect(plugin.getStreamName(temporalClient, child)).rejects.toMatchObject({ code: "FENCED" });
+});
+
+test.concurrent("an abandoned child does not write to the stream of a later reset", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, baseName, resetRun, getHandle, getStreamName, temporalClient } = fixture;
+  const firstRunId = await fixture.startExecution([
+    ["abandonedChild", [["waitForSignal"], "child"]],
+    "record",
+    ["waitForSignal"],
+  ]);
+  await expect
+    .poll(async () => (await getHandle().fetchHistory()).events.at(-4)?.activityTaskCompletedEventAttributes)
+    .toBeTruthy();
+  await getHandle().terminate();
+  const laterName = await getStreamName(await resetRun(firstRunId, "findLast"));
+  await deleteStream(baseName);
+
+  const child = temporalClient.workflow.getHandle(`${fixture.testId}#1`);
+  await child.signal("resume");
+  await child.result();
+
+  expect(await admin.describeStream(laterName)).toMatchObject({ nextOffset: 0, closed: false });
+  await fixture.expectTranscript(await plugin.getStreamName(temporalClient, child), "child", "end:completed");
+});
+
+test.concurrent("a run that ended without a stream gets an empty one after a reset", async (context) => {
+  const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, expectTranscript } =
+    await createOwnershipFixture(context);
+  const firstRunId = await startExecution([["waitForSignal"], "record"]);
+  await expect.poll(async () => (await getHandle().describe()).historyLength).toBeGreaterThanOrEqual(4);
+  await getHandle().terminate();
+  await resetRun(firstRunId);
+  await getHandle().signal("resume");
+  await expectTranscript(baseName, "record", "end:completed");
+
+  const name = await getStreamName(firstRunId);
+
+  expect(name).not.toBe(baseName);
+  await expectTranscript(name, "end:terminated");
+  await deleteStream(baseName);
+  expect(await getStreamName(firstRunId)).toBe(name);
+});
+
+// If both resets start from the first run, no history links to the second run.
+test.concurrent.for(["first", "second"])(
+  "a delayed close does not end the stream of another reset from the %s run",
+  async (baseRun, context) => {
+    const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, temporalClient, testId } =
+      await createOwnershipFixture(context);
+    const firstRunId = await startExecution([["waitForSignal"]]);
+    await getStreamName(firstRunId);
+    const secondRunId = await resetRun(firstRunId);
+    await expect.poll(async () => (await getHandle().describe()).raw.pendingWorkflowTask).toBeFalsy();
+    await getHandle().terminate();
+    const thirdRunId = await resetRun(baseRun === "first" ? firstRunId : secondRunId);
+    const createHistory = () => new HistoryReader(() => temporalClient.workflowService);
+    const locateStream = (history, runId) =>
+      new StreamLocator(plugin.client, history, STREAM_PREFIX).locateStream(
+        { namespace: "default", workflowId: testId, runId },
+        Date.now(),
+      );
+    const history = createHistory();
+    if (baseRun === "first") {
+      // Stores the second run, as a resolver does, between the third run's search and its open.
+      history.findEndBeforeReset = async (...args) => {
+        delete history.findEndBeforeReset;
+        await locateStream(createHistory(), secondRunId);
+        return history.findEndBeforeReset(...args);
+      };
+    }
+    const name = await locateStream(history, thirdRunId);
+
+    await admin.closeStream(await admin.describeStream(baseName), "terminated");
+
+    expect(await getStreamName(thirdRunId)).toBe(name);
   },
 );

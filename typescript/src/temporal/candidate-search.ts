@@ -16,7 +16,7 @@ export const LATER_RUN_LOOKAHEAD = 8;
 /** Starts the reference of an index stream. The highest claimed index follows. */
 export const INDEX_REFERENCE_PREFIX = "temporal2-index/";
 /** Bounds the histories that one search reads to find a reset. */
-const MAX_PREVIOUS_RUNS = 64;
+export const MAX_PREVIOUS_RUNS = 64;
 const MAX_NAME_BYTES = 1024;
 const MAX_SUFFIX_BYTES = 48;
 
@@ -83,6 +83,11 @@ export class CandidateSearch {
   async getIndexStreamName(run: Run): Promise<string> {
     const { firstRunId } = await this.#history.getRunInfo(run);
     return `${addSuffix(this.#streamPrefix + run.workflowId, firstRunId)}~index`;
+  }
+
+  /** Names the stream of the runs that reached `end` without one, and were then reset. */
+  getEmptyStreamName(run: Run, end: RunEnd): string {
+    return `${addSuffix(this.#streamPrefix + run.workflowId, end.runId)}~empty`;
   }
 
   async getCandidateName(run: Run, index: number): Promise<string> {

@@ -32,6 +32,7 @@ export interface RunStatus {
 
 /** The closing event of a run. */
 export interface RunEnd {
+  runId: string;
   /** The successor by continue-as-new, retry or cron schedule, or an empty string. */
   nextRunId: string;
   /** The end marker's reason, if `nextRunId` is empty. */
@@ -58,6 +59,8 @@ const GRPC_NOT_FOUND = 5;
 /** Most reads need only the first page, and events can hold large payloads. */
 export const FIRST_PAGE_SIZE = 4;
 const PAGE_SIZE = 64;
+/** Bounds the descriptions that are read to find the run that a reset started from. */
+const MAX_BASE_RUNS = 64;
 /** Shorter than it takes to delete a namespace and create it again, with another id. */
 const NAMESPACE_ID_LIFETIME_MS = 1_000;
 
@@ -146,16 +149,38 @@ export class HistoryReader {
     laterRun: Run,
     maxRunCount = Infinity,
   ): Promise<RunEnd | undefined> {
-    for (
-      let run = earlierRun, runCount = 0;
-      runCount < maxRunCount && run.runId !== laterRun.runId;
-      runCount++
-    ) {
+    return this.findEndBefore(earlierRun, (await this.getRunInfo(laterRun)).runNumber, maxRunCount);
+  }
+
+  /**
+   * Resolves to the end of the runs from `earlierRun` on, if it precedes `runNumber`. A run that a reset
+   * terminated continues in the latest reset run of the runs so far. Temporal links no earlier one.
+   */
+  async findEndBefore(earlierRun: Run, runNumber: number, maxRunCount: number): Promise<RunEnd | undefined> {
+    const visitedRuns: Run[] = [];
+    for (let run: Run | undefined = earlierRun; run !== undefined && visitedRuns.length < maxRunCount;) {
+      visitedRuns.push(run);
       const end = await this.#findRunEnd(run);
-      if (!end?.nextRunId) {
-        return end?.isCausedByReset ? undefined : end;
+      if (end === undefined || end.taskId > runNumber) {
+        break;
       }
-      run = { ...run, runId: end.nextRunId };
+      if (end.isCausedByReset) {
+        run = await this.#findResetRun(visitedRuns, (await this.getRunInfo(run)).runNumber);
+      } else if (end.nextRunId === "") {
+        return end;
+      } else {
+        run = { ...earlierRun, runId: end.nextRunId };
+      }
+    }
+    return undefined;
+  }
+
+  async #findResetRun(baseRuns: Run[], afterRunNumber: number): Promise<Run | undefined> {
+    for (const base of baseRuns.slice(-MAX_BASE_RUNS).reverse()) {
+      const run = { ...base, runId: (await this.describeRun(base)).resetRunId };
+      if (run.runId !== "" && (await this.getRunInfo(run)).runNumber > afterRunNumber) {
+        return run;
+      }
     }
     return undefined;
   }
@@ -203,7 +228,7 @@ export class HistoryReader {
   /** Resolves to `undefined` while `run` is running. */
   async #findRunEnd(run: Run): Promise<RunEnd | undefined> {
     const end = await this.#runEnds.getOrLoad(run.runId, async () =>
-      toRunEnd((await this.readEventsInReverse(run).next()).value!),
+      toRunEnd(run.runId, (await this.readEventsInReverse(run).next()).value!),
     );
     if (end === undefined) {
       this.#runEnds.delete(run.runId);
@@ -271,7 +296,7 @@ export class HistoryReader {
   }
 }
 
-function toRunEnd(event: HistoryEvent): RunEnd | undefined {
+function toRunEnd(runId: string, event: HistoryEvent): RunEnd | undefined {
   const reason =
     (event.workflowExecutionCompletedEventAttributes && "completed") ??
     (event.workflowExecutionFailedEventAttributes && "failed") ??
@@ -289,6 +314,7 @@ function toRunEnd(event: HistoryEvent): RunEnd | undefined {
   const isCausedByReset = event.workflowExecutionTerminatedEventAttributes?.identity === RESETTER_IDENTITY;
   return reason || nextRunId
     ? {
+        runId,
         nextRunId,
         reason,
         isCausedByReset,

@@ -7,6 +7,7 @@ import {
   CandidateSearch,
   INDEX_REFERENCE_PREFIX,
   LATER_RUN_LOOKAHEAD,
+  MAX_PREVIOUS_RUNS,
   type SearchResult,
 } from "./candidate-search.js";
 import { type HistoryReader, ignoreNotFound, type RunEnd } from "./history-reader.js";
@@ -83,46 +84,98 @@ export class StreamLocator {
     }
   }
 
-  /** Rejects with `FENCED` if the stream of `run` was deleted, and a search finds that of a reset after its end. */
-  async checkStreamNotReplacedByReset(run: Run): Promise<void> {
+  /** Resolves to whether `stream`, which a search for `run` found, is that of a reset after the run's end. */
+  async isStreamOfLaterReset(stream: StreamDescription, run: Run): Promise<boolean> {
+    try {
+      return !namesRun(stream.reference, run) && (await this.#findEndBeforeStream(run)) !== undefined;
+    } catch (error) {
+      if (!hasCode(error, "FENCED")) {
+        throw error;
+      }
+      return true;
+    }
+  }
+
+  /**
+   * Resolves to an empty, ended stream for `run`, if it ended without a stream and a search finds that of a
+   * later reset. Rejects with `FENCED` if the search finds that stream because the run's own was deleted.
+   */
+  async replaceStreamOfLaterReset(run: Run): Promise<string | undefined> {
+    const end = await this.#findEndBeforeStream(run);
+    if (end === undefined) {
+      return undefined;
+    }
+    const name = this.#search.getEmptyStreamName(run, end);
+    // With a reference, a resolver would close it with the reason of a later run.
+    await this.#raiseReference(name, CLAIM_EPOCH, end.endedAtMs, "");
+    const stream = await this.#client.admin.describeStream(name);
+    if (stream === undefined) {
+      throw createDeletedFailure(run);
+    }
+    await this.#client.admin.closeStream(stream, end.reason);
+    return name;
+  }
+
+  /** Resolves to the result of an earlier `replaceStreamOfLaterReset`, if that still exists. */
+  async findEmptyStream(run: Run): Promise<string | undefined> {
+    const end = await this.#history.findEndBefore(run, Infinity, MAX_PREVIOUS_RUNS).catch(ignoreNotFound);
+    const stream =
+      end && (await this.#client.admin.describeStream(this.#search.getEmptyStreamName(run, end)));
+    return stream?.closed ? stream.stream : undefined;
+  }
+
+  /** Resolves to the end of `run`, if the stream that its search finds started after that. */
+  async #findEndBeforeStream(run: Run): Promise<RunEnd | undefined> {
     const {
       claims: [stream],
       index: claimIndex,
     } = await this.#search.findClaims(run);
-    if (stream === undefined || getClaimState(stream.reference) !== "confirmed") {
-      return;
+    // A resolver may close the stream of an ended chain before its claim is confirmed.
+    if (stream === undefined || (!stream.closed && getClaimState(stream.reference) !== "confirmed")) {
+      return undefined;
     }
     const end = await this.#search.findEndBeforeOwner(stream, run);
-    if (end === undefined || (await this.#startsBefore(stream, end))) {
-      return;
+    if (
+      end === undefined ||
+      (await this.#client.admin.describeStream(this.#search.getEmptyStreamName(run, end)))
+    ) {
+      return end;
     }
-    // Without a deletion, both runs share the stream, because the reset preceded its close.
+    const firstRunNumber = await this.#findFirstRunNumber(stream);
+    if (firstRunNumber !== undefined && firstRunNumber < end.taskId) {
+      return undefined;
+    }
+    // Otherwise, and without a deletion, both runs may share it: the reset preceded its close.
+    const startsAfterEnd =
+      stream.nextOffset === 0 ? !stream.closed : stream.firstOffset === 0 && firstRunNumber !== undefined;
+    // An empty stream must not replace one that was deleted while the run was running.
+    const sinceMs = startsAfterEnd ? await this.#getEarliestClaimTimeMs(run, claimIndex) : end.endedAtMs;
     for (let index = Math.max(0, claimIndex - 1); index <= claimIndex; index++) {
       const name = await this.#search.getCandidateName(run, index);
       if ((await this.#client.admin.describeStream(name)) === undefined) {
-        const detail = `the stream of run ${run.runId} was deleted`;
-        throw new EpochStreamError({ status: 409, code: "FENCED", detail });
+        throw createDeletedFailure(run);
       }
-      await this.#checkNotDeletedSince(name, end.endedAtMs);
+      await this.#checkNotDeletedSince(name, sinceMs);
     }
+    return startsAfterEnd ? end : undefined;
   }
 
-  /** Resolves to whether the first record of `stream` is from a run before `end`. */
-  async #startsBefore({ stream }: StreamDescription, end: RunEnd): Promise<boolean> {
+  /** Resolves to the number of the run that wrote the first retained record of `stream`. */
+  async #findFirstRunNumber({ stream }: StreamDescription): Promise<number | undefined> {
     const onRetry = (error: EpochStreamError) => {
       throw error;
     };
     try {
       for await (const event of this.#client.readEvents(stream, { caughtUp: true, onRetry })) {
         // The run number of a child is not comparable with that of its root.
-        return event.type === "records" && event.producer === DEFAULT_PRODUCER && event.epoch[0] < end.taskId;
+        return event.type === "records" && event.producer === DEFAULT_PRODUCER ? event.epoch[0] : undefined;
       }
     } catch (error) {
       if (!hasCode(error, "FORBIDDEN", "STREAM_NOT_FOUND", "STREAM_REPLACED")) {
         throw error;
       }
     }
-    return false;
+    return undefined;
   }
 
   /**
@@ -175,12 +228,7 @@ export class StreamLocator {
         transition = { name: await this.#search.getCandidateName(run, index), state: "tentative" };
       } else if (first === undefined) {
         const { stream, closed, reference } = claims[0];
-        if (
-          closed ||
-          namesRun(reference, run) ||
-          (!(await this.#closeIfEndedBeforeReset(claims[0], run)) &&
-            (await this.#recordRun(stream, run, startedAtMs)))
-        ) {
+        if (closed || namesRun(reference, run) || (await this.#continueStream(claims[0], run, startedAtMs))) {
           return stream;
         }
         continue;
@@ -214,27 +262,29 @@ export class StreamLocator {
   }
 
   /**
-   * Closes `stream` if its chain had ended before a reset led to `run`, and resolves to whether it did.
-   * Another process may be about to close it, which would split the run's output.
+   * Records `run` in the open `stream`, or resolves to false if the search must be repeated. Closes the stream
+   * if its chain had ended before a reset led to `run`. Another process may be about to close it, which would
+   * split the run's output.
    */
-  async #closeIfEndedBeforeReset(stream: StreamDescription, run: Run): Promise<boolean> {
+  async #continueStream(stream: StreamDescription, run: Run, startedAtMs: number): Promise<boolean> {
     const { isReset, previousRunId, runNumber } = await this.#history.getRunInfo(run);
     const owner = parseReference(stream.reference)!.run;
     if (
       (!isReset && previousRunId === owner.runId) ||
       ((await this.#history.findRunInfo(owner))?.runNumber ?? Infinity) >= runNumber
     ) {
+      return this.#recordRun(stream.stream, run, startedAtMs);
+    }
+    const end = await this.#history.findEndBeforeReset(owner, run).catch(ignoreNotFound);
+    if (end !== undefined) {
+      await this.#client.admin.closeStream(stream, end.reason);
       return false;
     }
-    const reason = (await this.#history.findEndBeforeReset(owner, run).catch(ignoreNotFound))?.reason;
-    if (reason !== undefined) {
-      await this.#client.admin.closeStream(stream, reason).catch((error: unknown) => {
-        if (!hasCode(error, "STREAM_NOT_FOUND", "STREAM_REPLACED")) {
-          throw error;
-        }
-      });
-    }
-    return reason !== undefined;
+    // A run that no history links to may have ended. Its close first stores its reference, so that either
+    // shows in the description below or is fenced.
+    await this.#raiseReference(stream.stream, [runNumber - 1, 0, 0], startedAtMs, "");
+    const current = await this.#client.admin.describeStream(stream.stream);
+    return current?.reference === stream.reference && this.#recordRun(stream.stream, run, startedAtMs);
   }
 
   /** Makes the stream's reference name `run`, unless it names a later run. Resolves to false if it is closed. */
@@ -309,6 +359,11 @@ export class StreamLocator {
 /** Does not wait: the owner's next attempt, the resolver or a timeout repeats a lost abort. */
 function abortAttempt(writer: AttemptWriter): void {
   writer.abort().catch(() => {});
+}
+
+function createDeletedFailure(run: Run): EpochStreamError {
+  const detail = `the stream of run ${run.runId} was deleted`;
+  return new EpochStreamError({ status: 409, code: "FENCED", detail });
 }
 
 function namesRun(reference: string, run: Run): boolean {

@@ -76,13 +76,15 @@ export class WorkflowStreams {
 
   /** Returns the name of the stream that `execution` writes to, and creates that stream. */
   async getStreamName(execution: Run): Promise<string> {
-    const { runId } = await this.#history.describeRun(execution);
+    const { runId, isRunning } = await this.#history.describeRun(execution);
     const run = { ...execution, runId };
     const owner = await this.#getOwner(run);
-    const name = await this.#locateStreamWithRetries(owner);
-    if (owner === run) {
-      await this.#locator.checkStreamNotReplacedByReset(run);
+    const emptyStream = isRunning ? undefined : await this.#locator.findEmptyStream(owner);
+    if (emptyStream !== undefined) {
+      return emptyStream;
     }
+    const claimedName = await this.#locateStreamWithRetries(owner);
+    const name = (await this.#locator.replaceStreamOfLaterReset(owner)) ?? claimedName;
     // The workflow may have ended before its stream existed.
     await this.closeIfChainEnded(owner);
     return name;
@@ -138,7 +140,10 @@ export class WorkflowStreams {
       return run;
     }
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
-    const hasRootEnded = (await rootRequest)?.closed ?? (await this.#hasChainEnded(root));
+    const rootStream = await rootRequest;
+    const hasRootEnded = rootStream
+      ? rootStream.closed || (await this.#locator.isStreamOfLaterReset(rootStream, root))
+      : await this.#hasChainEnded(root);
     return hasRootEnded && (await this.#history.describeRun(run)).isRunning ? run : root;
   }
 

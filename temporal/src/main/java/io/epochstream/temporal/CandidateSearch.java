@@ -46,7 +46,7 @@ record CandidateSearch(
   static final String INDEX_REFERENCE_PREFIX = "temporal2-index/";
 
   /** Bounds the histories that one search reads to find a reset. */
-  private static final int MAX_PREVIOUS_RUNS = 64;
+  static final int MAX_PREVIOUS_RUNS = 64;
 
   private static final int MAX_SUFFIX_BYTES = 48;
   private static final Set<String> WORKFLOW_END_REASONS =
@@ -103,6 +103,11 @@ record CandidateSearch(
   String getIndexStreamName(RunReference run) {
     return addSuffix(streamNamer.apply(run.workflowId()), history.getRunInfo(run).firstRunId())
         + "~index";
+  }
+
+  /** Names the stream of the runs that reached {@code end} without one, and were then reset. */
+  String getEmptyStreamName(RunReference run, RunEnd end) {
+    return addSuffix(streamNamer.apply(run.workflowId()), end.runId()) + "~empty";
   }
 
   private int readStoredIndex(RunReference run) {

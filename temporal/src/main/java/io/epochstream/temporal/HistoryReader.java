@@ -24,6 +24,7 @@ import io.temporal.internal.retryer.GrpcRetryer;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 final class HistoryReader {
   private static final int MAX_CACHED_RUNS = 20_000;
   private static final int PAGE_SIZE = 32;
+
+  /** Bounds the descriptions that are read to find the run that a reset started from. */
+  private static final int MAX_BASE_RUNS = 64;
 
   private final Supplier<WorkflowServiceStubs> service;
   private final Cache<RunReference, RunInfo> runs =
@@ -96,14 +100,15 @@ final class HistoryReader {
   Optional<RunEnd> findRunEnd(RunReference run) {
     Optional<RunEnd> end =
         Optional.ofNullable(runEnds.getIfPresent(run))
-            .or(() -> RunEnd.fromLastEvent(readEventsInReverse(run).next()));
+            .or(() -> RunEnd.fromLastEvent(run.runId(), readEventsInReverse(run).next()));
     end.ifPresent(found -> runEnds.put(run, found));
     return end;
   }
 
   /**
    * Returns the end of the runs from {@code earlierRun} on, if they ended by themselves and {@code
-   * laterRun} is not one of them. Only a reset can then have led to it.
+   * laterRun} is not one of them. Only a reset can then have led to it. A run that a reset
+   * terminated continues in the latest reset run of the runs so far. Temporal links no earlier one.
    */
   Optional<RunEnd> findEndBeforeReset(RunReference earlierRun, RunReference laterRun) {
     return findEndBeforeReset(earlierRun, laterRun, Integer.MAX_VALUE);
@@ -112,16 +117,35 @@ final class HistoryReader {
   /** Also returns empty if more than {@code maxRunCount} runs precede the end. */
   Optional<RunEnd> findEndBeforeReset(
       RunReference earlierRun, RunReference laterRun, int maxRunCount) {
-    RunReference run = earlierRun;
-    for (int runCount = 0; runCount < maxRunCount && !run.equals(laterRun); runCount++) {
-      Optional<RunEnd> end = findRunEnd(run);
-      String nextRunId = end.map(RunEnd::nextRunId).orElse("");
-      if (nextRunId.isEmpty()) {
-        return end.filter(found -> !found.isCausedByReset());
+    return findEndBefore(earlierRun, getRunInfo(laterRun).runNumber(), maxRunCount);
+  }
+
+  /** Returns the end of the runs from {@code earlierRun} on, if it precedes {@code runNumber}. */
+  Optional<RunEnd> findEndBefore(RunReference earlierRun, long runNumber, int maxRunCount) {
+    Deque<RunReference> visitedRuns = new ArrayDeque<>();
+    for (RunReference run = earlierRun; run != null && visitedRuns.size() < maxRunCount; ) {
+      visitedRuns.push(run);
+      RunEnd end = findRunEnd(run).orElse(null);
+      if (end == null || end.taskId() > runNumber) {
+        break;
       }
-      run = run.withRunId(nextRunId);
+      if (end.isCausedByReset()) {
+        run = findResetRun(visitedRuns, getRunInfo(run).runNumber()).orElse(null);
+      } else if (end.nextRunId().isEmpty()) {
+        return Optional.of(end);
+      } else {
+        run = run.withRunId(end.nextRunId());
+      }
     }
     return Optional.empty();
+  }
+
+  private Optional<RunReference> findResetRun(Deque<RunReference> baseRuns, long afterRunNumber) {
+    return baseRuns.stream()
+        .limit(MAX_BASE_RUNS)
+        .map(base -> base.withRunId(describeRun(base).getWorkflowExtendedInfo().getResetRunId()))
+        .filter(run -> !run.runId().isEmpty() && getRunInfo(run).runNumber() > afterRunNumber)
+        .findFirst();
   }
 
   /**

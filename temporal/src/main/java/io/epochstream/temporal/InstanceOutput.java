@@ -9,9 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param early what code wrote between two tasks. It belongs to the later one
  * @param regular what code wrote from a task's started event on
+ * @param undetected the last acknowledgment that {@link EarlyResumption} did not report
  */
 record InstanceOutput(
-    long instanceNumber, @Nullable WorkflowTaskOutput early, @Nullable WorkflowTaskOutput regular) {
+    long instanceNumber,
+    @Nullable WorkflowTaskOutput early,
+    @Nullable WorkflowTaskOutput regular,
+    @Nullable CancellationAcknowledgment undetected) {
+  /** The SDK resumed the workflow for a child's cancellation, after {@code lastStartedEventId}. */
+  record CancellationAcknowledgment(long lastStartedEventId, String childWorkflowId) {}
+
   /** Ends the polled task with these event ids, and returns its whole output, or null. */
   @Nullable WorkflowTaskOutput sealTask(long previousStartedEventId, long startedEventId) {
     WorkflowTaskOutput first = sealPart(early, previousStartedEventId);

@@ -43,6 +43,7 @@ final class PolledWorkflowTask {
     request.getCommandsList().forEach(this::inspectCommand);
     InstanceOutput registered = outputs.removeOutput(execution.getRunId());
     if (output == null && registered != null) {
+      checkNoUndetectedResumption(registered, getRun(request.getNamespace()), streams);
       output = registered.sealTask(previousStartedEventId, startedEventId);
     }
     if (output == null) {
@@ -54,6 +55,22 @@ final class PolledWorkflowTask {
       prepareOutput(completion, output, streams);
     }
     return completion.build();
+  }
+
+  /** Throws if workflow code ran before this task's started event, and its output was not kept. */
+  private void checkNoUndetectedResumption(
+      InstanceOutput registered, RunReference run, WorkflowStreams streams) {
+    var acknowledgment = registered.undetected();
+    if (acknowledgment != null
+        && acknowledgment.lastStartedEventId() == previousStartedEventId
+        && streams.isCancellationAcknowledgedAfter(
+            run, acknowledgment.childWorkflowId(), previousStartedEventId)) {
+      throw new IllegalStateException(
+          "EpochStreamPlugin cannot tell new writes from replayed ones after the cancellation of child "
+              + acknowledgment.childWorkflowId()
+              + " with WAIT_CANCELLATION_REQUESTED in this version of the Temporal SDK."
+              + " Use io.temporal:temporal-sdk:1.42.0");
+    }
   }
 
   /**

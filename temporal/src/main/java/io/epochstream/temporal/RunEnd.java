@@ -14,12 +14,17 @@ import java.util.stream.Stream;
  * @param taskId exceeds the number of this run, and is below that of any run that starts later
  */
 record RunEnd(
-    String nextRunId, String reason, boolean isCausedByReset, long endedAtMs, long taskId) {
+    String runId,
+    String nextRunId,
+    String reason,
+    boolean isCausedByReset,
+    long endedAtMs,
+    long taskId) {
   /** Temporal's other terminations, such as by a parent's close, have other identities. */
   private static final String RESETTER_IDENTITY = "history-resetter";
 
   /** Returns empty unless {@code event} closes its run. */
-  static Optional<RunEnd> fromLastEvent(HistoryEvent event) {
+  static Optional<RunEnd> fromLastEvent(String runId, HistoryEvent event) {
     String reason =
         switch (event.getEventType()) {
           case EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED -> "completed";
@@ -35,7 +40,7 @@ record RunEnd(
                 event.getWorkflowExecutionCompletedEventAttributes().getNewExecutionRunId(),
                 event.getWorkflowExecutionFailedEventAttributes().getNewExecutionRunId(),
                 event.getWorkflowExecutionTimedOutEventAttributes().getNewExecutionRunId())
-            .filter(runId -> !runId.isEmpty())
+            .filter(id -> !id.isEmpty())
             .findFirst()
             .orElse("");
     if (reason.isEmpty() && nextRunId.isEmpty()) {
@@ -44,6 +49,7 @@ record RunEnd(
     String identity = event.getWorkflowExecutionTerminatedEventAttributes().getIdentity();
     return Optional.of(
         new RunEnd(
+            runId,
             nextRunId,
             reason,
             identity.equals(RESETTER_IDENTITY),

@@ -120,34 +120,93 @@ final class StreamLocator {
     }
   }
 
-  /**
-   * Throws {@link FencedException} if the stream of {@code run} was deleted, and a search therefore
-   * finds that of a reset after its end.
-   */
-  void checkStreamNotReplacedByReset(RunReference run) {
-    CandidateSearch.Result result = search.findClaims(run);
-    StreamInfo stream = result.claims().stream().findFirst().orElse(null);
-    if (stream == null || ClaimState.fromReference(stream.reference()) != ClaimState.CONFIRMED) {
-      return;
-    }
-    RunEnd end = search.findEndBeforeOwner(stream, run).orElse(null);
-    if (end == null || startsBefore(stream, end)) {
-      return;
-    }
-    // Without a deletion, both runs share the stream, because the reset preceded its close.
-    for (int index = Math.max(0, result.index() - 1); index <= result.index(); index++) {
-      String name = search.getCandidateName(run, index);
-      if (search.findStream(name).isEmpty()) {
-        throw EpochStreamException.fromRefusal(
-            new Response.Refused(
-                ErrorCode.FENCED, "the stream of run " + run.runId() + " was deleted"));
-      }
-      checkNotDeletedSince(name, end.endedAtMs());
+  /** Returns whether a search for {@code run} finds the stream of a reset after its end. */
+  boolean findsStreamOfLaterReset(RunReference run) {
+    try {
+      return findEndBeforeStream(run).isPresent();
+    } catch (FencedException e) {
+      return true;
     }
   }
 
-  /** Returns whether the first record of {@code stream} is from a run before {@code end}. */
-  private boolean startsBefore(StreamInfo stream, RunEnd end) {
+  /**
+   * Returns an empty, ended stream for {@code run}, if it ended without a stream and a search finds
+   * that of a later reset.
+   *
+   * @throws FencedException if the search finds that stream because the run's own was deleted
+   */
+  Optional<String> replaceStreamOfLaterReset(RunReference run) {
+    return findEndBeforeStream(run).map(end -> createEmptyStream(run, end));
+  }
+
+  /** Returns the result of an earlier {@link #replaceStreamOfLaterReset}, if that still exists. */
+  Optional<String> findEmptyStream(RunReference run) {
+    return HistoryReader.findRetained(
+            () -> history.findEndBefore(run, Long.MAX_VALUE, CandidateSearch.MAX_PREVIOUS_RUNS))
+        .flatMap(found -> found)
+        .flatMap(end -> search.findStream(search.getEmptyStreamName(run, end)))
+        .filter(StreamInfo::closed)
+        .map(StreamInfo::name);
+  }
+
+  /** Stores no reference, with which a resolver would close it with the reason of a later run. */
+  private String createEmptyStream(RunReference run, RunEnd end) {
+    String name = search.getEmptyStreamName(run, end);
+    try {
+      storeReference(name, CLAIM_EPOCH, end.endedAtMs(), "");
+    } catch (FencedException | StreamClosedException e) {
+      // The stream exists already, or was deleted.
+    }
+    closeStream(search.findStream(name).orElseThrow(() -> createDeletedFailure(run)), end.reason());
+    return name;
+  }
+
+  /** Returns the end of {@code run}, if the stream that its search finds started after that. */
+  private Optional<RunEnd> findEndBeforeStream(RunReference run) {
+    CandidateSearch.Result result = search.findClaims(run);
+    StreamInfo stream = result.claims().stream().findFirst().orElse(null);
+    // A resolver may close the stream of an ended chain before its claim is confirmed.
+    if (stream == null
+        || (!stream.closed()
+            && ClaimState.fromReference(stream.reference()) != ClaimState.CONFIRMED)) {
+      return Optional.empty();
+    }
+    RunEnd end = search.findEndBeforeOwner(stream, run).orElse(null);
+    if (end == null) {
+      return Optional.empty();
+    }
+    if (search.findStream(search.getEmptyStreamName(run, end)).isPresent()) {
+      return Optional.of(end);
+    }
+    Optional<Long> firstRunNumber = findFirstRunNumber(stream);
+    if (firstRunNumber.filter(runNumber -> runNumber < end.taskId()).isPresent()) {
+      return Optional.empty();
+    }
+    // Otherwise, and without a deletion, both runs may share it: the reset preceded its close.
+    boolean startsAfterEnd =
+        stream.nextOffset() == 0
+            ? !stream.closed()
+            : stream.firstOffset() == 0 && firstRunNumber.isPresent();
+    // An empty stream must not replace one that was deleted while the run was running.
+    long sinceMs = startsAfterEnd ? getEarliestClaimTimeMs(run, result.index()) : end.endedAtMs();
+    for (int index = Math.max(0, result.index() - 1); index <= result.index(); index++) {
+      String name = search.getCandidateName(run, index);
+      if (search.findStream(name).isEmpty()) {
+        throw createDeletedFailure(run);
+      }
+      checkNotDeletedSince(name, sinceMs);
+    }
+    return startsAfterEnd ? Optional.of(end) : Optional.empty();
+  }
+
+  private static EpochStreamException createDeletedFailure(RunReference run) {
+    return EpochStreamException.fromRefusal(
+        new Response.Refused(
+            ErrorCode.FENCED, "the stream of run " + run.runId() + " was deleted"));
+  }
+
+  /** Returns the number of the run that wrote the first retained record of {@code stream}. */
+  private Optional<Long> findFirstRunNumber(StreamInfo stream) {
     var read = new Query.Read(stream.name(), stream.incarnation(), stream.firstOffset(), 1);
     try {
       return CandidateSearch.awaitResult(
@@ -156,17 +215,14 @@ final class StreamLocator {
           .stream()
           .findFirst()
           // The run number of a child is not comparable with that of its root.
-          .filter(
-              range ->
-                  range.producer().equals(AttemptId.DEFAULT_PRODUCER)
-                      && range.epoch().run() < end.taskId())
-          .isPresent();
+          .filter(range -> range.producer().equals(AttemptId.DEFAULT_PRODUCER))
+          .map(range -> range.epoch().run());
     } catch (EpochStreamException e) {
       if (e.getCode().isRetryable()) {
         throw e;
       }
       // The token may lack read access, or the stream has just been trimmed or deleted.
-      return false;
+      return Optional.empty();
     }
   }
 
@@ -212,10 +268,7 @@ final class StreamLocator {
             new Transition(search.getCandidateName(run, result.index()), ClaimState.TENTATIVE);
       } else if (openClaims.isEmpty()) {
         StreamInfo stream = result.claims().get(0);
-        if (stream.closed()
-            || namesRun(stream, run)
-            || (!closeIfEndedBeforeReset(stream, run)
-                && recordRun(stream.name(), run, startedAtMs))) {
+        if (stream.closed() || namesRun(stream, run) || continueStream(stream, run, startedAtMs)) {
           return stream.name();
         }
         continue;
@@ -271,31 +324,48 @@ final class StreamLocator {
   }
 
   /**
-   * Closes {@code stream} if its chain had ended before a reset led to {@code run}, and returns
-   * whether it did. Another process may be about to close it, which would split the run's output.
+   * Records {@code run} in the open {@code stream}, or returns false if the search must be
+   * repeated. Closes the stream if its chain had ended before a reset led to {@code run}. Another
+   * process may be about to close it, which would split the run's output.
    */
-  private boolean closeIfEndedBeforeReset(StreamInfo stream, RunReference run) {
+  private boolean continueStream(StreamInfo stream, RunReference run, long startedAtMs) {
     HistoryReader.RunInfo info = history.getRunInfo(run);
     RunReference owner = StoredReference.fromText(stream.reference()).orElseThrow().run();
     if ((!info.isReset() && info.previousRunId().equals(owner.runId()))
         || history.findRunInfo(owner).filter(it -> it.runNumber() < info.runNumber()).isEmpty()) {
-      return false;
+      return recordRun(stream.name(), run, startedAtMs);
     }
-    Optional<String> reason =
+    Optional<RunEnd> end =
         HistoryReader.findRetained(() -> history.findEndBeforeReset(owner, run))
-            .flatMap(end -> end.map(RunEnd::reason));
-    if (reason.isEmpty()) {
+            .flatMap(found -> found);
+    if (end.isPresent()) {
+      closeStream(stream, end.get().reason());
       return false;
     }
+    // A run that no history links to may have ended. Its close first stores its reference, so that
+    // either shows in the description below or is fenced.
+    try {
+      abortAttempt(
+          storeReference(stream.name(), new Epoch(info.runNumber() - 1, 0, 0), startedAtMs, ""));
+    } catch (FencedException | StreamClosedException e) {
+      // Earlier runs are refused already.
+    }
+    return search
+            .findStream(stream.name())
+            .filter(current -> current.reference().equals(stream.reference()))
+            .isPresent()
+        && recordRun(stream.name(), run, startedAtMs);
+  }
+
+  private void closeStream(StreamInfo stream, String reason) {
     try {
       CandidateSearch.awaitResult(
-          client.getAdmin().closeStream(stream.name(), stream.incarnation(), reason.get()));
+          client.getAdmin().closeStream(stream.name(), stream.incarnation(), reason));
     } catch (EpochStreamException e) {
       if (e.getCode() != ErrorCode.STREAM_NOT_FOUND && e.getCode() != ErrorCode.STREAM_REPLACED) {
         throw e;
       }
     }
-    return true;
   }
 
   /** Returns false if the stream was replaced, or a reset run has used it. */
@@ -310,7 +380,7 @@ final class StreamLocator {
         && search.findStream(name).filter(stream -> namesRun(stream, lastRun)).isPresent();
   }
 
-  private static boolean namesRun(StreamInfo stream, RunReference run) {
+  static boolean namesRun(StreamInfo stream, RunReference run) {
     return StoredReference.fromText(stream.reference())
         .filter(owner -> owner.run().equals(run))
         .isPresent();

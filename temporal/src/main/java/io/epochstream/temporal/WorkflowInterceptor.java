@@ -41,6 +41,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
   private @Nullable WorkflowTaskOutput taskOutput;
   private @Nullable WorkflowTaskOutput earlyOutput;
+  private InstanceOutput.@Nullable CancellationAcknowledgment undetectedAcknowledgment;
   private @Nullable WorkflowInfo info;
   private long activityCount;
   private boolean mayResumeEarly;
@@ -143,7 +144,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   private void registerOutput() {
     outputs.setOutput(
         requireNonNull(info).getRunId(),
-        new InstanceOutput(instanceNumber, earlyOutput, taskOutput));
+        new InstanceOutput(instanceNumber, earlyOutput, taskOutput, undetectedAcknowledgment));
   }
 
   private final class OutboundInterceptor extends WorkflowOutboundCallsInterceptorBase {
@@ -153,10 +154,28 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
     @Override
     public <R> ChildWorkflowOutput<R> executeChildWorkflow(ChildWorkflowInput<R> input) {
-      mayResumeEarly |=
-          input.getOptions().getCancellationType()
-              == ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED;
-      return super.executeChildWorkflow(input);
+      if (input.getOptions().getCancellationType()
+          != ChildWorkflowCancellationType.WAIT_CANCELLATION_REQUESTED) {
+        return super.executeChildWorkflow(input);
+      }
+      mayResumeEarly = true;
+      ChildWorkflowOutput<R> output = super.executeChildWorkflow(input);
+      // The child of a canceled scope has failed already, without a request.
+      if (!output.getResult().isCompleted()) {
+        output
+            .getResult()
+            .handle(
+                (result, failure) -> {
+                  if (failure instanceof CanceledFailure && !isOpen(earlyOutput)) {
+                    undetectedAcknowledgment =
+                        new InstanceOutput.CancellationAcknowledgment(
+                            getLastStartedEventId(), input.getWorkflowId());
+                    registerOutput();
+                  }
+                  return result;
+                });
+      }
+      return output;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.epochstream.temporal;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.AttemptSpec;
@@ -18,6 +19,7 @@ import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -83,14 +85,16 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Returns the name of the stream that {@code execution} writes to, and creates that stream. */
   String getStreamName(RunReference execution) {
-    RunReference run =
-        execution.withRunId(
-            history.describeRun(execution).getWorkflowExecutionInfo().getExecution().getRunId());
+    var info = history.describeRun(execution).getWorkflowExecutionInfo();
+    RunReference run = execution.withRunId(info.getExecution().getRunId());
     RunReference owner = getOwner(locator, run);
-    String name = locateStreamWithRetries(owner);
-    if (owner.equals(run)) {
-      locator.checkStreamNotReplacedByReset(run);
+    Optional<String> emptyStream =
+        info.hasCloseTime() ? locator.findEmptyStream(owner) : Optional.empty();
+    if (emptyStream.isPresent()) {
+      return emptyStream.get();
     }
+    String claimedName = locateStreamWithRetries(owner);
+    String name = locator.replaceStreamOfLaterReset(owner).orElse(claimedName);
     // The workflow may have ended before its stream existed.
     closeIfChainEnded(owner);
     return name;
@@ -179,7 +183,11 @@ final class WorkflowStreams implements AutoCloseable {
     boolean hasRootEnded =
         locator
             .findStream(root)
-            .map(StreamInfo::closed)
+            .map(
+                stream ->
+                    stream.closed()
+                        || (!StreamLocator.namesRun(stream, root)
+                            && locator.findsStreamOfLaterReset(root)))
             .orElseGet(
                 () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
     return hasRootEnded && history.isRunning(run) ? run : root;
@@ -200,6 +208,22 @@ final class WorkflowStreams implements AutoCloseable {
         .findStream(child)
         .filter(closed -> closed.nextOffset() > 0 || closed.undecidedAttemptCount() > 0)
         .isPresent();
+  }
+
+  /** Returns whether an event after {@code eventId} answers a request to cancel the child. */
+  boolean isCancellationAcknowledgedAfter(RunReference run, String childWorkflowId, long eventId) {
+    return Streams.stream(history.readEventsInReverse(run))
+        .takeWhile(event -> event.getEventId() > eventId)
+        .map(
+            event ->
+                event.hasRequestCancelExternalWorkflowExecutionFailedEventAttributes()
+                    ? event
+                        .getRequestCancelExternalWorkflowExecutionFailedEventAttributes()
+                        .getWorkflowExecution()
+                    : event
+                        .getExternalWorkflowExecutionCancelRequestedEventAttributes()
+                        .getWorkflowExecution())
+        .anyMatch(child -> child.getWorkflowId().equals(childWorkflowId));
   }
 
   /** Does not wait: the successor or the resolver repeats a lost commit. */

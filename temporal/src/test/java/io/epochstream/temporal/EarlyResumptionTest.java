@@ -2,11 +2,12 @@ package io.epochstream.temporal;
 
 import static io.epochstream.temporal.TestWorker.runActivity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.TimeoutType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -26,6 +27,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * With the child cancellation type {@code WAIT_CANCELLATION_REQUESTED}, the SDK resumes the parent
@@ -101,26 +104,54 @@ class EarlyResumptionTest extends TemporalTestBase {
   }
 
   /** Simulates an SDK that still has the expected class, but resumes workflows from another one. */
-  @Test
-  void outputAppearsIfTheSdkResumesFromAnotherClass() throws Exception {
-    List<String> items =
-        runWithStickyTimeout(
-            createPluginBuilder().earlyResumption(new EarlyResumption(Void.class)));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taskFailsIfTheSdkResumesFromAnotherClass(boolean hasStickyTimeout) {
+    startWorker(
+        createPluginBuilder().earlyResumption(new EarlyResumption(Void.class)), hasStickyTimeout);
+    submitWorkflow(options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(8)));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                worker
+                    .getClient()
+                    .streamHistory(workflowId)
+                    .dropWhile(
+                        event ->
+                            !event.hasExternalWorkflowExecutionCancelRequestedEventAttributes())
+                    .anyMatch(
+                        event ->
+                            event.hasWorkflowExecutionCompletedEventAttributes()
+                                || event.getWorkflowTaskTimedOutEventAttributes().getTimeoutType()
+                                    == TimeoutType.TIMEOUT_TYPE_START_TO_CLOSE));
 
-    assertThat(items).startsWith("before").endsWith("after", "end:completed");
-    KnownIssues.expectFailure(
-        "An untested Java SDK for Temporal could drop records after a child's cancellation",
-        () -> assertThat(items).contains("canceled"));
+    startWorker(createPluginBuilder(), /* hasStickyTimeout= */ false);
+
+    assertThat(readStream())
+        .containsExactly("before", "canceled", "activity", "after", "end:completed");
   }
 
   private List<String> runWithStickyTimeout(EpochStreamPlugin.PluginBuilder plugin) {
+    startWorker(plugin, /* hasStickyTimeout= */ true);
+    submitWorkflow(options -> options);
+
+    List<String> items = readStream();
+    assertThat(worker.getClient().streamHistory(workflowId))
+        .anyMatch(HistoryEvent::hasWorkflowTaskTimedOutEventAttributes);
+    return items;
+  }
+
+  private void startWorker(EpochStreamPlugin.PluginBuilder plugin, boolean hasStickyTimeout) {
     replaceWorker(
         plugin,
         TestInterceptors.rewriteRequests(
-            RespondWorkflowTaskCompletedRequest.class, this::replaceStickyQueue));
+            RespondWorkflowTaskCompletedRequest.class,
+            completion -> hasStickyTimeout ? replaceStickyQueue(completion) : completion));
     worker.addScript("child", () -> Workflow.await(() -> false));
     worker.addScript("activity", () -> EpochStream.write("activity"));
-    startWorkflow(
+    worker.addScript(
+        "main",
         () -> {
           Runnable cancelChild = startChild();
           EpochStream.write("before");
@@ -129,11 +160,7 @@ class EarlyResumptionTest extends TemporalTestBase {
           runActivityOnce("activity");
           EpochStream.write("after");
         });
-
-    List<String> items = readStream();
-    assertThat(worker.getClient().streamHistory(workflowId))
-        .anyMatch(HistoryEvent::hasWorkflowTaskTimedOutEventAttributes);
-    return items;
+    worker.start();
   }
 
   /** Returns an action that cancels the child and waits until the request is recorded. */

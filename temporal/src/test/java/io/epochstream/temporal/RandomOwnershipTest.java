@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.client.FencedException;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -47,11 +50,14 @@ class RandomOwnershipTest extends OwnershipTestBase {
     /** The size of {@link #runs} at each end. */
     final List<Integer> endedRunCounts = new ArrayList<>();
 
+    /** The reason of each end. */
+    final List<String> endReasons = new ArrayList<>();
+
     boolean hasDeletedStream;
     boolean hasOutput;
 
-    /** The runs that a reset terminated, and their predecessors since the previous end. */
-    final List<WorkflowExecution> runsEndedByReset = new ArrayList<>();
+    /** Whether a delete of the workflow id's first name has fenced this execution's start time. */
+    boolean isFencedOnFirstName;
 
     int countEndsBefore(String runId) {
       int index = Iterables.indexOf(runs, run -> run.getRunId().equals(runId));
@@ -69,6 +75,8 @@ class RandomOwnershipTest extends OwnershipTestBase {
   private final Map<WorkflowExecution, Incarnation> streamsByRun = new HashMap<>();
   private final Map<WorkflowExecution, Runnable> zombiesByRun = new LinkedHashMap<>();
   private final List<String> operations = new ArrayList<>();
+  private final Map<WorkflowExecution, Incarnation> laterStreamsByRun = new HashMap<>();
+  private long firstNameFencedUntilMs;
   private Random random;
 
   static LongStream listSeeds() {
@@ -147,6 +155,7 @@ class RandomOwnershipTest extends OwnershipTestBase {
   private void startNextExecution() {
     operations.add("start");
     executions.add(new Execution());
+    getExecution().isFencedOnFirstName = System.currentTimeMillis() <= firstNameFencedUntilMs;
     getExecution().runs.add(startExecution());
   }
 
@@ -155,9 +164,6 @@ class RandomOwnershipTest extends OwnershipTestBase {
     if (isRunning() || !hasUnclaimedStream()) {
       checkStreams();
       operations.add("reset");
-      Execution execution = getExecution();
-      int firstIndex = Iterables.getLast(execution.endedRunCounts, 0);
-      execution.runsEndedByReset.addAll(execution.runs.subList(firstIndex, execution.runs.size()));
       getExecution().endReason = "";
       getExecution().runs.add(resetCurrentRun());
     }
@@ -168,6 +174,7 @@ class RandomOwnershipTest extends OwnershipTestBase {
     operations.add(reason);
     endRun(reason);
     getExecution().endReason = reason;
+    getExecution().endReasons.add(reason);
     getExecution().endedRunCounts.add(getExecution().runs.size());
     // Only a deletion shortly before the end leaves a stream that was created in advance unclaimed.
     poll()
@@ -192,6 +199,9 @@ class RandomOwnershipTest extends OwnershipTestBase {
       operations.add("delete " + stream.name().substring(baseName.length()));
       getOwner(stream).hasDeletedStream = true;
       deleteStream(stream.name());
+      if (stream.name().equals(baseName)) {
+        recordFirstNameDelete();
+      }
       Thread.sleep(random.nextBoolean() ? FENCE_DURATION_MS : 0);
     }
   }
@@ -212,6 +222,12 @@ class RandomOwnershipTest extends OwnershipTestBase {
     writeRecord(WriterKind.CHILD, createRecord("record"));
     getExecution().hasOutput = true;
     poll().until(() -> created.filter(this::exists).isEmpty());
+    recordFirstNameDelete();
+  }
+
+  private void recordFirstNameDelete() {
+    firstNameFencedUntilMs = System.currentTimeMillis() + FENCE_DURATION_MS;
+    executions.forEach(execution -> execution.isFencedOnFirstName = true);
   }
 
   /** Checks each stream's records and end marker, after waiting for those that must end. */
@@ -260,26 +276,46 @@ class RandomOwnershipTest extends OwnershipTestBase {
           .as("ends before a fenced run")
           .isLessThan(execution.endedRunCounts.size());
       assertThat(known == null || !exists(known)).as("%s is deleted", known).isTrue();
-      // Known issue: the delete of another execution's stream can refuse one that never had any.
-      assertThat(executions).anyMatch(other -> other.hasDeletedStream);
+      // Known issue: the delete of the first name can refuse an execution that never had a stream.
+      assertThat(execution.hasDeletedStream || execution.isFencedOnFirstName).isTrue();
       return;
     }
     StreamInfo stream = findStream(name).orElseThrow();
-    assertThat(getOwner(stream)).isSameAs(execution);
-    // Known issue: an earlier run without a stream gets a later stream of its execution.
-    String ownerRunId = StoredReference.fromText(stream.reference()).orElseThrow().run().runId();
-    boolean isLaterStream =
-        execution.countEndsBefore(ownerRunId) > execution.countEndsBefore(run.getRunId());
-    // Known issue: so does a run that a reset terminated, after a delete.
-    if (endReasons.containsKey(known) && !execution.runsEndedByReset.contains(run)) {
-      assertThat(isLaterStream).as("a later stream replaces the ended stream %s", known).isFalse();
-    }
-    if (run.equals(currentRun)
-        || !(execution.hasDeletedStream || isLaterStream)
-        || (known != null && exists(known))) {
+    int endIndex = execution.countEndsBefore(run.getRunId());
+    if (name.endsWith("~empty")) {
+      assertThat(readStream(name)).containsExactly("end:" + execution.endReasons.get(endIndex));
+      assertThat(known)
+          .as("the stream that an empty one replaces")
+          .isIn(null, new Incarnation(stream));
       checkAnswer(run, new Incarnation(stream));
+      return;
+    }
+    assertThat(getOwner(stream)).isSameAs(execution);
+    String ownerRunId = StoredReference.fromText(stream.reference()).orElseThrow().run().runId();
+    if (execution.countEndsBefore(ownerRunId) == endIndex || (known != null && exists(known))) {
+      checkAnswer(run, new Incarnation(stream));
+    } else {
+      // Known issue: a run without a stream gets a later one whose first run is unknown.
+      assertThat(execution.countEndsBefore(ownerRunId)).isGreaterThan(endIndex);
+      assertThat(hasUnknownFirstRun(stream)).as("%s may have started earlier", name).isTrue();
+      assertThat(endReasons.containsKey(known))
+          .as("%s replaces the ended %s", name, known)
+          .isFalse();
+      Incarnation previous = laterStreamsByRun.put(run, new Incarnation(stream));
+      if (previous != null && exists(previous)) {
+        assertThat(new Incarnation(stream)).isEqualTo(previous);
+      }
     }
     checkStreams();
+  }
+
+  private boolean hasUnknownFirstRun(StreamInfo stream) {
+    if (stream.nextOffset() == 0) {
+      return !getOwner(stream).endReason.isEmpty() || stream.closed();
+    }
+    var read = new Query.Read(stream.name(), stream.incarnation(), 0, 1);
+    var ranges = client.getAdmin().sendRequest(read, Response.Records.class).join().ranges();
+    return !ranges.get(0).producer().equals(AttemptId.DEFAULT_PRODUCER);
   }
 
   private void checkAnswer(WorkflowExecution run, Incarnation stream) {

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -331,9 +332,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
     Throwable failure = catchThrowable(() -> worker.getStreamName(isChild ? child : firstRun));
 
-    KnownIssues.expectFailure(
-        "A child or a run that a reset terminated gets a later reset's stream after a delete",
-        () -> assertThat(failure).isInstanceOf(FencedException.class));
+    assertThat(failure).isInstanceOf(FencedException.class);
   }
 
   @Test
@@ -474,13 +473,18 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(worker.getStreamName(currentRun)).isEqualTo(name);
   }
 
-  /** The first reset's run never uses the stream, so the second reset's run continues it. */
+  /**
+   * Neither the stream nor a history names the first reset's run, so the second reset's run
+   * continues it.
+   */
   @Test
   void earlierRunKeepsASharedStreamAfterAnotherStreamIsDeleted() throws InterruptedException {
     String name = startSecondExecutionWithoutTheFirstStream(0);
     writeRecord(ACTIVITY, "second");
+    WorkflowExecution baseRun = currentRun;
     WorkflowExecution earlierRun = resetCurrentRun();
     endRun("terminated");
+    currentRun = baseRun;
     resetCurrentRun();
     writeRecord(ACTIVITY, "after the resets");
 
@@ -488,22 +492,112 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(worker.getStreamName(earlierRun)).isEqualTo(name);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runWithoutAStreamDoesNotGetTheStreamOfALaterReset(boolean hasLaterRecord) {
+    WorkflowExecution secondRun = resetRunWithoutAStream();
+    String thirdName = worker.getStreamName(currentRun);
+    if (hasLaterRecord) {
+      writeRecord(ACTIVITY, "third run");
+    }
+
+    String secondName = worker.getStreamName(secondRun);
+
+    assertThat(secondName).isNotEqualTo(thirdName);
+    assertThat(readStream(secondName)).containsExactly("end:failed");
+    endRun("completed");
+    assertThat(readStream(thirdName)).endsWith("end:completed");
+    deleteStream(thirdName);
+    assertThat(worker.getStreamName(secondRun)).isEqualTo(secondName);
+  }
+
   @Test
-  void runWithoutAStreamDoesNotGetTheStreamOfALaterReset() throws Exception {
-    startWorker(IDLE_RESOLVER);
-    startExecution();
-    writeRecord(ACTIVITY, "first run");
-    endRun("completed");
-    readStream(baseName);
-    WorkflowExecution secondRun = resetCurrentRun();
-    endRun("completed");
-    String thirdName = worker.getStreamName(resetCurrentRun());
+  void runWithoutAStreamDoesNotGetALaterStreamThatStartsWithAChild() throws Exception {
+    WorkflowExecution secondRun = resetRunWithoutAStream();
+    writeRecord(CHILD, "third run");
+    String thirdName = worker.getStreamName(currentRun);
 
     String secondName = worker.getStreamName(secondRun);
 
     KnownIssues.expectFailure(
         "A run that ended without a stream gets the stream of a later reset",
         () -> assertThat(secondName).isNotEqualTo(thirdName));
+  }
+
+  /** A resolver can close the stream of an ended run between the two steps of its claim. */
+  @Test
+  void earlierRunWhoseStreamIsDeletedDoesNotGetAClosedTentativeClaim() {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    writeRecord(ACTIVITY, "first run");
+    endRun("completed");
+    readStream(baseName);
+    RunReference resetRun = new RunReference("default", resetCurrentRun());
+    endRun("terminated");
+    String name = CandidateSearch.formatName(baseName, firstRun.getRunId(), 1);
+    var history = new HistoryReader(worker.getClient()::getWorkflowServiceStubs);
+    client
+        .openAttempt(
+            AttemptSpec.builder(name, new Epoch(0, 0, 1), System.currentTimeMillis())
+                .reference(history.getReference(resetRun).toText(ClaimState.TENTATIVE))
+                .build())
+        .flush();
+    client.getAdmin().closeStream(name, 0, "terminated").join();
+    deleteStream(baseName);
+
+    assertThatThrownBy(() -> worker.getStreamName(firstRun)).isInstanceOf(FencedException.class);
+  }
+
+  /** Returns the second of three runs. Only the first has a stream. */
+  private WorkflowExecution resetRunWithoutAStream() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first run");
+    endRun("completed");
+    readStream(baseName);
+    WorkflowExecution secondRun = resetCurrentRun();
+    endRun("failed");
+    resetCurrentRun();
+    return secondRun;
+  }
+
+  /** Both resets start from the first run, so no history links to the second run. */
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void closeThatIsPreparedDuringTheLookupOfAResetRunDoesNotEndItsStream() {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    writeRecord(ACTIVITY, "first run");
+    WorkflowExecution secondRun = resetCurrentRun();
+    endRun("terminated");
+    currentRun = firstRun;
+    resetCurrentRun();
+    AtomicBoolean hasInterleaved = new AtomicBoolean();
+    var history = new HistoryReader(worker.getClient()::getWorkflowServiceStubs);
+    // The lookup reads the first run's end between its search and its open.
+    ClientInterceptor interceptor =
+        TestInterceptors.rewriteRequests(
+            GetWorkflowExecutionHistoryReverseRequest.class,
+            request -> {
+              if (!hasInterleaved.getAndSet(true)) {
+                new StreamLocator(client, history, streamNamer)
+                    .locateStream(
+                        new RunReference("default", secondRun), System.currentTimeMillis());
+              }
+              return request;
+            });
+    String name;
+    var plugin = createPluginBuilder().streamNamer(streamNamer).build();
+    try (var reader =
+        new TestWorker(servers.getTemporalTarget(), plugin, workflowId, interceptor)) {
+      name = reader.getStreamName(currentRun);
+    }
+
+    client.getAdmin().closeStream(baseName, 0, "terminated").join();
+
+    assertThat(hasInterleaved).isTrue();
+    assertThat(findStream(name).orElseThrow().closed()).isFalse();
+    assertThat(worker.getStreamName(currentRun)).isEqualTo(name);
   }
 
   /** The test sends the two requests of a resolver, with a reset between them. */
@@ -574,9 +668,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
     client.getAdmin().closeStream(baseName, 0, "terminated").join();
     String nameAfterClose = worker.getStreamName(currentRun);
 
-    KnownIssues.expectFailure(
-        "A second reset can race with the close after a reset run that wrote nothing",
-        () -> assertThat(nameAfterClose).isEqualTo(nameBeforeClose));
+    assertThat(nameAfterClose).isEqualTo(nameBeforeClose);
   }
 
   /** Simulates a failover from a Temporal cluster whose task ids are higher. */
