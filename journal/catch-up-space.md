@@ -13,4 +13,6 @@ holds its transfer requests, until the disk is no longer critical. A full node p
 
 **Limits.** A shard that needs the waiting replica is unavailable, as it was after the exit. Another program that takes the last byte still stops the node.
 
+[Reservations of whole backlogs](shared-catch-up-quota.md) have since removed that cost.
+
 **Test.** `LogSpaceTest.catchUpOnACriticalDiskWaitsForSpace`.

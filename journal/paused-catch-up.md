@@ -13,4 +13,4 @@ for the node. Only a replica that has refused entries ignores its leader.
 **Limits.** The lagging shard itself still waits, even if its backlog would fit. The follower does not know the backlog's size. Sending
 that size with the append was not tried. The log copy of a recovery gets no reserve.
 
-**Test.** `LogSpaceTest.pausedCatchUpBlocksNoOtherGroup`, with an expected failure for the lagging shard.
+**Replaced** by [reservations of whole backlogs](shared-catch-up-quota.md), which also work for the lagging shard.

@@ -1,28 +1,61 @@
 package io.epochstream.replication;
 
 import io.epochstream.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits the entries and snapshot pages that a node accepts from its peers while its disk is about
- * to run out, because a failed write stops the node. Owned by the shard loop.
+ * Limits the entries and snapshot pages that a node with a full disk accepts from its peers,
+ * because a failed write stops the node. Owned by the shard loop.
+ *
+ * <p>The last {@link #CRITICAL_BYTES} go only to replicas whose whole backlog fits, and each of
+ * those reserves its backlog. Otherwise the replicas would share that space, and none might finish.
  */
 final class CatchUpQuota {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpQuota.class);
 
-  /** Lets a replica that has missed little commit the outcomes and deletes that free space. */
-  static final long QUOTA_BYTES = 16L << 20;
+  /** Above this, any backlog is accepted, because it may contain deletes and trims. */
+  static final long CRITICAL_BYTES = 256L << 20;
 
+  /** Covers the log's preallocated segment and the disk space for {@link #QUOTA_BYTES}. */
+  static final long MIN_AVAILABLE_BYTES = 64L << 20;
+
+  /**
+   * The bytes that are accepted below {@link #MIN_AVAILABLE_BYTES}. Backlogs leave half of them, so
+   * that current replicas can commit the outcomes and deletes that free space.
+   */
+  static final long QUOTA_BYTES = 8L << 20;
+
+  /** A sender need not measure a backlog beyond this size, which fits no full disk. */
+  static final long MAX_BACKLOG_BYTES = 512L << 20;
+
+  /** An entry is written to the log and to the store. */
+  private static final int WRITE_AMPLIFICATION = 2;
+
+  private static final long PAGE_BYTES = 1 << 20;
+  private static final long RESERVATION_TIMEOUT_NANOS = 5_000_000_000L;
   private static final long WARNING_INTERVAL_NANOS = 60_000_000_000L;
 
+  private record Reservation(long backlogBytes, long renewalNanos) {}
+
   private final EventLoop loop;
-  private BooleanSupplier criticalDiskCheck = () -> false;
+  private final Map<Integer, Reservation> reservationsByGroup = new HashMap<>();
+  private BooleanSupplier fullDiskCheck = () -> false;
+  private Consumer<LongConsumer> freeSpaceSource = callback -> {};
+  private boolean measuring;
+  private boolean hasMeasurement;
 
-  /** The bytes accepted since the disk became critical. */
-  private long usedBytes;
+  /** The free space that remains once all accepted bytes are in the store. May be negative. */
+  private long availableBytes;
 
+  private long totalAcceptedBytes;
+  private long usedQuotaBytes;
   private long nextWarningNanos;
 
   CatchUpQuota(EventLoop loop) {
@@ -30,28 +63,101 @@ final class CatchUpQuota {
     nextWarningNanos = loop.nanoTime();
   }
 
-  void setCriticalDiskCheck(BooleanSupplier check) {
-    criticalDiskCheck = check;
+  void setFreeSpaceSource(BooleanSupplier isDiskFull, Consumer<LongConsumer> source) {
+    fullDiskCheck = isDiskFull;
+    freeSpaceSource = source;
   }
 
-  boolean isExceeded() {
-    return usedBytes > QUOTA_BYTES && criticalDiskCheck.getAsBoolean();
+  boolean isDiskFull() {
+    return fullDiskCheck.getAsBoolean();
   }
 
   /**
-   * Returns whether a replica that needs no catch-up may store {@code byteCount} more bytes. Such
-   * replicas share a second quota, so that another group's backlog does not block their deletes.
+   * Starts a measurement if the disk is full. Must be called periodically.
+   *
+   * @param pendingBytes the accepted bytes that are still to be written, and that the free space
+   *     source does not subtract
    */
-  boolean hasReserveFor(long byteCount) {
-    return byteCount == 0 || usedBytes + byteCount <= 2 * QUOTA_BYTES;
+  void measureSpace(LongSupplier pendingBytes) {
+    reservationsByGroup
+        .values()
+        .removeIf(entry -> loop.nanoTime() - entry.renewalNanos() > RESERVATION_TIMEOUT_NANOS);
+    if (!isDiskFull()) {
+      hasMeasurement = false;
+      availableBytes = 0;
+      usedQuotaBytes = 0;
+    } else if (!measuring) {
+      measuring = true;
+      long startPendingBytes = pendingBytes.getAsLong();
+      long startAcceptedBytes = totalAcceptedBytes;
+      freeSpaceSource.accept(
+          freeBytes -> {
+            measuring = false;
+            hasMeasurement = true;
+            availableBytes =
+                freeBytes
+                    - startPendingBytes
+                    - WRITE_AMPLIFICATION * (totalAcceptedBytes - startAcceptedBytes);
+            if (availableBytes >= MIN_AVAILABLE_BYTES) {
+              usedQuotaBytes = 0;
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns whether {@code groupId} may store a batch of {@code batchBytes}, after which it still
+   * lacks {@code backlogBytes}. Reserves that backlog if it fits.
+   */
+  boolean tryReserve(int groupId, long batchBytes, long backlogBytes) {
+    if (batchBytes == 0 || !isDiskFull()) {
+      return true;
+    }
+    reservationsByGroup.remove(groupId);
+    long reservedBytes =
+        reservationsByGroup.values().stream().mapToLong(Reservation::backlogBytes).sum();
+    long capacityBytes = getBytesAboveMinimum() + QUOTA_BYTES - usedQuotaBytes;
+    if (backlogBytes > 0) {
+      capacityBytes -= reservedBytes + QUOTA_BYTES / 2;
+    }
+    if (batchBytes + backlogBytes <= capacityBytes) {
+      reservationsByGroup.put(groupId, new Reservation(backlogBytes, loop.nanoTime()));
+      return true;
+    }
+    if (availableBytes - WRITE_AMPLIFICATION * (reservedBytes + batchBytes) >= CRITICAL_BYTES) {
+      return true;
+    }
+    if (hasMeasurement && loop.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = loop.nanoTime() + WARNING_INTERVAL_NANOS;
+      LOG.warn(
+          "Shard {} lacks at least {} bytes on this node, and catches up once the disk has more free space. Shards that need such a replica for a majority are unavailable",
+          groupId,
+          batchBytes + backlogBytes);
+    }
+    return false;
+  }
+
+  /**
+   * Like {@link #tryReserve}, for a page of a snapshot that needs {@code remainingDiskBytes} more.
+   */
+  boolean tryReservePage(int groupId, long remainingDiskBytes) {
+    // Pages bypass the log. Even the last one counts as a backlog, because entries follow it.
+    return tryReserve(groupId, PAGE_BYTES, Math.max(1, remainingDiskBytes / WRITE_AMPLIFICATION));
+  }
+
+  void releaseReservation(int groupId) {
+    reservationsByGroup.remove(groupId);
   }
 
   void addBytes(long byteCount) {
-    usedBytes = criticalDiskCheck.getAsBoolean() ? usedBytes + byteCount : 0;
-    if (usedBytes > QUOTA_BYTES && loop.nanoTime() - nextWarningNanos >= 0) {
-      nextWarningNanos = loop.nanoTime() + WARNING_INTERVAL_NANOS;
-      LOG.warn(
-          "The node stores no more backlog or snapshots until its disk has more free space. Shards that need a lagging replica on it for a majority are unavailable");
+    totalAcceptedBytes += byteCount;
+    if (isDiskFull()) {
+      usedQuotaBytes += Math.max(0, byteCount - getBytesAboveMinimum());
+      availableBytes -= WRITE_AMPLIFICATION * byteCount;
     }
+  }
+
+  private long getBytesAboveMinimum() {
+    return Math.max(0, availableBytes - MIN_AVAILABLE_BYTES) / WRITE_AMPLIFICATION;
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A suffix of one group's log, on the heap. */
 final class EntryCache {
   /** The heap cost of an entry beside its payload. */
-  private static final int ENTRY_OVERHEAD_BYTES = 64;
+  static final int ENTRY_OVERHEAD_BYTES = 64;
 
   private final TreeMap<Long, LogEntry> entries = new TreeMap<>();
   private long sizeBytes;

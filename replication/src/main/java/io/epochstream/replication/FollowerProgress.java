@@ -243,6 +243,13 @@ final class FollowerProgress {
     }
     lastSendNanos = node.loop().nanoTime();
     sentSequence = sequences.getAsLong();
+    long backlogBytes =
+        entries.isEmpty()
+            ? 0
+            : log.measureBacklog(
+                nextIndex + entries.size(),
+                log.getCommitIndex(),
+                node.pressure().isDiskFull(peerId));
     node.transport()
         .send(
             peerId,
@@ -254,7 +261,8 @@ final class FollowerProgress {
                 log.getCommitIndex(),
                 entries,
                 optional,
-                log.getConfiguration().generation()));
+                log.getConfiguration().generation(),
+                backlogBytes));
     nextIndex += entries.size();
     sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
     if (!entries.isEmpty()) {

@@ -138,9 +138,11 @@ final class MessageCodec {
     } else if (message instanceof FetchLog fetch) {
       writeNumbers(
           output, FETCH_LOG, fetch.nonce(), fetch.previous().term(), fetch.previous().index());
+      output.writeBoolean(fetch.diskFull());
     } else if (message instanceof LogBatch batch) {
       writeNumbers(output, LOG_BATCH, batch.nonce(), batch.commitIndex());
       writeEntries(output, batch.entries());
+      writeVarLong(output, batch.backlogBytes());
     } else if (message instanceof LogMismatch mismatch) {
       writeNumbers(
           output, LOG_MISMATCH, mismatch.nonce(), mismatch.hint().term(), mismatch.hint().index());
@@ -155,6 +157,7 @@ final class MessageCodec {
           header.nonce(),
           header.stateIndex(),
           header.minStateIndex(),
+          header.estimatedDiskBytes(),
           header.hashRange().lowerEndpoint(),
           header.hashRange().upperEndpoint(),
           header.split().term(),
@@ -183,6 +186,7 @@ final class MessageCodec {
               readVarLong(input),
               readEntries(input),
               readBoolean(input),
+              readVarLong(input),
               readVarLong(input));
       case APPEND_REPLY ->
           new AppendReply(
@@ -228,13 +232,16 @@ final class MessageCodec {
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case URGENT_LEADERSHIP_OFFER -> new UrgentLeadershipOffer();
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));
-      case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input));
-      case LOG_BATCH -> new LogBatch(readVarLong(input), readVarLong(input), readEntries(input));
+      case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input), readBoolean(input));
+      case LOG_BATCH ->
+          new LogBatch(
+              readVarLong(input), readVarLong(input), readEntries(input), readVarLong(input));
       case LOG_MISMATCH -> new LogMismatch(readVarLong(input), readPosition(input));
       case UNAVAILABLE -> new Unavailable(readVarLong(input));
       case OPEN_SNAPSHOT -> new OpenSnapshot(readVarLong(input));
       case SNAPSHOT_HEADER ->
           new SnapshotHeader(
+              readVarLong(input),
               readVarLong(input),
               readVarLong(input),
               readVarLong(input),
@@ -279,6 +286,7 @@ final class MessageCodec {
       writeEntries(output, append.entries());
       output.writeBoolean(append.optional());
       writeNumbers(output, append.generation());
+      writeVarLong(output, append.backlogBytes());
     } else if (message instanceof AppendReply reply) {
       writeNumbers(output, APPEND_REPLY, term, reply.sequence(), reply.durableIndex());
       output.writeBoolean(reply.eligible());

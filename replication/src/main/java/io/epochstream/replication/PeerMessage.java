@@ -16,6 +16,8 @@ sealed interface PeerMessage {
    * follower without disk space may ignore an {@code optional} append.
    *
    * @param generation that of the last configuration in the leader's log
+   * @param backlogBytes a lower bound on the size of the committed entries after {@code entries}.
+   *     It is 0 only if there are none, or if {@code entries} is empty
    */
   record Append(
       long term,
@@ -24,7 +26,8 @@ sealed interface PeerMessage {
       long commitIndex,
       List<LogEntry> entries,
       boolean optional,
-      long generation)
+      long generation,
+      long backlogBytes)
       implements RaftMessage {}
 
   /** The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead. */
@@ -137,10 +140,12 @@ sealed interface PeerMessage {
     }
   }
 
-  /** Asks for the entries after {@code previous}. */
-  record FetchLog(long nonce, LogPosition previous) implements TransferRequest {}
+  /** Asks for the entries after {@code previous}, and if {@code diskFull} for their total size. */
+  record FetchLog(long nonce, LogPosition previous, boolean diskFull) implements TransferRequest {}
 
-  record LogBatch(long nonce, long commitIndex, List<LogEntry> entries) implements TransferReply {}
+  /** The source has at least {@code backlogBytes} of entries after {@code entries}. */
+  record LogBatch(long nonce, long commitIndex, List<LogEntry> entries, long backlogBytes)
+      implements TransferReply {}
 
   /** The logs differ at the requested position, and may agree at {@code hint}. */
   record LogMismatch(long nonce, LogPosition hint) implements TransferReply {}
@@ -155,6 +160,7 @@ sealed interface PeerMessage {
       long nonce,
       long stateIndex,
       long minStateIndex,
+      long estimatedDiskBytes,
       Range<Long> hashRange,
       LogPosition split,
       LogPosition marker,

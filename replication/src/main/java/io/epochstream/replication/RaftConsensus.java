@@ -71,10 +71,12 @@ final class RaftConsensus implements Leadership.Listener {
   private boolean hasCaughtUp;
 
   /**
-   * Whether the {@link CatchUpQuota} has refused entries of this leader. Its heartbeats are then
-   * ignored too, because each rejection would make it resend those entries.
+   * The size of the batch of this leader that the {@link CatchUpQuota} has refused, or 0. Until it
+   * fits, heartbeats are ignored too, because each rejection would make the leader resend it.
    */
-  private boolean awaitsSpace;
+  private long refusedBatchBytes;
+
+  private long refusedBacklogBytes;
 
   private boolean reportedLogEnd;
   private boolean retired;
@@ -293,7 +295,7 @@ final class RaftConsensus implements Leadership.Listener {
     if (leaderId != peerId) {
       leaderId = peerId;
       hasCaughtUp = false;
-      awaitsSpace = false;
+      refusedBatchBytes = 0;
       election.reset();
     }
     leaderSilenceNanos = 0;
@@ -306,10 +308,16 @@ final class RaftConsensus implements Leadership.Listener {
     CatchUpQuota quota = node.pressure().getCatchUpQuota();
     long sizeBytes = EntryCache.sumSizeBytes(append.entries());
     long matchIndex = append.previous().index() + append.entries().size();
-    boolean isBacklog = sizeBytes > 0 && matchIndex < append.commitIndex();
-    awaitsSpace =
-        quota.isExceeded() && (awaitsSpace || isBacklog || !quota.hasReserveFor(sizeBytes));
-    if (awaitsSpace) {
+    if (refusedBatchBytes > 0
+        && quota.tryReserve(log.getGroupId(), refusedBatchBytes, refusedBacklogBytes)) {
+      refusedBatchBytes = 0;
+    }
+    if (refusedBatchBytes == 0
+        && !quota.tryReserve(log.getGroupId(), sizeBytes, append.backlogBytes())) {
+      refusedBatchBytes = sizeBytes;
+      refusedBacklogBytes = append.backlogBytes();
+    }
+    if (refusedBatchBytes > 0) {
       hasCaughtUp = false;
       listener.onStateChange();
       return;

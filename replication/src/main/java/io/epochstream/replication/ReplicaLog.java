@@ -244,6 +244,29 @@ final class ReplicaLog {
     return cache;
   }
 
+  /**
+   * Returns the size of the entries in {@code [fromIndex, toIndex]}, or {@code maxBytes} if that is
+   * lower.
+   */
+  long sumEntryBytes(long fromIndex, long toIndex, long maxBytes) {
+    long totalBytes = 0;
+    for (long index = fromIndex; index <= toIndex && totalBytes < maxBytes; index++) {
+      totalBytes += wal.getPayloadBytes(groupId, index) + EntryCache.ENTRY_OVERHEAD_BYTES;
+    }
+    return Math.min(totalBytes, maxBytes);
+  }
+
+  /**
+   * Returns a lower bound on the size of the retained entries in {@code [fromIndex, toIndex]}. The
+   * sum takes linear time, so it stops at 1 unless {@code receiverDiskFull}.
+   */
+  long measureBacklog(long fromIndex, long toIndex, boolean receiverDiskFull) {
+    return sumEntryBytes(
+        Math.max(fromIndex, wal.getFirstIndex(groupId)),
+        toIndex,
+        receiverDiskFull ? CatchUpQuota.MAX_BACKLOG_BYTES : 1);
+  }
+
   /** Reads a non-empty prefix of {@code [fromIndex, toIndex]}, as the log is now. */
   void readFromDisk(long fromIndex, long toIndex, Consumer<List<LogEntry>> callback) {
     wal.readEntries(groupId, fromIndex, toIndex, MAX_READ_BYTES, callback);

@@ -92,6 +92,11 @@ public interface ReplicatedStateMachine {
   interface SnapshotReader {
     long getIndex();
 
+    /** Returns the approximate disk space that the state takes, or 0 if it is negligible. */
+    default long getEstimatedDiskBytes() {
+      return 0;
+    }
+
     /**
      * Passes the next page to {@code callback}, or an empty array after the last. One read at a
      * time.

@@ -21,6 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -147,9 +148,12 @@ public final class ReplicationService {
     node.pressure().setExhaustionCheck(check);
   }
 
-  /** Sets the check for a disk that is so full that even a needed replica stops catching up. */
-  public void setCriticalDiskCheck(BooleanSupplier check) {
-    node.pressure().getCatchUpQuota().setCriticalDiskCheck(check);
+  /**
+   * Limits catch-ups while {@code isDiskFull}. {@code source} passes its callback the free disk
+   * space that remains once the changes applied before the call are durable.
+   */
+  public void setFreeSpaceSource(BooleanSupplier isDiskFull, Consumer<LongConsumer> source) {
+    node.pressure().getCatchUpQuota().setFreeSpaceSource(isDiskFull, source);
   }
 
   /** Sets the source of the number of applied operations. The node is idle while it is constant. */
@@ -568,10 +572,21 @@ public final class ReplicationService {
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       forEachReplica(Replica::maintainPeers);
       checkpointer.maintainLog();
+      node.pressure().getCatchUpQuota().measureSpace(this::sumPendingBytes);
 
       // A stalled node has failed, and must not slow the majority that replaces it.
       node.pressure().publishPressure(node.isDiskStalled() ? Pressure.NONE : pressureSource.get());
     }
+  }
+
+  /**
+   * Returns the bytes that the log has yet to write, plus those that replicas have yet to apply.
+   */
+  private long sumPendingBytes() {
+    return node.wal().getPendingBytes()
+        + replicas.values().stream()
+            .mapToLong(replica -> replica.getDriver().sumUnappliedBytes())
+            .sum();
   }
 
   private void updateIsolation() {

@@ -105,6 +105,14 @@ final class StateMachineDriver {
     return appliedIndex;
   }
 
+  /** Returns the size of the logged entries that have yet to change the state. */
+  long sumUnappliedBytes() {
+    return hasState
+        ? log.sumEntryBytes(appliedIndex + 1, log.getLastIndex(), Long.MAX_VALUE)
+            + stateMachine.getApplyBacklogBytes()
+        : 0;
+  }
+
   /** Returns the last applied index that the log also knows to be committed. */
   long getCheckpointableIndex() {
     return Math.min(appliedIndex, log.getCommitIndex());

@@ -58,12 +58,19 @@ final class StateTransfer {
   private @Nullable PageDownload download;
   private long downloadNanos;
 
+  /** The estimated disk space for the rest of {@link #download}. May be negative. */
+  private long remainingSnapshotBytes;
+
   /** Whether the session has changed since the latest page. */
   private boolean sourceMayHaveRestarted;
 
   /** Whether {@link #request} is unsent, because the disk has no space for its reply. */
   private boolean awaitsSpace;
 
+  /** The size of the batch that the {@link CatchUpQuota} has refused, or 0. */
+  private long refusedBatchBytes;
+
+  private long refusedBacklogBytes;
   private long waitNanos;
   private boolean finished;
 
@@ -93,6 +100,7 @@ final class StateTransfer {
 
   void cancel() {
     finished = true;
+    node.pressure().getCatchUpQuota().releaseReservation(log.getGroupId());
     if (download != null) {
       download.cancel();
     }
@@ -148,6 +156,7 @@ final class StateTransfer {
     } else if (reply instanceof SnapshotPage page) {
       sourceMayHaveRestarted = false;
       node.pressure().getCatchUpQuota().addBytes(page.page().length);
+      remainingSnapshotBytes -= page.page().length;
       requireNonNull(download).addPage(page.page());
     } else {
       finish(Result.FAILED);
@@ -158,7 +167,7 @@ final class StateTransfer {
     if (log.getLastPosition().isAtLeast(target)) {
       log.whenDurable(unlessFinished(() -> finish(Result.COMPLETED)));
     } else {
-      sendRequest(new FetchLog(nonce, previous));
+      sendRequest(new FetchLog(nonce, previous, node.pressure().getCatchUpQuota().isDiskFull()));
     }
   }
 
@@ -167,6 +176,8 @@ final class StateTransfer {
       if (batch.entries().isEmpty()) {
         // A new leader truncated the source's log below the target.
         finish(Result.FAILED);
+      } else if (!reserveSpace(batch)) {
+        fetchAfter(previous);
       } else if (log.merge(batch.entries(), driver.getAppliedIndex())) {
         node.pressure().getCatchUpQuota().addBytes(EntryCache.sumSizeBytes(batch.entries()));
         LogPosition matched = log.getPosition(previous.index() + batch.entries().size());
@@ -188,6 +199,17 @@ final class StateTransfer {
     } else {
       sendRequest(new OpenSnapshot(nonce));
     }
+  }
+
+  private boolean reserveSpace(LogBatch batch) {
+    long sizeBytes = EntryCache.sumSizeBytes(batch.entries());
+    boolean reserved =
+        node.pressure()
+            .getCatchUpQuota()
+            .tryReserve(log.getGroupId(), sizeBytes, batch.backlogBytes());
+    refusedBatchBytes = reserved ? 0 : sizeBytes;
+    refusedBacklogBytes = batch.backlogBytes();
+    return reserved;
   }
 
   private boolean contradictsCommit(LogEntry entry) {
@@ -237,6 +259,8 @@ final class StateTransfer {
                 finish(Result.FAILED);
                 return;
               }
+              // Space is checked only after the old state is discarded, which may free enough.
+              remainingSnapshotBytes = received.estimatedDiskBytes();
               download =
                   new PageDownload(
                       driver.installSnapshot(),
@@ -250,6 +274,7 @@ final class StateTransfer {
   private void completeInstallation(SnapshotHeader installed) {
     download = null;
     downloadNanos = 0;
+    remainingSnapshotBytes = 0;
     log.setSplitPosition(installed.split());
     LogPosition marker = installed.marker();
     boolean continuesSnapshot = log.contains(marker) || marker.index() < log.getMarkerIndex();
@@ -284,7 +309,11 @@ final class StateTransfer {
   }
 
   private void sendIfSpaceRemains(TransferRequest next) {
-    awaitsSpace = node.pressure().getCatchUpQuota().isExceeded();
+    CatchUpQuota quota = node.pressure().getCatchUpQuota();
+    awaitsSpace =
+        next instanceof FetchLog
+            ? !quota.tryReserve(log.getGroupId(), refusedBatchBytes, refusedBacklogBytes)
+            : !quota.tryReservePage(log.getGroupId(), remainingSnapshotBytes);
     if (!awaitsSpace) {
       node.transport().send(sourceId, log.getGroupId(), next);
     }

@@ -144,18 +144,22 @@ final class TransferSource {
               hint == null ? new Unavailable(fetch.nonce()) : new LogMismatch(fetch.nonce(), hint));
     } else if (fetch.previous().index() == log.getLastIndex()) {
       node.transport()
-          .send(peerId, log.getGroupId(), new LogBatch(fetch.nonce(), commitIndex, List.of()));
+          .send(peerId, log.getGroupId(), new LogBatch(fetch.nonce(), commitIndex, List.of(), 0));
     } else {
       node.throttle()
           .readEntries(
               log,
               fetch.previous().index() + 1,
-              entries ->
-                  node.transport()
-                      .send(
-                          peerId,
-                          log.getGroupId(),
-                          new LogBatch(fetch.nonce(), commitIndex, entries)));
+              entries -> {
+                long nextIndex = fetch.previous().index() + 1 + entries.size();
+                long backlogBytes =
+                    log.measureBacklog(nextIndex, log.getLastIndex(), fetch.diskFull());
+                node.transport()
+                    .send(
+                        peerId,
+                        log.getGroupId(),
+                        new LogBatch(fetch.nonce(), commitIndex, entries, backlogBytes));
+              });
     }
   }
 
@@ -177,6 +181,7 @@ final class TransferSource {
                     nonce,
                     reader.getIndex(),
                     driver.getRangeIndex(),
+                    reader.getEstimatedDiskBytes(),
                     driver.getHashRange(),
                     log.getSplitPosition(),
                     marker,

@@ -161,6 +161,11 @@ final class DigestStateMachine implements ReplicatedStateMachine {
                   }
 
                   @Override
+                  public long getEstimatedDiskBytes() {
+                    return (long) Long.BYTES * pageBytes;
+                  }
+
+                  @Override
                   public void readPage(Consumer<byte[]> pageCallback) {
                     checkState(!closed);
                     byte[] page =

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk space that a node's log takes while a replica makes no progress. */
@@ -64,62 +67,78 @@ class LogSpaceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void catchUpOnACriticalDiskWaitsForSpace(boolean restarts) {
-    TestCluster cluster = new TestCluster(1, 3, 1);
-    cluster.settings = ReplicationSettings.DEFAULTS;
-    cluster.entryBytes = 64 << 10;
-    cluster.start();
+    TestCluster cluster = startClusterWithBacklogs(32);
     TestNode fullNode = cluster.getNode(3);
-    exhaustDisk(cluster, 3);
     long startBytes = fullNode.wal.getSizeBytes();
-    cluster.waitUntil(
-        "a backlog of twice the quota",
-        () -> cluster.getNode(1).wal.getSizeBytes() > startBytes + 2 * CatchUpQuota.QUOTA_BYTES);
-    cluster.proposing = false;
 
     if (restarts) {
       cluster.restartNode(3);
     } else {
       cluster.getNode(2).crash();
     }
-    fullNode.service.setCriticalDiskCheck(() -> true);
+    limitFreeSpace(fullNode, 0);
     cluster.runMillis(40_000);
 
-    assertThat(fullNode.wal.getSizeBytes() - startBytes)
-        .isLessThan(CatchUpQuota.QUOTA_BYTES * 5 / 4);
-    fullNode.service.setCriticalDiskCheck(() -> false);
-    cluster.entryBytes = 64;
+    assertThat(fullNode.wal.getSizeBytes() - startBytes).isLessThan(1 << 20);
+    limitFreeSpace(fullNode, 200);
     cluster.proposing = true;
     cluster.awaitProgress();
   }
 
-  @Test
-  void pausedCatchUpBlocksNoOtherGroup() throws Exception {
-    TestCluster cluster = new TestCluster(1, 3, 2);
-    cluster.settings = ReplicationSettings.DEFAULTS;
-    cluster.start();
-    TestNode survivor = cluster.getNode(1);
-    TestNode fullNode = cluster.getNode(3);
-    exhaustDisk(cluster, 3);
-    cluster.proposing = false;
-    for (int i = 0; i < (2 * CatchUpQuota.QUOTA_BYTES) >> 18; i++) {
-      for (TestNode node : List.of(survivor, cluster.getNode(2))) {
-        node.loop.execute(() -> node.stateMachines.get(0).proposeIfLeading(1 << 18));
-      }
-      cluster.runMillis(20);
-    }
-    fullNode.service.setCriticalDiskCheck(() -> true);
+  /** A backlog takes twice its size, and 56 MiB must remain. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "90, 2", "115, 3", "200, 4"})
+  void groupsCommitAsFarAsTheirBacklogsFit(int freeMebibytes, int expectedGroupCount) {
+    TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
+    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
+
     cluster.getNode(2).crash();
-    cluster.runMillis(20_000);
-    long laggingCommitIndex = survivor.getStatus(0).commitIndex();
-    long currentCommitIndex = survivor.getStatus(1).commitIndex();
 
-    cluster.proposing = true;
-    cluster.runMillis(2000);
+    assertThat(listCommittingGroups(cluster)).hasSize(expectedGroupCount).contains(3);
+    assertThat(freeBytes.getAsLong()).isGreaterThan(Math.min(56L, freeMebibytes - 8L) << 20);
+  }
 
-    assertThat(survivor.getStatus(1).commitIndex()).isGreaterThan(currentCommitIndex);
-    KnownIssues.expectFailure(
-        "A shard waits for a lagging replica whose disk is almost full",
-        () -> assertThat(survivor.getStatus(0).commitIndex()).isGreaterThan(laggingCommitIndex));
+  @Test
+  void restartedNodeRecoversTheGroupsWhoseBacklogsFit() {
+    TestCluster cluster = startClusterWithBacklogs(30, 12, 0);
+    cluster.restartNode(3);
+    limitFreeSpace(cluster.getNode(3), 90);
+    exhaustDisk(cluster, 3);
+    cluster.runMillis(5000);
+
+    cluster.getNode(2).crash();
+
+    assertThat(listCommittingGroups(cluster)).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 0", "80, 8"})
+  void snapshotIsCopiedOnlyIfItFits(int freeMebibytes, int expectedPageCount) {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    cluster.nodes.forEach(node -> node.stateMachines.get(0).pageBytes = 1 << 20);
+    exhaustDisk(cluster, 3);
+    cluster.runMillis(60_000);
+    limitFreeSpace(cluster.getNode(3), freeMebibytes);
+
+    cluster.getNode(2).crash();
+    cluster.runMillis(10_000);
+
+    assertThat(cluster.getChecker(0).writtenPageCount).isEqualTo(expectedPageCount);
+  }
+
+  @Test
+  void unappliedEntriesCountAsUsedSpace() {
+    TestCluster cluster = startClusterWithBacklogs(12, 12);
+    TestNode fullNode = cluster.getNode(3);
+    fullNode.stateMachines.values().forEach(machine -> machine.applyBacklogBytes = 9 << 20);
+    // Beside those 18 MiB, both backlogs fit into the log, but only one also into the store.
+    long capacityBytes = fullNode.wal.getSizeBytes() + (115 << 20);
+    fullNode.service.setFreeSpaceSource(
+        () -> true, callback -> callback.accept(capacityBytes - fullNode.wal.getSizeBytes()));
+
+    cluster.getNode(2).crash();
+
+    assertThat(listCommittingGroups(cluster)).hasSize(1);
   }
 
   @Test
@@ -150,6 +169,49 @@ class LogSpaceTest {
     SECOND_GROUP_VOTERS.forEach(id -> cluster.getNode(id).startGroup(1, SECOND_GROUP_VOTERS, true));
     cluster.awaitProgress();
     return cluster;
+  }
+
+  /** Node 3 has an exhausted disk, and lacks {@code backlogMebibytes[i]} of group {@code i}. */
+  private static TestCluster startClusterWithBacklogs(int... backlogMebibytes) {
+    TestCluster cluster = new TestCluster(1, 3, backlogMebibytes.length);
+    cluster.settings = ReplicationSettings.DEFAULTS;
+    cluster.start();
+    exhaustDisk(cluster, 3);
+    cluster.proposing = false;
+    for (int groupId = 0; groupId < backlogMebibytes.length; groupId++) {
+      for (int entryIndex = 0; entryIndex < 4 * backlogMebibytes[groupId]; entryIndex++) {
+        for (TestNode node : List.of(cluster.getNode(1), cluster.getNode(2))) {
+          DigestStateMachine machine = node.stateMachines.get(groupId);
+          node.loop.execute(() -> machine.proposeIfLeading(1 << 18));
+        }
+        cluster.runMillis(20);
+      }
+    }
+    return cluster;
+  }
+
+  /** Returns the free space, which falls as if the store copied each new byte of the log. */
+  private static LongSupplier limitFreeSpace(TestNode node, long freeMebibytes) {
+    long startBytes = node.wal.getSizeBytes();
+    LongSupplier freeBytes =
+        () -> (freeMebibytes << 20) - 2 * (node.wal.getSizeBytes() - startBytes);
+    node.service.setFreeSpaceSource(() -> true, callback -> callback.accept(freeBytes.getAsLong()));
+    return freeBytes;
+  }
+
+  /** Returns the groups in which node 1 commits new entries after 20 s of catching up. */
+  private static List<Integer> listCommittingGroups(TestCluster cluster) {
+    TestNode node = cluster.getNode(1);
+    cluster.runMillis(20_000);
+    List<GroupStatus> statuses =
+        IntStream.range(0, cluster.groupCount).mapToObj(node::getStatus).toList();
+    cluster.proposing = true;
+    cluster.runMillis(500);
+    return IntStream.range(0, cluster.groupCount)
+        .filter(
+            groupId -> node.getStatus(groupId).commitIndex() > statuses.get(groupId).commitIndex())
+        .boxed()
+        .toList();
   }
 
   private static void exhaustDisk(TestCluster cluster, int nodeId) {

@@ -38,7 +38,7 @@ class PeerInputTest {
       List.of(new LogEntry(301, 8, ReplicaLog.MEMBERSHIP_ENTRY, new byte[] {1, 2, 3}));
   private static final List<PeerMessage> MESSAGES =
       List.of(
-          new Append(8, 9, POSITION, 299, ENTRIES, true, 4),
+          new Append(8, 9, POSITION, 299, ENTRIES, true, 4, 70_000),
           new PeerMessage.VoterReport(new CommittedVoters(List.of(1, 900), 4, 8)),
           new PeerMessage.RollbackNotice(),
           new AppendReply(8, 9, 301, true),
@@ -63,8 +63,8 @@ class PeerInputTest {
               false,
               List.of(4),
               new LogLoss(LogLoss.Cause.DAMAGED, new LogPosition(2, 3))),
-          new FetchLog(-1, POSITION),
-          new LogBatch(-1, 299, ENTRIES),
+          new FetchLog(-1, POSITION, true),
+          new LogBatch(-1, 299, ENTRIES, 70_000),
           new LogMismatch(-1, POSITION),
           new Unavailable(-1),
           new OpenSnapshot(-1),
@@ -72,6 +72,7 @@ class PeerInputTest {
               -1,
               305,
               301,
+              70_000,
               Range.closedOpen(7L, 1L << 32),
               new LogPosition(2, 301),
               POSITION,

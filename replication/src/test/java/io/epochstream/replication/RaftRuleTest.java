@@ -31,7 +31,7 @@ class RaftRuleTest {
   void treatsItsVoteInTheHighestReportedTermAsSpent() {
     third.reportedTerm = 7;
     startNode();
-    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of(), false, 0));
+    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0));
     assertThat(second.getReceived(StaleTerm.class)).containsExactly(new StaleTerm(7));
     second.send(new VoteRequest(7, false, LogPosition.ORIGIN, 0));
     second.send(new VoteRequest(8, false, LogPosition.ORIGIN, 0));
@@ -61,6 +61,7 @@ class RaftRuleTest {
             0,
             List.of(new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0])),
             false,
+            0,
             0));
     third.send(new Resignation(1, 0));
     long term = electNode();
@@ -102,7 +103,7 @@ class RaftRuleTest {
   void answersAPreVoteWithItsCommitIndex() {
     startNode();
     LogEntry entry = new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0]);
-    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 0));
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 0, 0));
     third.send(new Resignation(1, 0));
     second.send(new VoteRequest(2, true, new LogPosition(1, 2), 0));
     assertThat(second.getReceived(CommitNotice.class))
@@ -116,9 +117,9 @@ class RaftRuleTest {
         new Configuration(new Membership(List.of(1, 3), List.of())).withGeneration(1);
     LogEntry entry =
         new LogEntry(1, 1, ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(changed));
-    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 1));
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 1, 0));
     second.send(new VoteRequest(9, false, new LogPosition(8, 100), 0));
-    second.send(new Append(9, 1, LogPosition.ORIGIN, 0, List.of(), false, 0));
+    second.send(new Append(9, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0));
 
     assertThat(second.getReceived(VoteReply.class)).isEmpty();
     assertThat(node.getStatus(0).term()).isOne();

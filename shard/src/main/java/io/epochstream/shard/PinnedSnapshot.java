@@ -26,6 +26,11 @@ final class PinnedSnapshot implements ReplicatedStateMachine.SnapshotReader {
   }
 
   @Override
+  public long getEstimatedDiskBytes() {
+    return pages.getEstimatedDiskBytes();
+  }
+
+  @Override
   public void readPage(Consumer<byte[]> callback) {
     checkState(!reading && !closed, "cannot read a page: reading=%s, closed=%s", reading, closed);
     reading = true;

@@ -10,6 +10,7 @@ import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,6 @@ public final class ShardContext {
   private long tickTimeMs;
   private volatile double delayShare;
   private boolean pollingDisk;
-  private long freeBytes = Long.MAX_VALUE;
   private long spareDiskBytes = Long.MAX_VALUE;
 
   /**
@@ -164,7 +164,7 @@ public final class ShardContext {
     return tickTimeMs;
   }
 
-  boolean isDiskFull() {
+  public boolean isDiskFull() {
     return spareDiskBytes < 0;
   }
 
@@ -174,12 +174,23 @@ public final class ShardContext {
   }
 
   /**
-   * Returns whether a catch-up could use the last free byte: a quarter of the minimum remains after
-   * the unwritten changes, or an exhausted disk receives entries faster than the store writes them.
+   * Passes {@code callback} the free space that remains once all changes applied so far are
+   * durable. It may be negative.
    */
-  public boolean isDiskCritical() {
-    return freeBytes - getUnwrittenBytes() < settings.minFreeDiskBytes() / 4
-        || (isDiskExhausted() && isStoreBacklogged());
+  public void measureFreeSpace(LongConsumer callback) {
+    // The terms are read in the order in which a change passes them, so that none is missed.
+    long unwrittenBytes = getUnwrittenBytes();
+    readExecutor.submit(
+        () -> {
+          long pendingBytes = unwrittenBytes + store.getUnflushedBytes();
+          return readFreeBytes() - pendingBytes;
+        },
+        callback::accept);
+  }
+
+  /** Blocks. The store may be on a file system of its own. */
+  private long readFreeBytes() {
+    return Math.min(freeDiskBytes.getAsLong(), store.getFreeBytes());
   }
 
   /** Returns the free space above {@code minFreeDiskBytes}, as of the latest poll. */
@@ -237,11 +248,9 @@ public final class ShardContext {
     if ((tickCount++ % DISK_POLL_TICKS == 0 || isDiskFull()) && !pollingDisk) {
       pollingDisk = true;
       readExecutor.submit(
-          // The store may be on a file system of its own.
-          () -> Math.min(freeDiskBytes.getAsLong(), store.getFreeBytes()),
+          this::readFreeBytes,
           bytes -> {
             pollingDisk = false;
-            freeBytes = bytes;
             // A quarter of the minimum is for unwritten changes. A large budget may need more.
             long minBytes = settings.minFreeDiskBytes();
             spareDiskBytes = bytes - minBytes - Math.max(0, getUnwrittenBytes() - minBytes / 4);

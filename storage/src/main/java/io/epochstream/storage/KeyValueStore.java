@@ -53,6 +53,11 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     return Long.MAX_VALUE;
   }
 
+  /** Returns an estimate of the disk space that the next {@link #flush} takes. */
+  default long getUnflushedBytes() {
+    return 0;
+  }
+
   /** Pins the current contents until the snapshot is closed. */
   Snapshot openSnapshot();
 

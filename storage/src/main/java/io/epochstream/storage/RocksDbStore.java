@@ -171,6 +171,12 @@ public final class RocksDbStore implements KeyValueStore {
   }
 
   @Override
+  public long getUnflushedBytes() {
+    return callDatabase(
+        () -> database.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables"));
+  }
+
+  @Override
   public void flush() {
     // RocksDB 11.8 can wait for one family's memtable id in another family, and return early. With
     // every family in one atomic flush, waiting for any of them suffices. See

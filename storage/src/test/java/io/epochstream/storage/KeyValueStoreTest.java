@@ -145,6 +145,19 @@ class KeyValueStoreTest {
     }
 
     @Test
+    void unflushedBytesCoverBothTablesUntilAFlush() {
+      try (KeyValueStore store = openStore()) {
+        for (Table table : Table.values()) {
+          store.write(List.of(new Mutation.Put(table, toBytes("a"), new byte[1 << 20])));
+        }
+        assertThat(store.getUnflushedBytes()).isBetween(2L << 20, 8L << 20);
+
+        store.flush();
+        assertThat(store.getUnflushedBytes()).isLessThan(1 << 20);
+      }
+    }
+
+    @Test
     void filesOfARunningStoreHoldBothTablesAtTheLastFlush(@TempDir Path copyDirectory)
         throws IOException {
       try (KeyValueStore store = openStore()) {

@@ -85,7 +85,7 @@ public final class Node {
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
-    replication.setCriticalDiskCheck(shardContext::isDiskCritical);
+    replication.setFreeSpaceSource(shardContext::isDiskFull, shardContext::measureFreeSpace);
     ControlContext context =
         new ControlContext(
             identity.nodeId(),

@@ -13,11 +13,13 @@ public final class SnapshotPageReader implements AutoCloseable {
   private final KeyValueStore.Snapshot snapshot;
   private final ArrayDeque<KeyRange> remainingRanges = new ArrayDeque<>();
   private final long appliedIndex;
+  private final long estimatedDiskBytes;
 
   public SnapshotPageReader(KeyValueStore store, ShardRoute route) {
     snapshot = store.openSnapshot();
     ShardRow row = ShardRow.read(snapshot, route);
     appliedIndex = row == null ? 0 : row.appliedIndex();
+    estimatedDiskBytes = row == null ? 0 : row.estimateShardBytes(store);
     // At index 0, any rows belong to an unfinished installation.
     if (row != null && appliedIndex > 0) {
       for (RowKind kind : RowKind.values()) {
@@ -28,6 +30,10 @@ public final class SnapshotPageReader implements AutoCloseable {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  public long getEstimatedDiskBytes() {
+    return estimatedDiskBytes;
   }
 
   /** Returns the next page, or an empty array after the last. */

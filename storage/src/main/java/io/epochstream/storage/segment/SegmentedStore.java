@@ -175,6 +175,11 @@ public final class SegmentedStore implements KeyValueStore {
   }
 
   @Override
+  public long getUnflushedBytes() {
+    return index.getUnflushedBytes();
+  }
+
+  @Override
   public void flush() {
     index.flush();
   }
