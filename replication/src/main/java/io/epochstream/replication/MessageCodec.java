@@ -149,7 +149,7 @@ final class MessageCodec {
     } else if (message instanceof Unavailable unavailable) {
       writeNumbers(output, UNAVAILABLE, unavailable.nonce());
     } else if (message instanceof OpenSnapshot open) {
-      writeNumbers(output, OPEN_SNAPSHOT, open.nonce());
+      writeNumbers(output, OPEN_SNAPSHOT, open.nonce(), open.idleTimeoutNanos());
     } else if (message instanceof SnapshotHeader header) {
       writeNumbers(
           output,
@@ -238,7 +238,7 @@ final class MessageCodec {
               readVarLong(input), readVarLong(input), readEntries(input), readVarLong(input));
       case LOG_MISMATCH -> new LogMismatch(readVarLong(input), readPosition(input));
       case UNAVAILABLE -> new Unavailable(readVarLong(input));
-      case OPEN_SNAPSHOT -> new OpenSnapshot(readVarLong(input));
+      case OPEN_SNAPSHOT -> new OpenSnapshot(readVarLong(input), readVarLong(input));
       case SNAPSHOT_HEADER ->
           new SnapshotHeader(
               readVarLong(input),

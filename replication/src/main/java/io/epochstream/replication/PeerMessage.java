@@ -153,7 +153,8 @@ sealed interface PeerMessage {
   /** The requested entries or snapshot cannot be served. */
   record Unavailable(long nonce) implements TransferReply {}
 
-  record OpenSnapshot(long nonce) implements TransferRequest {}
+  /** Pins a state until no page of it has been requested for {@code idleTimeoutNanos}. */
+  record OpenSnapshot(long nonce, long idleTimeoutNanos) implements TransferRequest {}
 
   /** Describes a pinned state. {@code marker} is committed, and not above {@code stateIndex}. */
   record SnapshotHeader(

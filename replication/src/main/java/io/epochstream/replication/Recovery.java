@@ -59,6 +59,7 @@ final class Recovery {
   private List<Integer> nodeIdsWithoutState = List.of();
 
   private @Nullable StateTransfer transfer;
+  private long transferTimeoutNanos = StateTransfer.INITIAL_TIMEOUT_NANOS;
   private boolean mayHaveLostState;
   private boolean forced;
   private boolean cancelled;
@@ -365,7 +366,13 @@ final class Recovery {
     }
     transfer =
         new StateTransfer(
-            node, log, driver, sourceId, target, result -> finishTransfer(sourceId, result));
+            node,
+            log,
+            driver,
+            sourceId,
+            target,
+            transferTimeoutNanos,
+            result -> finishTransfer(sourceId, result));
     transfer.start();
   }
 
@@ -491,6 +498,8 @@ final class Recovery {
       discardReplica();
     } else if (result == StateTransfer.Result.DIVERGED) {
       handleDivergence(sourceId);
+    } else if (transfer != null) {
+      transferTimeoutNanos = transfer.getRetryTimeoutNanos();
     }
     transfer = null;
     discardReplies();

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 final class StateTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(StateTransfer.class);
-  private static final long REPLY_TIMEOUT_NANOS = 30_000_000_000L;
+  static final long INITIAL_TIMEOUT_NANOS = 30_000_000_000L;
+  private static final long MAX_TIMEOUT_NANOS = 32 * INITIAL_TIMEOUT_NANOS;
 
   /**
    * The shortest wait for a source that has failed. A partial snapshot extends it to the time that
@@ -54,6 +55,10 @@ final class StateTransfer {
   private final LogPosition target;
   private final Consumer<Result> callback;
   private final long nonce;
+
+  /** Also the time for which the source keeps an unused snapshot. */
+  private final long replyTimeoutNanos;
+
   private @Nullable TransferRequest request;
   private @Nullable PageDownload download;
   private long downloadNanos;
@@ -72,6 +77,11 @@ final class StateTransfer {
 
   private long refusedBacklogBytes;
   private long waitNanos;
+
+  /** The latest time of a reply, of a wait for space, or of an unreachable source. */
+  private long stepStartNanos;
+
+  private long longestStepNanos;
   private boolean finished;
 
   StateTransfer(
@@ -80,21 +90,24 @@ final class StateTransfer {
       StateMachineDriver driver,
       int sourceId,
       LogPosition target,
+      long replyTimeoutNanos,
       Consumer<Result> callback) {
     this.node = node;
     this.log = log;
     this.driver = driver;
     this.sourceId = sourceId;
     this.target = target;
+    this.replyTimeoutNanos = replyTimeoutNanos;
     this.callback = callback;
     nonce = node.loop().getRandom().nextLong();
+    stepStartNanos = node.loop().nanoTime();
   }
 
   void start() {
     if (driver.hasState()) {
       fetchAfter(log.getLastPosition());
     } else {
-      sendRequest(new OpenSnapshot(nonce));
+      sendRequest(new OpenSnapshot(nonce, replyTimeoutNanos));
     }
   }
 
@@ -106,12 +119,28 @@ final class StateTransfer {
     }
   }
 
+  /**
+   * Returns the timeout for a retry. All groups share the link, the disks and the source's
+   * throttle, so with a fixed timeout their copies could restart forever.
+   */
+  long getRetryTimeoutNanos() {
+    // The source measures between requests, which a step only approximates.
+    return longestStepNanos > replyTimeoutNanos / 2
+        ? Math.min(2 * replyTimeoutNanos, MAX_TIMEOUT_NANOS)
+        : replyTimeoutNanos;
+  }
+
   void runTick() {
+    if (awaitsSpace || !node.transport().isAlive(sourceId)) {
+      stepStartNanos = node.loop().nanoTime();
+    }
+    longestStepNanos = Math.max(longestStepNanos, node.loop().nanoTime() - stepStartNanos);
     waitNanos += FailureDetector.TICK_NANOS;
-    long timeoutNanos = REPLY_TIMEOUT_NANOS;
+    long timeoutNanos = replyTimeoutNanos;
     if (!node.transport().isAlive(sourceId)) {
       timeoutNanos =
-          Longs.constrainToRange(downloadNanos, SOURCE_FAILURE_TIMEOUT_NANOS, REPLY_TIMEOUT_NANOS);
+          Longs.constrainToRange(
+              downloadNanos, SOURCE_FAILURE_TIMEOUT_NANOS, INITIAL_TIMEOUT_NANOS);
     } else if (download != null) {
       downloadNanos += FailureDetector.TICK_NANOS;
     }
@@ -149,6 +178,7 @@ final class StateTransfer {
       return;
     }
     request = null;
+    stepStartNanos = node.loop().nanoTime();
     if (answered instanceof FetchLog fetch) {
       handleLogReply(fetch.previous(), reply);
     } else if (reply instanceof SnapshotHeader received) {
@@ -197,7 +227,7 @@ final class StateTransfer {
         fetchAfter(candidate);
       }
     } else {
-      sendRequest(new OpenSnapshot(nonce));
+      sendRequest(new OpenSnapshot(nonce, replyTimeoutNanos));
     }
   }
 

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers probes, and serves the log and snapshots of one replica, in every role. */
 final class TransferSource {
-  private static final long IDLE_SNAPSHOT_TIMEOUT_NANOS = 30_000_000_000L;
-
   private final NodeContext node;
   private final ReplicaLog log;
   private final StateMachineDriver driver;
@@ -89,7 +87,7 @@ final class TransferSource {
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {
-      openSnapshot(peerId, open.nonce());
+      openSnapshot(peerId, open.nonce(), open.idleTimeoutNanos());
     } else if (request instanceof FetchPage fetch) {
       PinnedSnapshot snapshot = snapshotsByPeer.get(peerId);
       if (snapshot != null && snapshot.nonce == fetch.nonce()) {
@@ -110,7 +108,7 @@ final class TransferSource {
 
   void closeIdleSnapshots() {
     for (PinnedSnapshot snapshot : List.copyOf(snapshotsByPeer.values())) {
-      if (node.loop().nanoTime() - snapshot.lastUseNanos > IDLE_SNAPSHOT_TIMEOUT_NANOS) {
+      if (node.loop().nanoTime() - snapshot.lastUseNanos > snapshot.idleTimeoutNanos) {
         closeSnapshot(snapshot.peerId);
       }
     }
@@ -163,13 +161,13 @@ final class TransferSource {
     }
   }
 
-  private void openSnapshot(int peerId, long nonce) {
+  private void openSnapshot(int peerId, long nonce, long idleTimeoutNanos) {
     closeSnapshot(peerId);
     if (!driver.hasState()) {
       send(peerId, new Unavailable(nonce));
       return;
     }
-    PinnedSnapshot snapshot = new PinnedSnapshot(peerId, nonce);
+    PinnedSnapshot snapshot = new PinnedSnapshot(peerId, nonce, idleTimeoutNanos);
     snapshotsByPeer.put(peerId, snapshot);
     LogPosition marker = log.getPosition(snapshot.markerIndex);
     Configuration configuration = log.getConfigurationAt(snapshot.markerIndex);
@@ -196,6 +194,7 @@ final class TransferSource {
   private final class PinnedSnapshot {
     final int peerId;
     final long nonce;
+    final long idleTimeoutNanos;
     final long markerIndex = driver.getCheckpointableIndex();
     long lastUseNanos = node.loop().nanoTime();
 
@@ -207,9 +206,10 @@ final class TransferSource {
     /** The latest page, which a receiver requests again if a session ended without it. */
     @Nullable SnapshotPage latestPage;
 
-    PinnedSnapshot(int peerId, long nonce) {
+    PinnedSnapshot(int peerId, long nonce, long idleTimeoutNanos) {
       this.peerId = peerId;
       this.nonce = nonce;
+      this.idleTimeoutNanos = idleTimeoutNanos;
     }
 
     void servePage(long pageIndex) {

@@ -67,7 +67,7 @@ class PeerInputTest {
           new LogBatch(-1, 299, ENTRIES, 70_000),
           new LogMismatch(-1, POSITION),
           new Unavailable(-1),
-          new OpenSnapshot(-1),
+          new OpenSnapshot(-1, StateTransfer.INITIAL_TIMEOUT_NANOS),
           new SnapshotHeader(
               -1,
               305,

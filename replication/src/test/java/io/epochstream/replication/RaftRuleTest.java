@@ -89,9 +89,9 @@ class RaftRuleTest {
   void answersSnapshotRequestsDuringAndAfterTheDeletionOfItsReplica() {
     startNode();
     node.syncNanos = 100 * Scheduler.MILLISECOND;
-    second.send(new OpenSnapshot(1));
+    second.send(new OpenSnapshot(1, StateTransfer.INITIAL_TIMEOUT_NANOS));
     node.deleteReplica(0);
-    second.send(new OpenSnapshot(2));
+    second.send(new OpenSnapshot(2, StateTransfer.INITIAL_TIMEOUT_NANOS));
     second.send(new FetchPage(3, 0));
     assertThat(second.getReceived(Unavailable.class))
         .extracting(Unavailable::nonce)

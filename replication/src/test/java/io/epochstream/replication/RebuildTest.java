@@ -6,6 +6,8 @@ import io.epochstream.replication.GroupStatus.Role;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 returns with an empty disk, and copies its last group slowly. */
 class RebuildTest {
@@ -21,6 +23,22 @@ class RebuildTest {
 
     cluster.awaitProgress();
     assertThat(cluster.getChecker(0).installedSnapshotCount).isOne();
+  }
+
+  /** Each page takes 70 s, on the receiver's disk or in the source's throttle. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildWithPagesSlowerThanTheInitialTimeoutFinishes(boolean hasSlowDisk) {
+    TestCluster cluster =
+        hasSlowDisk
+            ? startRebuild(/* groupCount= */ 1, /* secondsPerPage= */ 70, /* pageBytes= */ 1)
+            : startRebuild(
+                /* groupCount= */ 1, /* secondsPerPage= */ 0, 70 * COPY_BYTES_PER_SECOND);
+    cluster.proposalIntervalNanos = TimeUnit.SECONDS.toNanos(5);
+
+    cluster.runMillis(1_000_000);
+
+    assertThat(cluster.getNode(1).isRecovered()).isTrue();
   }
 
   @Test
