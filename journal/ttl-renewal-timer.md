@@ -10,7 +10,15 @@ rejected, because a longer backlog would reach it.
 
 **Cost.** One unanswered request per half TTL, until its response or timeout.
 
-**Open.** The timer starts at the snapshot with the TTL. If that waits behind a backlog for longer than the TTL, the stream expires. The leader
-would have to renew the TTL of subscribed streams, which has not been tried. `SubscriberTtlTest` has the expected failure.
+**Second fix.** The timer starts at the snapshot with the TTL. If that waited behind a backlog for longer than the TTL, the stream still expired.
+A reader now marks its subscription and acknowledges each such snapshot. Until then, its node renews the TTL.
 
-**Test.** `ReadTtlTest.tailRenewsWhileEarlierRenewalsAreUnanswered`.
+| Alternative | Flaw |
+| --- | --- |
+| The leader renews every subscribed stream | Resolvers subscribe to leases to see them expire, so a dead holder would keep its lease |
+| The node renews for the whole subscription | A paused or unreachable reader would keep the stream until its connection closes |
+
+**Cost.** One message per snapshot with a TTL, and renewals if it takes over 100 ms. A reader that is paused or unreachable when the snapshot is sent
+postpones the expiry by up to an hour, which is also the longest backlog covered. Clients of earlier releases do not mark their subscriptions.
+
+**Tests.** `ReadTtlTest.tailRenewsWhileEarlierRenewalsAreUnanswered` and `TtlRenewalTest`.

@@ -25,6 +25,11 @@ public sealed interface StreamChange {
     public Snapshot(@Nullable StreamInfo stream, List<StagedAttempt> attempts) {
       this(stream, attempts, /* replacedIncarnation= */ 0);
     }
+
+    /** Returns {@link Expiry#UNSET} if the stream is absent or has no TTL. */
+    public long getTtlMs() {
+      return stream == null ? Expiry.UNSET : stream.expiry().ttlMs();
+    }
   }
 
   record StagedAttempt(String producer, Epoch epoch, long recordCount) {}

@@ -7,7 +7,6 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,20 +34,5 @@ class SubscriberTtlTest {
     shard.runFor(100);
 
     assertThat(responses).singleElement().isInstanceOf(Response.Records.class);
-  }
-
-  /** The subscriber sends no renewal, like a client whose snapshot waits behind a backlog. */
-  @Test
-  void streamOutlivesItsTtlWhileTheSnapshotIsInTransit() throws Exception {
-    RecordingSubscriber subscriber = new RecordingSubscriber(shard, "chat", false);
-    shard.runFor(100);
-    shard.execute(CREATE);
-    shard.runFor(2 * TTL_MS);
-    assertThat(subscriber.ended).isFalse();
-    Response response = shard.call(new Query.Describe("chat"));
-
-    KnownIssues.expectFailure(
-        "A stream can expire under a reader with a backlog",
-        () -> assertThat(response).isInstanceOf(Response.Described.class));
   }
 }

@@ -74,6 +74,14 @@ public interface ClusterChannel {
     void onChange(StreamChange change);
 
     /**
+     * Returns whether this subscriber renews the TTL that a snapshot reports. The node then renews
+     * it while that snapshot is in transit.
+     */
+    default boolean renewsTtl() {
+      return false;
+    }
+
+    /**
      * Ends the subscription: it was refused, or no leader was reachable within the subscription
      * timeout.
      */

@@ -1,6 +1,7 @@
 package io.epochstream.client.cluster;
 
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -165,7 +166,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   long addSubscription(Subscription subscription, String stream, boolean provisional) {
     long id = nextSubscriptionId++;
     subscriptions.put(id, subscription);
-    if (!encoder.writeSubscribe(id, stream, provisional)) {
+    if (!encoder.writeSubscribe(id, stream, provisional, subscription.renewsTtl())) {
       loop.execute(() -> onSubscriptionEnd(id, createOversizeRefusal()));
     }
     flushTimer.scheduleImmediateFlush();
@@ -369,6 +370,12 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onChange(long subscriptionId, StreamChange change) {
     Subscription subscription = subscriptions.get(subscriptionId);
     if (subscription != null) {
+      if (change instanceof StreamChange.Snapshot snapshot
+          && snapshot.getTtlMs() != Expiry.UNSET
+          && subscription.renewsTtl()) {
+        encoder.writeSnapshotAck(subscriptionId);
+        flushTimer.scheduleImmediateFlush();
+      }
       subscription.onChange(change);
     }
   }

@@ -76,6 +76,10 @@ final class Subscription implements Cancellable {
     }
   }
 
+  boolean renewsTtl() {
+    return subscriber.renewsTtl();
+  }
+
   void onChange(StreamChange change) {
     if (!established) {
       established = true;

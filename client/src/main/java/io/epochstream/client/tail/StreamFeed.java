@@ -258,6 +258,11 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   }
 
   @Override
+  public boolean renewsTtl() {
+    return true;
+  }
+
+  @Override
   public void onFailure(Response.Refused refusal) {
     close();
     getCursors().forEach(cursor -> cursor.fail(refusal));

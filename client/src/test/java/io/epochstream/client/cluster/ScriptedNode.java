@@ -78,7 +78,11 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   public void onBind(int handle, AttemptId attempt) {}
 
   @Override
-  public void onSubscribe(long subscriptionId, String stream, boolean provisional) {}
+  public void onSubscribe(
+      long subscriptionId, String stream, boolean provisional, boolean renewsTtl) {}
+
+  @Override
+  public void onSnapshotAck(long subscriptionId) {}
 
   @Override
   public void onUnsubscribe(long subscriptionId) {}

@@ -83,7 +83,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private boolean handshakeComplete;
   private boolean closed;
 
-  private record ChargedSubscription(ReplicaSubscription subscription, int sizeBytes) {}
+  private record ChargedSubscription(
+      ReplicaSubscription subscription, @Nullable SnapshotTtlRenewer ttlRenewer, int sizeBytes) {}
 
   ClientSession(
       SessionGroup group, Connection connection, Function<String, Permissions> authenticator) {
@@ -219,7 +220,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   @Override
-  public void onSubscribe(long subscriptionId, String stream, boolean provisional) {
+  public void onSubscribe(
+      long subscriptionId, String stream, boolean provisional, boolean renewsTtl) {
     if (subscriptions.containsKey(subscriptionId)) {
       throw new MalformedDataException("subscription id " + subscriptionId + " is in use");
     }
@@ -243,20 +245,41 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       endSubscription(subscriptionId, refusal);
       return;
     }
+    SnapshotTtlRenewer ttlRenewer = renewsTtl ? new SnapshotTtlRenewer(group, stream) : null;
     ReplicaSubscription subscription =
         new ReplicaSubscription(group) {
           @Override
           void deliverChange(StreamChange change) {
+            if (change instanceof StreamChange.Snapshot snapshot && ttlRenewer != null) {
+              ttlRenewer.onSnapshotSent(snapshot.getTtlMs());
+            }
             pushChange(subscriptionId, change);
           }
 
           @Override
           void onReplicaLost() {
+            cancel();
             endSubscription(subscriptionId, NOT_LEADER);
           }
+
+          @Override
+          public void cancel() {
+            super.cancel();
+            if (ttlRenewer != null) {
+              ttlRenewer.stopRenewals();
+            }
+          }
         };
-    subscriptions.put(subscriptionId, new ChargedSubscription(subscription, sizeBytes));
+    subscriptions.put(subscriptionId, new ChargedSubscription(subscription, ttlRenewer, sizeBytes));
     subscription.start(stream, provisional);
+  }
+
+  @Override
+  public void onSnapshotAck(long subscriptionId) {
+    ChargedSubscription entry = subscriptions.get(subscriptionId);
+    if (entry != null && entry.ttlRenewer() != null) {
+      entry.ttlRenewer().onSnapshotAck();
+    }
   }
 
   @Override

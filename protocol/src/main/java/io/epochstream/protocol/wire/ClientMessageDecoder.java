@@ -1,6 +1,5 @@
 package io.epochstream.protocol.wire;
 
-import static io.epochstream.protocol.Fields.readBoolean;
 import static io.epochstream.protocol.Fields.readString;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
@@ -28,7 +27,10 @@ public final class ClientMessageDecoder {
     /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
     void onRequest(long requestId, Request request, int handle, boolean relayed);
 
-    void onSubscribe(long subscriptionId, String stream, boolean provisional);
+    void onSubscribe(long subscriptionId, String stream, boolean provisional, boolean renewsTtl);
+
+    /** A subscription with {@code renewsTtl} has received one more snapshot that has a TTL. */
+    void onSnapshotAck(long subscriptionId);
 
     void onUnsubscribe(long subscriptionId);
 
@@ -82,8 +84,8 @@ public final class ClientMessageDecoder {
           handler.onRequest(
               requestId, request, requestHandle, type == WireProtocol.RELAYED_REQUEST);
         }
-        case WireProtocol.SUBSCRIBE ->
-            handler.onSubscribe(readVarLong(frame), readString(frame), readBoolean(frame));
+        case WireProtocol.SUBSCRIBE -> decodeSubscribe(frame);
+        case WireProtocol.SNAPSHOT_ACK -> handler.onSnapshotAck(readVarLong(frame));
         case WireProtocol.UNSUBSCRIBE -> handler.onUnsubscribe(readVarLong(frame));
         case WireProtocol.PING -> handler.onPing();
         case WireProtocol.ROUTE_REQUEST -> decodeRouteRequest(frame);
@@ -108,6 +110,20 @@ public final class ClientMessageDecoder {
       frame.skipBytes(frame.readableBytes());
       handler.onUnsupportedVersion(version);
     }
+  }
+
+  private void decodeSubscribe(ByteBuf frame) {
+    long subscriptionId = readVarLong(frame);
+    String stream = readString(frame);
+    int flags = readVarInt(frame);
+    if ((flags & ~(WireProtocol.PROVISIONAL_FLAG | WireProtocol.RENEWS_TTL_FLAG)) != 0) {
+      throw new MalformedDataException("unknown subscription flags " + flags);
+    }
+    handler.onSubscribe(
+        subscriptionId,
+        stream,
+        (flags & WireProtocol.PROVISIONAL_FLAG) != 0,
+        (flags & WireProtocol.RENEWS_TTL_FLAG) != 0);
   }
 
   private void decodeRouteRequest(ByteBuf frame) {

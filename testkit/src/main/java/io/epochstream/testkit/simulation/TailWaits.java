@@ -71,6 +71,11 @@ final class TailWaits {
     }
 
     @Override
+    public boolean renewsTtl() {
+      return subscriber.renewsTtl();
+    }
+
+    @Override
     public void onFailure(Response.Refused refusal) {
       endWaits();
       subscriber.onFailure(refusal);

@@ -247,7 +247,7 @@ class SessionGuardTest implements Connection {
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 100; id++) {
-      encoder.writeSubscribe(id, "s".repeat(1000), false);
+      encoder.writeSubscribe(id, "s".repeat(1000), false, false);
     }
     encoder.flush();
     cluster.runForMillis(100);
@@ -308,7 +308,7 @@ class SessionGuardTest implements Connection {
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 20_000; id++) {
-      encoder.writeSubscribe(id, "s".repeat(1000), false);
+      encoder.writeSubscribe(id, "s".repeat(1000), false, false);
       encoder.writeUnsubscribe(id);
     }
     encoder.flush();

@@ -13,6 +13,7 @@ import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.client.tail.TtlRenewer;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
@@ -38,17 +39,7 @@ class TtlRenewalTest {
   @Test
   void javaReaderRenewsTheTtlUntilItCancels() {
     client.createStream(EXPIRING, 4_000);
-    SimulatedClient host = cluster.addClient("reader");
-    AsyncClient reader =
-        new AsyncClient(host.loop, host.openChannel(ChannelOptions.DEFAULT), OutcomeSource.NONE);
-    Flow.Subscription subscription =
-        cluster.awaitResult(
-            "the subscription",
-            host.loop,
-            callback ->
-                reader
-                    .createPublisher(EXPIRING, TailView.COMMITTED, TailPosition.NOW)
-                    .subscribe(new IdleSubscriber(callback)));
+    Flow.Subscription subscription = startReader(cluster.addClient("reader"));
 
     cluster.runFor(Duration.ofSeconds(20));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
@@ -56,6 +47,51 @@ class TtlRenewalTest {
 
     subscription.cancel();
     cluster.runFor(Duration.ofSeconds(5));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamOutlivesItsTtlWhileTheSnapshotIsInTransit(boolean replacesLongerTtl) {
+    startDelayedReader();
+    if (replacesLongerTtl) {
+      client.createStream(EXPIRING, 60_000);
+      cluster.runFor(Duration.ofSeconds(2));
+      client.sendRequest(new Command.Delete(EXPIRING, 0));
+    }
+
+    client.createStream(EXPIRING, 1_000);
+    cluster.runFor(Duration.ofMillis(replacesLongerTtl ? 2_200 : 10_000));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+  }
+
+  @Test
+  void nodeStopsRenewingWhenTheReaderCancelsBeforeTheSnapshot() {
+    Flow.Subscription subscription = startDelayedReader();
+    client.createStream(EXPIRING, 1_000);
+    cluster.runFor(Duration.ofMillis(500));
+
+    subscription.cancel();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
+  void nodeDoesNotRenewForAnUnreachableReaderThatHasTheSnapshot() {
+    client.createStream(EXPIRING, 1_000);
+    startReader(cluster.addClient("reader"));
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+
+    cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
+    cluster.runFor(Duration.ofSeconds(2));
+
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
   }
@@ -114,6 +150,31 @@ class TtlRenewalTest {
     cluster.runFor(Duration.ofSeconds(4));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
+  }
+
+  private Flow.Subscription startReader(SimulatedClient host) {
+    AsyncClient reader =
+        new AsyncClient(host.loop, host.openChannel(ChannelOptions.DEFAULT), OutcomeSource.NONE);
+    return cluster.awaitResult(
+        "the subscription",
+        host.loop,
+        callback ->
+            reader
+                .createPublisher(EXPIRING, TailView.COMMITTED, TailPosition.NOW)
+                .subscribe(new IdleSubscriber(callback)));
+  }
+
+  /** Subscribes, and then delays the packets to the reader by 2.5 s. */
+  private Flow.Subscription startDelayedReader() {
+    Flow.Subscription subscription = startReader(cluster.addClient("reader"));
+    cluster.runFor(Duration.ofSeconds(5));
+    for (SimulatedNode node : cluster.nodes) {
+      cluster
+          .network
+          .getLink(node.getHost(), "reader")
+          .setConditions(0, Duration.ofMillis(2_500).toNanos());
+    }
+    return subscription;
   }
 
   private static void startRead(
