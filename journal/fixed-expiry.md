@@ -33,14 +33,23 @@ bound that the nodes cannot learn.
 
 Tombstones still use the stable hour. An early purge deletes no record, and its fence moves to the purge horizon.
 
+## Brief corrections
+
+In simulation seed 3010982, the clocks were 6.4 s ahead at the founding, briefly right, and 7 hours ahead later. A stream expired 6.4 s early,
+because the shard had dropped the right reading.
+
+A shard now keeps its lowest reading since the last stable hour, if that is at most an hour below its lowest offset. If the next stable clock equals the
+previous one, the reading was a backward step and is forgotten. Otherwise it is kept permanently. Entries of earlier releases apply as before.
+
+A backward step of up to an hour therefore delays fixed expiries by its size: for an hour, or permanently if downtime or another step comes
+first. Without the limit, one boot in 1970 would stop all fixed expiries.
+
 ## What stays open
 
-Each case has a twin with the same inputs, which needs the opposite result. `DeadlineTest` has both cases as expected failures, and both twins.
+Each case has a twin with the same inputs, which needs the opposite result. `DeadlineTest` has the first and the last as expected failures.
 
 | Case | Twin |
 | --- | --- |
-| Simulation seed 3010982: clocks are 6.4 s ahead at the founding, briefly right, and 7 hours ahead later. A stream expires 6.4 s early | The founding clock was right, and the brief period was a backward step, which must not delay every later expiry |
+| Clocks are over an hour ahead at the founding, briefly right, and ahead again | The founding clock was right, and a majority booted with clocks far behind after downtime |
+| Clocks are ahead at the founding, and are never right or return to that error for an hour | The founding clock was right |
 | A stream that is created after two days of downtime expires two days late | The cluster restarted at once with clocks that stay two days ahead |
-
-Remembering each low reading for an hour would cover that seed, at the cost of an hour's delay after a backward step. It needs a new kind of log entry, and was not
-built. It would not cover clocks that are never right.

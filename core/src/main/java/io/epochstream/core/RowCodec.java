@@ -38,6 +38,7 @@ public final class RowCodec {
   private static final int OLDEST_ROW_VERSION = 3;
   private static final int ROW_VERSION = 6;
   private static final int LOWEST_OFFSET_VERSION = 5;
+  private static final int UNCONFIRMED_OFFSET_VERSION = 6;
   private static final int OLDEST_SETTINGS_VERSION = 3;
   private static final int SETTINGS_VERSION = 4;
 
@@ -87,6 +88,7 @@ public final class RowCodec {
     output.writeLong(wallClock.candidateOffsetMs());
     output.writeLong(wallClock.candidateSinceMs());
     output.writeLong(wallClock.lowestOffsetMs());
+    output.writeLong(wallClock.unconfirmedOffsetMs());
   }
 
   public static ShardState decodeShard(byte[] row) {
@@ -112,7 +114,8 @@ public final class RowCodec {
         confirmedOffsetMs,
         input.readLong(),
         input.readLong(),
-        version < LOWEST_OFFSET_VERSION ? confirmedOffsetMs : input.readLong());
+        version < LOWEST_OFFSET_VERSION ? confirmedOffsetMs : input.readLong(),
+        version < UNCONFIRMED_OFFSET_VERSION ? WallClockEstimate.NO_OFFSET : input.readLong());
   }
 
   /** Writes {@code settings} with their own format version, for a log entry or a row. */

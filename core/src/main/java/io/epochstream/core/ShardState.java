@@ -84,6 +84,9 @@ public final class ShardState {
   /** Records that the wall clock shows {@code wallClockMs} at the current shard time. */
   public void recordWallClock(long wallClockMs) {
     wallClock = wallClock.withReading(timeMs, wallClockMs);
+    if (!legacyEntry) {
+      wallClock = wallClock.withLatestOffsetRetained();
+    }
   }
 
   /** Returns the merged thresholds of all folded tombstones. */

@@ -43,7 +43,7 @@ class RowCodecTest {
             16,
             new StartThreshold(17, 18, 19),
             20,
-            new WallClockEstimate(-21, 22, 23, 24, -25));
+            new WallClockEstimate(-21, 22, 23, 24, -25, -27));
 
     assertThat(RowCodec.decodeShard(RowCodec.encodeShard(shard)))
         .usingRecursiveComparison()

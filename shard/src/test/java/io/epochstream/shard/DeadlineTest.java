@@ -16,10 +16,12 @@ import io.epochstream.testsupport.KnownIssues;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadlineTest {
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
+  private static final long LATER_ERROR_MS = TimeUnit.HOURS.toMillis(7);
 
   private TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
   private final TestAttempt attempt = new TestAttempt("chat", 1, 1);
@@ -196,28 +198,42 @@ class DeadlineTest {
     assertExpiresAfter(DAY_MS);
   }
 
-  /**
-   * The clocks are 6.4 s ahead at the founding, right for a moment, and then 7 hours ahead. The
-   * shard has the same inputs if its founding clock was right and the correction was a backward
-   * step, as in {@link #shortBackwardStepDelaysNoLaterFixedExpiry}.
-   */
-  @Test
-  void fixedExpiryWaitsForTheRealTimeAfterAFoundingWithClocksAhead() throws Exception {
-    long foundingErrorMs = 6_400;
-    long laterErrorMs = TimeUnit.HOURS.toMillis(7);
-    shard.runFor(1_000);
-    shard.stepWallClocks(-foundingErrorMs);
-    shard.runFor(1_000);
-    shard.stepWallClocks(laterErrorMs);
-    createStream(new Expiry(Expiry.UNSET, shard.nowMs - laterErrorMs + 10_000));
+  /** The clocks are ahead at the founding, right for a moment, and then 7 hours ahead. */
+  @ParameterizedTest
+  @CsvSource({"6400, 0", "500, 0", "6400, 3", "3600000, 3"})
+  void fixedExpiryWaitsForTheRealTimeAfterAFoundingWithClocksAhead(
+      long foundingErrorMs, int elapsedHours) {
+    correctClocksBriefly(foundingErrorMs);
+    shard.writeCheckpoints();
+    restartWithClockStep(0);
+    runForHours(elapsedHours);
 
-    shard.runFor(10_000 - foundingErrorMs - 100);
-    assertThat(shard.getErrorCode(new Query.Describe("expiring"))).isNull();
-    shard.runFor(foundingErrorMs);
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs - LATER_ERROR_MS + 10_000));
+
+    assertExpiresAfter(10_000);
+  }
+
+  @Test
+  void fixedExpiryWaitsForTheRealTimeAfterAFoundingWithClocksHoursAhead() throws Exception {
+    correctClocksBriefly(TimeUnit.HOURS.toMillis(2));
+
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs - LATER_ERROR_MS + 10_000));
+
     ErrorCode errorCode = shard.getErrorCode(new Query.Describe("expiring"));
     KnownIssues.expectFailure(
         "A fixed expiry passes early if the clocks were ahead at the founding",
         () -> assertThat(errorCode).isNull());
+  }
+
+  @Test
+  void revertedBackwardStepDelaysNoFixedExpiryAfterAStableHour() {
+    shard.stepWallClocks(-600_000);
+    shard.stepWallClocks(600_000);
+    runForHours(2);
+
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs + 5_000));
+
+    assertExpiresAfter(5_000);
   }
 
   /**
@@ -316,6 +332,19 @@ class DeadlineTest {
     assertThat(shard.getErrorCode(attempt.open(startedAtMs, 0))).isEqualTo(ErrorCode.FENCED);
     shard.runFor(2_101);
     shard.execute(attempt.open(startedAtMs + 2_101, 0));
+  }
+
+  private void correctClocksBriefly(long foundingErrorMs) {
+    shard.runFor(1_000);
+    shard.stepWallClocks(-foundingErrorMs);
+    shard.runFor(1_000);
+    shard.stepWallClocks(LATER_ERROR_MS);
+  }
+
+  private void runForHours(int hourCount) {
+    for (int i = 0; i < hourCount; i++) {
+      shard.runFor(TimeUnit.HOURS.toMillis(1));
+    }
   }
 
   private void restartWithClockStep(long stepMs) {
