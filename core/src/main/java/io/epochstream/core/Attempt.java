@@ -36,7 +36,7 @@ public final class Attempt {
   long stagedBytes;
   long lastWriteMs;
 
-  /** The {@link Utf8Suffix} of the staged text. Only a leader's speculative state maintains it. */
+  /** The {@link Utf8Suffix} at the end of the staged records of a text stream. */
   int textSuffix = Utf8Suffix.UNKNOWN;
 
   Attempt(
@@ -64,6 +64,7 @@ public final class Attempt {
     copy.closesStream = closesStream;
     copy.recordCount = recordCount;
     copy.stagedBytes = stagedBytes;
+    copy.textSuffix = textSuffix;
     return copy;
   }
 

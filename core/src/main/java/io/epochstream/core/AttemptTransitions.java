@@ -2,6 +2,7 @@ package io.epochstream.core;
 
 import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import java.util.Comparator;
 import java.util.function.Predicate;
@@ -96,6 +97,10 @@ final class AttemptTransitions {
     }
     long offset = stream.header.nextOffset;
     stream.header.nextOffset += attempt.recordCount;
+    // An empty record stages one byte, its length.
+    if (stream.getContentKind() == ContentKind.TEXT && attempt.stagedBytes > attempt.recordCount) {
+      stream.header.textSuffix = attempt.textSuffix;
+    }
     producer.setFences(producer.getFences().withFinishedTask(epoch));
     removeAttempt(stream, producer, attempt, offset);
     effects.onAttemptCommitted(stream, attempt, offset);

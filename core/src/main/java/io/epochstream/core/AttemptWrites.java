@@ -7,6 +7,7 @@ import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
@@ -176,6 +177,9 @@ final class AttemptWrites {
         stream, attempt, nextSequence, records.getRecordCount(), records.getSizeBytes())) {
       return Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
     }
+    if (stream.getContentKind() == ContentKind.TEXT) {
+      recordStagedText(stream, attempt, records);
+    }
     effects.onRecordsStaged(stream, attempt, nextSequence, records);
     return new Response.Appended(attempt.recordCount);
   }
@@ -195,6 +199,16 @@ final class AttemptWrites {
     attempt.lastWriteMs = shard.getTimeMs();
     transitions.recordWrite(stream);
     return true;
+  }
+
+  void recordStagedText(StreamState stream, Attempt attempt, RecordBatch records) {
+    // The text of a legacy entry was not validated, so its suffix stays unknown.
+    if (!shard.isLegacyEntry()) {
+      long sequence = attempt.recordCount - records.getRecordCount();
+      attempt.textSuffix =
+          Utf8Suffix.appendRecords(
+              TextValidator.getPrecedingSuffix(stream, attempt, sequence), records);
+    }
   }
 
   private long getMaxStagedBytes() {

@@ -32,11 +32,11 @@ final class ProducerRowFormat {
     writePlainPosition(output, producer.plainPosition);
   }
 
-  static ProducerState readProducer(ByteBuf input) {
+  static ProducerState readProducer(ByteBuf input, int version) {
     ProducerState producer = new ProducerState(readString(input));
     producer.setFences(TaskFences.readFrom(input));
     Attempt[] attempts = new Attempt[readLength(input)];
-    Arrays.setAll(attempts, index -> readAttempt(input, producer.getName()));
+    Arrays.setAll(attempts, index -> readAttempt(input, version, producer.getName()));
     producer.setAttempts(attempts);
     producer.outcomeHistory = Fields.readBytes(input);
     producer.plainPosition = readPlainPosition(input);
@@ -57,9 +57,11 @@ final class ProducerRowFormat {
     output.writeByte(PHASES.indexOf(attempt.phase)).writeBoolean(attempt.closesStream);
     writeVarLong(output, attempt.recordCount);
     writeVarLong(output, attempt.stagedBytes);
+    // The XOR leaves one byte for an attempt without text.
+    writeVarLong(output, Integer.toUnsignedLong(attempt.textSuffix ^ Utf8Suffix.UNKNOWN));
   }
 
-  private static Attempt readAttempt(ByteBuf input, String producer) {
+  private static Attempt readAttempt(ByteBuf input, int version, String producer) {
     Attempt attempt =
         new Attempt(
             producer,
@@ -74,6 +76,9 @@ final class ProducerRowFormat {
     attempt.closesStream = readBoolean(input);
     attempt.recordCount = readVarLong(input);
     attempt.stagedBytes = readVarLong(input);
+    if (version >= RowCodec.TEXT_SUFFIX_VERSION) {
+      attempt.textSuffix = (int) readVarLong(input) ^ Utf8Suffix.UNKNOWN;
+    }
     return attempt;
   }
 

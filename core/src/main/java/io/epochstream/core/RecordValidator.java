@@ -28,7 +28,9 @@ public final class RecordValidator {
         return validateJson(append.records());
       }
       TextValidator text = findTextValidator(stream);
-      return text == null ? null : text.validateAppend(append, findWritableAttempt(append, stream));
+      return text == null
+          ? null
+          : text.validateAppend(append, stream, findWritableAttempt(append, stream));
     }
     if (command instanceof Command.Prepare prepare && prepare.close()) {
       TextValidator text = findTextValidator(stream);
@@ -76,7 +78,11 @@ public final class RecordValidator {
     if (isText && !PlainWrites.isNextAppend(append, stream)) {
       return null;
     }
-    int suffix = stream.header.textSuffix;
+    // In a stream of attempts, the state machine refuses the records, and a close must succeed.
+    int suffix =
+        stream.header.writeMode == StreamHeader.WriteMode.ATTEMPTS
+            ? Utf8Suffix.UNKNOWN
+            : stream.header.textSuffix;
     Refused refusal =
         validateRecords(stream.header.contentType, suffix, append.records(), append.close());
     // The media types are equal, but the request may declare another charset.

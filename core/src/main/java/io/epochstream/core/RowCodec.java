@@ -29,7 +29,7 @@ public final class RowCodec {
   /** The first version in which a live stream's row has the incarnation that it replaced. */
   static final int PREDECESSOR_VERSION = 6;
 
-  /** The first version in which a text stream's row has its {@link Utf8Suffix}. */
+  /** The first version in which a text stream and its attempts have their {@link Utf8Suffix}. */
   static final int TEXT_SUFFIX_VERSION = 6;
 
   /** The first version that has {@link StartThreshold#fencedStartsMs}. */
@@ -68,7 +68,7 @@ public final class RowCodec {
   }
 
   public static ProducerState decodeProducer(byte[] row) {
-    return decodeRow("producer", row, (input, version) -> ProducerRowFormat.readProducer(input));
+    return decodeRow("producer", row, ProducerRowFormat::readProducer);
   }
 
   public static byte[] encodeShard(ShardState shard) {

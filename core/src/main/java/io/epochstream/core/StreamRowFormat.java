@@ -124,7 +124,7 @@ final class StreamRowFormat {
     stream.producers.reset(
         stream.hasEnded() ? 0 : header.incarnation, readVarLong(input), readVarInt(input));
     if (readBoolean(input)) {
-      stream.loadProducer(ProducerRowFormat.readProducer(input));
+      stream.loadProducer(ProducerRowFormat.readProducer(input, version));
     }
     return stream;
   }

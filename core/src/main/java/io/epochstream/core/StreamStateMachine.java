@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 
 /**
@@ -108,7 +109,8 @@ public final class StreamStateMachine {
    * Stages {@code recordCount} records of {@code sizeBytes} in an attempt that {@code stream}
    * returned earlier, without a lookup by name. Returns false, and changes no stream, unless {@link
    * #execute} would stage all of them. The caller has the records, so {@link
-   * StreamEffects#onRecordsStaged} is not called.
+   * StreamEffects#onRecordsStaged} is not called, and a text stream needs {@link
+   * #recordStagedText}.
    */
   public boolean tryAppend(
       StreamState stream,
@@ -119,6 +121,11 @@ public final class StreamStateMachine {
       long nowMs) {
     shard.advanceTime(nowMs);
     return attemptWrites.tryStageRecords(stream, attempt, sequence, recordCount, sizeBytes);
+  }
+
+  /** Keeps the last bytes of {@code records}, which {@link #tryAppend} has just staged. */
+  public void recordStagedText(StreamState stream, Attempt attempt, RecordBatch records) {
+    attemptWrites.recordStagedText(stream, attempt, records);
   }
 
   /**

@@ -74,7 +74,8 @@ public final class TextValidator {
   }
 
   /** Returns the refusal of {@code append} to {@code attempt}, or null if its records are valid. */
-  public @Nullable Refused validateAppend(Command.Append append, @Nullable Attempt attempt) {
+  public @Nullable Refused validateAppend(
+      Command.Append append, StreamState stream, @Nullable Attempt attempt) {
     if (attempt != null
         && append.sequence() <= attempt.recordCount - append.records().getRecordCount()) {
       // A resend stores nothing, and may repeat unvalidated text.
@@ -82,21 +83,21 @@ public final class TextValidator {
     }
     return validateRecords(
         attempt != null && append.sequence() == attempt.recordCount
-            ? attempt.textSuffix
+            ? getPrecedingSuffix(stream, attempt, append.sequence())
             : Utf8Suffix.UNKNOWN,
         append.records(),
         /* endsStream= */ false);
   }
 
   /**
-   * Records that the staged text of {@code attempt} now ends with the records of {@code append}.
+   * Returns the {@link Utf8Suffix} that the next record of {@code attempt}, at {@code sequence},
+   * continues. Another undecided attempt may or may not commit before the first record.
    */
-  public static void recordAppend(
-      Command.Append append, Attempt attempt, long previousRecordCount) {
-    attempt.textSuffix =
-        Utf8Suffix.appendRecords(
-            append.sequence() == previousRecordCount ? attempt.textSuffix : Utf8Suffix.UNKNOWN,
-            append.records());
+  static int getPrecedingSuffix(StreamState stream, Attempt attempt, long sequence) {
+    if (sequence > 0) {
+      return attempt.textSuffix;
+    }
+    return stream.getUndecidedAttemptCount() == 1 ? stream.header.textSuffix : Utf8Suffix.UNKNOWN;
   }
 
   /** Checks the characters that are split between records. */

@@ -66,7 +66,8 @@ public final class AttemptHandle {
             && (!requiresJson
                 || isValidatedJson
                 || RecordValidator.validateJson(append.records()) == null)
-            && (textValidator == null || textValidator.validateAppend(append, attempt) == null)
+            && (textValidator == null
+                || textValidator.validateAppend(append, getView(), attempt) == null)
             && machine.tryAppend(
                 getView(),
                 getAttempt(),
@@ -75,7 +76,7 @@ public final class AttemptHandle {
                 append.records().getSizeBytes(),
                 nowMs);
     if (isStaged && textValidator != null) {
-      TextValidator.recordAppend(append, getAttempt(), append.sequence());
+      machine.recordStagedText(getView(), getAttempt(), append.records());
     }
     return isStaged;
   }

@@ -10,6 +10,7 @@ import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -85,6 +86,9 @@ final class ChangeRecorder implements StreamEffects {
         "attempt %s differs from the leader's: it refused the logged sequence %s",
         append.attemptNumber,
         append.sequence);
+    if (active.streamState.getContentKind() == ContentKind.TEXT) {
+      machine.recordStagedText(active.streamState, attempt, append.records.unpack());
+    }
     active.addRecords(append.records);
     if (append.callback != null) {
       append.response = new Response.Appended(attempt.getRecordCount());

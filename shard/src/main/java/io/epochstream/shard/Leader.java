@@ -9,9 +9,7 @@ import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
-import io.epochstream.core.TextValidator;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -356,12 +354,6 @@ final class Leader {
             ? invalid
             : requireNonNull(machine)
                 .executeNewCommand(command, speculative, proposer.getOperationTimeMs());
-    if (command instanceof Command.Append append
-        && attempt != null
-        && attempt.getRecordCount() > sequence
-        && speculative.getContentKind() == ContentKind.TEXT) {
-      TextValidator.recordAppend(append, attempt, sequence);
-    }
     Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);

@@ -9,8 +9,11 @@ import io.epochstream.protocol.Response;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first record of an attempt ends in 0xE9, which starts a UTF-8 character of three bytes. */
 class AttemptTextTest {
@@ -18,6 +21,7 @@ class AttemptTextTest {
 
   private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
   private final TestAttempt attempt = new TestAttempt("chat", 1, 1);
+  private final TestAttempt next = new TestAttempt("chat", 2, 1);
 
   @BeforeEach
   void appendIncompleteCharacter() {
@@ -48,23 +52,61 @@ class AttemptTextTest {
         .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
-  @Test
-  void newLeaderRefusesOtherText() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newLeaderRefusesOtherText(boolean restarts) {
+    if (restarts) {
+      shard.writeCheckpoints();
+      shard.crashNode(1);
+    }
     shard.electLeader(1);
-    Response response = shard.call(attempt.append(1, "b"));
+
+    assertThat(shard.getErrorCode(attempt.append(1, "b"))).isEqualTo(ErrorCode.INVALID_REQUEST);
+    shard.execute(createAppend(1, "8080"));
+  }
+
+  @Test
+  void nextAttemptMustContinueTheCharacter() {
+    shard.execute(attempt.prepare(1), attempt.commit(), next.open());
+
+    assertThat(shard.getErrorCode(next.append(0, "b"))).isEqualTo(ErrorCode.INVALID_REQUEST);
+    shard.execute(createContinuation(), next.append(1, "b"));
+  }
+
+  @Test
+  void abortedTextDoesNotConstrainTheNextAttempt() {
+    shard.execute(attempt.prepare(1), attempt.abort(), next.open());
+
+    assertThat(shard.getErrorCode(createContinuation())).isEqualTo(ErrorCode.INVALID_REQUEST);
+    shard.execute(next.append(0, "b"));
+  }
+
+  @Test
+  void nextAttemptMayContinueAPreparedAttempt() {
+    shard.execute(attempt.prepare(1), next.open(), createContinuation());
+  }
+
+  @Test
+  void plainAppendClosesAStreamOfAttemptsInsideACharacter() {
+    shard.execute(
+        attempt.prepare(1),
+        attempt.commit(),
+        new Command.PlainAppend("chat", "text/plain", RecordBatch.EMPTY, true, null, null));
+  }
+
+  @Test
+  void overlappingAttemptMustContinueTheCharacter() throws Exception {
+    shard.execute(attempt.prepare(1), next.open(), next.append(0, "b"), attempt.commit());
+
+    Response response = shard.call(next.prepare(1));
 
     KnownIssues.expectFailure(
         ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
   }
 
-  @Test
-  void nextAttemptMustContinueTheCharacter() throws Exception {
-    TestAttempt next = new TestAttempt("chat", 2, 1);
-    shard.execute(attempt.prepare(1), attempt.commit(), next.open());
-    Response response = shard.call(next.append(0, "b"));
-
-    KnownIssues.expectFailure(
-        ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
+  private Command createContinuation() {
+    return new Command.Append(
+        next.id(), 0, RecordBatch.of(List.of(HexFormat.of().parseHex("8080"))));
   }
 
   private Command createAppend(long sequence, String... hexRecords) {

@@ -31,6 +31,20 @@ class LegacyEntryTest {
     assertThat(shard.getErrorCode(createPlainAppend("!"))).isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
+  @Test
+  void replayedLatin1AttemptsBlockNoAttempt() {
+    TestAttempt committed = new TestAttempt("chat", 1, 1);
+    TestAttempt undecided = new TestAttempt("other", 1, 1);
+    for (TestAttempt attempt : List.of(committed, undecided)) {
+      shard.execute(attempt.open(), new Command.Append(attempt.id(), 0, encodeLatin1("café")));
+    }
+    shard.execute(committed.prepare(1), committed.commit());
+    replayAsVersion6();
+
+    shard.execute(undecided.append(1, " noir"));
+    shard.execute(new TestAttempt("chat", 2, 1).writeAll(" noir"));
+  }
+
   private void replayAsVersion6() {
     shard.log.stream().filter(entry -> entry.length > 0).forEach(entry -> entry[0] = 6);
     shard.nodes.get(1).receivesEntries = true;
