@@ -9,7 +9,14 @@ its sender has closed the connection and gets no notice.
 
 **What remains.** Let C be cut off, take an image of B, and let A and B commit. B then resumes from the image, A fails, and C returns.
 B and C hold exactly the state of a run in which B only paused and nothing committed, and from which the shard
-[must continue](../docs/recovery.md#when-a-group-waits). No rule on those two nodes separates the runs. After 10 s C is suspended, which ends the exposure.
+[must continue](../docs/recovery.md#when-a-group-waits). No rule on those two nodes separates the runs.
+
+**A second model-run reading** agrees that no rule within the cluster fixes this fully. It corrected two points.
+
+- C's suspension after 10 s protects only the images taken after it. An earlier image lacks the suspension, and loses all writes since,
+  however long the partition lasts. The test now shows both lengths. C could recover after 10 s without any peer, which would cover the
+  long one. That was rejected: a network outage that one node does not survive would then stop the shard until a forced recovery.
+- The argument assumes that B sees nothing outside its image. A hypervisor that announces a restore would separate the runs. That was not built.
 
 **Cost.** Two variable-length integers in each peer frame.
 

@@ -15,4 +15,8 @@ shard waits for an operator, unless the late node has a committed suspension.
 That exception came from a second model-run test, in which a suspended node missed the upgrade, and one replaced disk then stopped all
 shards. A suspended voter completes no quorum, so its copy hides no commit, and recovery does not even await its reply.
 
-**Test.** `CopiedDirectoryTest`, `SuspendedCopyTest`.
+**Why the wait remains.** Let A be empty, B upgraded late, and C original. Either B missed the upgrade, or it committed entries with A while C was cut off,
+and was then restored. All three disks are equal in both runs, and continuing loses commits in the second. One part could be narrowed: B
+returns while suspended, is reinstated, and A loses its disk before B has recovered. B would have to report what its first round of probes proved. That was not tried.
+
+**Test.** `CopiedDirectoryTest`, and `SuspendedCopyTest`, which has an expected failure for the wait.

@@ -22,8 +22,8 @@ Suppose that C restarts and reaches only B. B cannot distinguish a dead A from t
 committed entries, and C lost its disk. So B can vouch for C only if C has promised to form no quorum without B. If B then
 fails, A and C must wait for it.
 
-The first delay was 5 s. Two existing scripts met this cost, in `RecoveryTest` and `SplitDurabilityTest`. Both still do, and now
-disable suspension. These rules limit the cost:
+The first delay was 5 s. Two existing scripts met this cost, in `RecoveryTest` and `SplitDurabilityTest`. Both still do, as expected
+failures, and pass without suspension. These rules limit the cost:
 
 - A silent node gets 10 s. An exited process gets 1 s, because it must ask every voter on its return anyway.
 - A voter that any responsive voter reaches is not suspended. Otherwise one cut link and the leader's crash would stop the group.

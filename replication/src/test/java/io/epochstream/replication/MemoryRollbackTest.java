@@ -48,13 +48,18 @@ class MemoryRollbackTest {
   }
 
   /** Nodes 2 and 3 have the same state as after a pause of node 2 in which nothing committed. */
-  @Test
-  void peerThatHasNotHeardTheNodeSinceItsImageDetectsNothing() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peerThatHasNotHeardTheNodeSinceItsImageDetectsNothing(boolean outlastsSuspensionDelay)
+      throws Exception {
     cluster.runMillis(500);
     cluster.isolateNode(3);
     cluster.runMillis(10);
     MemoryImage image = new MemoryImage(cluster, second);
     commitWithoutThirdNode();
+    if (outlastsSuspensionDelay) {
+      cluster.runMillis(2 * cluster.settings.suspensionDelay().toMillis());
+    }
     // The checker would otherwise throw at the loss, before the assertion.
     cluster.getChecker(0).forgetEntriesAfter(0);
     resumeWithoutLeader(image);

@@ -3,9 +3,11 @@ package io.epochstream.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.PeerMessage.ProbeReply;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -30,6 +32,16 @@ class SuspendedCopyTest {
     assertThat(listBlockingLossIds(2, ACTIVE, ACTIVE, cause)).containsExactly(2, 3);
     assertThat(listBlockingLossIds(2, ACTIVE, SUSPENDED, cause)).containsExactly(2, 3);
     assertThat(listBlockingLossIds(2, SUSPENDED, ACTIVE, cause)).containsExactly(2, 3);
+  }
+
+  /** The same replies follow a restore of node 3 that loses commits. */
+  @Test
+  void nodeThatMissedTheUpgradeBlocksNoRecovery() throws Exception {
+    List<Integer> blockingIds = listBlockingLossIds(2, ACTIVE, ACTIVE, LogLoss.Cause.UPGRADED);
+
+    KnownIssues.expectFailure(
+        "A node that missed the upgrade can block a rebuild",
+        () -> assertThat(blockingIds).isEmpty());
   }
 
   /** {@code committed} and {@code latest} are the configurations of node 1. */
