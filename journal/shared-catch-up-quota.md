@@ -22,6 +22,8 @@ The node never exited. The last column was sampled every 20 ms with the fix.
 | 200 MiB | 30 MB in all streams, and 300 MB in one | Not run | 18 | 124 MiB |
 | 200 MiB | 150 MB in all streams | 0 | 5 | 67 MiB |
 | 450 MiB | 500 MB in all streams | Not run | 9 | 58 MiB |
+| 200 MiB | 110 MB, as snapshots | Not run | 24 | 94 MiB |
+| 200 MiB | 300 MB, as snapshots | Not run | 10 | 68 MiB |
 
 **Cost.** One variable-length integer per append. Below 64 MiB a node accepts 8 MiB instead of 32. A catch-up can leave too little space for
 [compaction](compaction-space.md), and deletes then free only whole segments.

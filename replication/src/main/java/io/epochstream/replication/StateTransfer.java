@@ -2,7 +2,6 @@ package io.epochstream.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
@@ -82,6 +81,7 @@ final class StateTransfer {
   private long stepStartNanos;
 
   private long longestStepNanos;
+  private boolean timedOut;
   private boolean finished;
 
   StateTransfer(
@@ -125,7 +125,7 @@ final class StateTransfer {
    */
   long getRetryTimeoutNanos() {
     // The source measures between requests, which a step only approximates.
-    return longestStepNanos > replyTimeoutNanos / 2
+    return timedOut || longestStepNanos > replyTimeoutNanos / 2
         ? Math.min(2 * replyTimeoutNanos, MAX_TIMEOUT_NANOS)
         : replyTimeoutNanos;
   }
@@ -138,13 +138,14 @@ final class StateTransfer {
     waitNanos += FailureDetector.TICK_NANOS;
     long timeoutNanos = replyTimeoutNanos;
     if (!node.transport().isAlive(sourceId)) {
-      timeoutNanos =
-          Longs.constrainToRange(
-              downloadNanos, SOURCE_FAILURE_TIMEOUT_NANOS, INITIAL_TIMEOUT_NANOS);
+      // A source also counts as failed during a slow frame, so retries extend this wait too.
+      long minNanos = SOURCE_FAILURE_TIMEOUT_NANOS * (replyTimeoutNanos / INITIAL_TIMEOUT_NANOS);
+      timeoutNanos = Math.min(Math.max(downloadNanos, minNanos), INITIAL_TIMEOUT_NANOS);
     } else if (download != null) {
       downloadNanos += FailureDetector.TICK_NANOS;
     }
     if (request != null && waitNanos > timeoutNanos) {
+      timedOut = !awaitsSpace;
       finish(Result.FAILED);
     } else if (request != null && awaitsSpace && !finished) {
       sendIfSpaceRemains(request);

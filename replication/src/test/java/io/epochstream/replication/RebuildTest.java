@@ -41,6 +41,25 @@ class RebuildTest {
     assertThat(cluster.getNode(1).isRecovered()).isTrue();
   }
 
+  /** The source counts as failed during each frame that takes over 1 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 3500})
+  void rebuildOverASlowLinkFinishes(int pageTransferMs) {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    cluster.runMillis(5000);
+    cluster.proposing = false;
+    cluster.getNode(1).crash();
+    cluster.getNode(1).eraseDisk();
+    cluster.runMillis(500);
+    cluster.network.bytesPerSecond = 300_000;
+    cluster.restartNode(1);
+    cluster.nodes.forEach(node -> node.stateMachines.get(0).pageBytes = 300 * pageTransferMs);
+
+    cluster.runMillis(120_000);
+
+    assertThat(cluster.getNode(1).isRecovered()).isTrue();
+  }
+
   @Test
   void stalledRebuildRetainsABoundedLog() {
     TestCluster cluster =
