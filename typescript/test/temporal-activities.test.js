@@ -317,7 +317,7 @@ test("the header has the specified text, and version 2 is still read", ({ expect
   expect(decodeHeader(header)).toEqual(position);
   const integers = [position.task, 2, 4, 6, 7].map((value) => value.toString(16).padStart(16, "0"));
   expect(decodeHeader({ data: Buffer.from(`02${integers.join("")}`, "hex") })).toEqual(position);
-  expect(() => decodeHeader({ data: Buffer.from('"5:1:"') })).toThrow("expected version 2, 3 or 4");
+  expect(() => decodeHeader({ data: Buffer.from('"6:1:"') })).toThrow("expected version 2 to 5");
 });
 
 test.concurrent(

@@ -18,6 +18,9 @@ export type Range = [first: number, end: number];
 
 /** Above this count, one range replaces those of the abandoned activities. */
 const MAX_ABANDONED_RANGES = 16;
+/** Above this count, a header packs its ranges. Temporal limits all of a task's to 4 MiB. */
+const MAX_UNPACKED_RANGES = 128;
+const PACKED_RADIX = 26;
 
 /** The numbers must ascend. `pendingActivities` includes `abandonedActivities`, which only grows. */
 export function encodeHeader(
@@ -25,14 +28,49 @@ export function encodeHeader(
   pendingActivities: number[],
   abandonedActivities: number[] = [],
 ): Payload {
-  if (listRanges(abandonedActivities).length <= MAX_ABANDONED_RANGES) {
-    return defaultPayloadConverter.toPayload(`3:${activityNumber}:${formatRanges(pendingActivities)}`);
+  const hasAbandonedRange = listRanges(abandonedActivities).length > MAX_ABANDONED_RANGES;
+  const abandonedRange = hasAbandonedRange
+    ? `${abandonedActivities[0]}-${abandonedActivities.at(-1)! + 1}`
+    : "";
+  const omitted = new Set(hasAbandonedRange ? abandonedActivities : []);
+  const numbers = pendingActivities.filter((pending) => !omitted.has(pending));
+  if (listRanges(numbers).length > MAX_UNPACKED_RANGES) {
+    return defaultPayloadConverter.toPayload(`5:${activityNumber}:${packRanges(numbers)}:${abandonedRange}`);
   }
-  const abandoned = new Set(abandonedActivities);
-  const ranges = formatRanges(pendingActivities.filter((pending) => !abandoned.has(pending)));
+  const fields = `${activityNumber}:${formatRanges(numbers)}`;
   return defaultPayloadConverter.toPayload(
-    `4:${activityNumber}:${ranges}:${abandonedActivities[0]}-${abandonedActivities.at(-1)! + 1}`,
+    hasAbandonedRange ? `4:${fields}:${abandonedRange}` : `3:${fields}`,
   );
+}
+
+/** Writes the differences between the endpoints. A lowercase letter is a number's last digit. */
+function packRanges(numbers: number[]): string {
+  return listRanges(numbers)
+    .flat()
+    .map((endpoint, index, endpoints) => formatDigits(endpoint - (endpoints[index - 1] ?? 0), "a"))
+    .join("");
+}
+
+function formatDigits(value: number, zeroDigit: string): string {
+  const prefix = value >= PACKED_RADIX ? formatDigits(Math.floor(value / PACKED_RADIX), "A") : "";
+  return prefix + String.fromCharCode(zeroDigit.charCodeAt(0) + (value % PACKED_RADIX));
+}
+
+function unpackRanges(text: string): Range[] {
+  let endpoint = 0;
+  const parseEndpoint = (digits: string) =>
+    (endpoint += [...digits.toLowerCase()].reduce(
+      (value, digit) => value * PACKED_RADIX + digit.charCodeAt(0) - "a".charCodeAt(0),
+      0,
+    ));
+  return [...text.matchAll(/([A-Z]*[a-z])([A-Z]*[a-z])/g)].map(([, gap, length]) => [
+    parseEndpoint(gap!),
+    parseEndpoint(length!),
+  ]);
+}
+
+function parseRanges(text: string): Range[] {
+  return [...text.matchAll(/(\d+)-(\d+)/g)].map(([, first, end]) => [Number(first), Number(end)]);
 }
 
 function formatRanges(numbers: number[]): string {
@@ -60,16 +98,14 @@ export function decodeHeader(payload: Payload): TaskPosition {
   }
   const json = new TextDecoder().decode(payload.data ?? undefined);
   const [, activityNumber, rangeList = "", first, end] =
-    /^"3:(\d+):([\d,-]*)"$/.exec(json) ?? /^"4:(\d+):([\d,-]*):(\d+)-(\d+)"$/.exec(json) ?? [];
+    /^"3:(\d+):([\d,-]*)"$/.exec(json) ??
+    /^"4:(\d+):([\d,-]*):(\d+)-(\d+)"$/.exec(json) ??
+    /^"5:(\d+):([A-Za-z]*):(?:(\d+)-(\d+))?"$/.exec(json) ??
+    [];
   if (activityNumber === undefined) {
-    throw new TypeError(
-      `the ${HEADER_NAME} header is ${json}, expected version 2, 3 or 4; upgrade epochstream`,
-    );
+    throw new TypeError(`the ${HEADER_NAME} header is ${json}, expected version 2 to 5; upgrade epochstream`);
   }
-  const ranges = [...rangeList.matchAll(/(\d+)-(\d+)/g)].map(([, first, end]): Range => [
-    Number(first),
-    Number(end),
-  ]);
+  const ranges = json.startsWith('"5') ? unpackRanges(rangeList) : parseRanges(rangeList);
   return {
     task: Number(activityNumber) * TASKS_PER_ACTIVITY,
     concurrentTasks: ranges.flatMap(listTasks),

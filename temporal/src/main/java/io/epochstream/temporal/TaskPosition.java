@@ -9,6 +9,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.temporal.api.common.v1.Payload;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,13 @@ record TaskPosition(
   private static final long MAX_EVENT_ID = (1L << EVENT_ID_BITS) - 1;
   private static final String TEXT_VERSION = "3";
   private static final String ABANDONED_RANGE_VERSION = "4";
+  private static final String PACKED_VERSION = "5";
   private static final byte BINARY_VERSION = 2;
+
+  /** Above this count, a header packs its ranges. Temporal limits all of a task's to 4 MiB. */
+  private static final int MAX_UNPACKED_RANGES = 128;
+
+  private static final int PACKED_RADIX = 26;
 
   /** Above this count, one range replaces those of the abandoned activities. */
   private static final int MAX_ABANDONED_RANGES = 16;
@@ -90,17 +97,18 @@ record TaskPosition(
 
   private static TaskPosition parseText(String text) {
     List<String> fields = Splitter.on(':').splitToList(text);
+    boolean isPacked = fields.get(0).equals(PACKED_VERSION);
     checkArgument(
         (fields.size() == 3 && fields.get(0).equals(TEXT_VERSION))
-            || (fields.size() == 4 && fields.get(0).equals(ABANDONED_RANGE_VERSION)),
-        "the %s header '%s' does not have version %s or %s; upgrade this worker",
+            || (fields.size() == 4 && (isPacked || fields.get(0).equals(ABANDONED_RANGE_VERSION))),
+        "the %s header '%s' does not have version %s to %s; upgrade this worker",
         HEADER_NAME,
         text,
         TEXT_VERSION,
-        ABANDONED_RANGE_VERSION);
+        PACKED_VERSION);
     return new TaskPosition(
         getActivityTask(Long.parseLong(fields.get(1))),
-        parseRanges(fields.get(2)),
+        isPacked ? unpackRanges(fields.get(2)) : parseRanges(fields.get(2)),
         parseRanges(fields.size() == 4 ? fields.get(3) : ""));
   }
 
@@ -127,6 +135,15 @@ record TaskPosition(
 
   /** Returns an activity's header value, such as {@code 3:7:2-4,6-7} for activity number 7. */
   Payload toPayload() {
+    if (concurrentActivities.asRanges().size() > MAX_UNPACKED_RANGES) {
+      return HeaderValues.encodeValue(
+          String.join(
+              ":",
+              PACKED_VERSION,
+              Long.toString(getActivityNumber()),
+              packRanges(concurrentActivities),
+              formatRanges(abandonedRange)));
+    }
     String fields = ":" + getActivityNumber() + ":" + formatRanges(concurrentActivities);
     return HeaderValues.encodeValue(
         abandonedRange.isEmpty()
@@ -138,6 +155,45 @@ record TaskPosition(
     return ranges.asRanges().stream()
         .map(range -> range.lowerEndpoint() + "-" + range.upperEndpoint())
         .collect(Collectors.joining(","));
+  }
+
+  /** Writes the differences between the endpoints. A lowercase letter is a number's last digit. */
+  private static String packRanges(RangeSet<Long> ranges) {
+    StringBuilder text = new StringBuilder();
+    long previousEnd = 0;
+    for (Range<Long> range : ranges.asRanges()) {
+      appendDigits(text, range.lowerEndpoint() - previousEnd, 'a');
+      appendDigits(text, range.upperEndpoint() - range.lowerEndpoint(), 'a');
+      previousEnd = range.upperEndpoint();
+    }
+    return text.toString();
+  }
+
+  private static void appendDigits(StringBuilder text, long value, char zeroDigit) {
+    if (value >= PACKED_RADIX) {
+      appendDigits(text, value / PACKED_RADIX, 'A');
+    }
+    text.append((char) (zeroDigit + value % PACKED_RADIX));
+  }
+
+  private static ImmutableRangeSet<Long> unpackRanges(String text) {
+    List<Long> endpoints = new ArrayList<>();
+    long endpoint = 0;
+    long difference = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char digit = text.charAt(index);
+      difference = difference * PACKED_RADIX + digit - (digit < 'a' ? 'A' : 'a');
+      if (digit >= 'a') {
+        endpoint += difference;
+        endpoints.add(endpoint);
+        difference = 0;
+      }
+    }
+    ImmutableRangeSet.Builder<Long> ranges = ImmutableRangeSet.builder();
+    for (int index = 0; index < endpoints.size(); index += 2) {
+      ranges.add(Range.closedOpen(endpoints.get(index), endpoints.get(index + 1)));
+    }
+    return ranges.build();
   }
 
   long getActivityNumber() {

@@ -10,7 +10,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.client.WorkflowStub;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -155,19 +155,58 @@ class AbandonedActivitiesTest extends TemporalTestBase {
 
   /** Temporal terminates a workflow whose task completion exceeds 4 MiB. */
   @Test
-  void headersOfAFanOutBesideNonConsecutivePendingActivitiesFitInOneTask() throws Exception {
+  void headersOfAFanOutBesideNonConsecutivePendingActivitiesFitInOneTask() {
+    worker.addScript("activity", () -> EpochStream.write("activity"));
+    WorkflowStub workflow =
+        startWorkflow(
+            options -> options.setWorkflowTaskTimeout(Duration.ofMinutes(1)),
+            () -> {
+              var options =
+                  ActivityOptions.newBuilder()
+                      .setTaskQueue("without workers")
+                      .setStartToCloseTimeout(Duration.ofMinutes(1));
+              var stub = Workflow.newUntypedActivityStub(options.build());
+              List<Promise<Void>> results = new ArrayList<>();
+              Runnable scheduleActivity =
+                  () -> results.add(stub.executeAsync("Pending", Void.class));
+              for (int count = 0; count < 1000; count++) {
+                scheduleActivity.run();
+                // A canceled activity leaves a gap in the numbers.
+                var scope = Workflow.newCancellationScope(scheduleActivity);
+                scope.run();
+                scope.cancel();
+                results.get(results.size() - 1).exceptionally(failure -> null).get();
+              }
+              Workflow.sleep(1);
+              for (int count = 0; count < 990; count++) {
+                scheduleActivity.run();
+              }
+              runActivity("activity");
+            });
+
+    workflow.getResult(Void.class);
+    assertThat(readStream()).containsExactly("activity", "end:completed");
+  }
+
+  /** The TypeScript tests have the same header. */
+  @Test
+  void packedHeaderKeepsAllRanges() {
     ImmutableRangeSet.Builder<Long> pending = ImmutableRangeSet.builder();
-    for (long number = 1; number <= 1200; number += 2) {
+    for (long number = 1; number < 256; number += 2) {
       pending.add(Range.closedOpen(number, number + 1));
     }
-    long headerBytes =
-        TaskPosition.createForActivity(1201, pending.build(), ImmutableRangeSet.of())
-            .toPayload()
-            .getSerializedSize();
+    var position =
+        new TaskPosition(
+            TaskPosition.getActivityTask(1026),
+            pending.add(Range.closedOpen(1000L, 1026L)).build(),
+            ImmutableRangeSet.of(Range.closedOpen(300L, 333L)));
 
-    KnownIssues.expectFailure(
-        "Headers can make Temporal terminate a fan-out beside many pending activities",
-        () -> assertThat(1000 * headerBytes).isLessThan(4L << 20));
+    var payload = position.toPayload();
+
+    assertThat(HeaderValues.decodeValue(payload))
+        .hasValue("5:1026:" + "bb".repeat(128) + "BCqBa:300-333");
+    assertThat(TaskPosition.fromHeader(Map.of(TaskPosition.HEADER_NAME, payload)))
+        .hasValue(position);
   }
 
   private static void abandonActivities(int activityCount, ActivityOptions.Builder options) {
