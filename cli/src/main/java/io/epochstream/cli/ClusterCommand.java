@@ -222,8 +222,13 @@ final class ClusterCommand {
     Progress printed = null;
     while (printed == null || !printed.complete()) {
       Thread.sleep(POLL_INTERVAL_MS);
+      ClusterStatus status = api.fetchStatus();
       List<NodeStatus> nodes =
-          api.fetchStatus().nodes().stream().filter(node -> nodeIds.contains(node.id())).toList();
+          status.nodes().stream().filter(node -> nodeIds.contains(node.id())).toList();
+      if (status.mapStale() && nodes.size() < nodeIds.stream().distinct().count()) {
+        // The map may predate the join of a node that it lacks.
+        continue;
+      }
       Progress progress =
           new Progress(
               nodeIds,

@@ -60,9 +60,14 @@ public record ClusterHealth(
 
   /** Returns whether the controller has finished planning, and {@code map} has the result. */
   boolean hasAllPlans() {
-    return controller != null
-        && !controller.planning()
-        && controller.mapChecksum() == map.computeChecksum();
+    return controller != null && !controller.planning() && !isMapStale();
+  }
+
+  /**
+   * Returns whether {@code map} differs from the controller's, or the controller did not answer.
+   */
+  boolean isMapStale() {
+    return controller == null || controller.mapChecksum() != map.computeChecksum();
   }
 
   /** A suspended voter cannot replace another, until every replica knows of its reinstatement. */

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether the controller has planned for every change of the nodes, every plan is
  *     fulfilled, and every group is available and fully replicated. A balancing split may still
  *     follow
+ * @param mapStale whether the node's cluster map differs from the controller's, or the controller
+ *     did not answer
  * @param repairSuspended whether the {@link MassOutage} is engaged
  * @param pendingShardCount groups whose range, voters or preferred leader differ from their plan
  * @param underReplicatedShardCount groups with a voter on a node that is not up, or whose disk is
@@ -35,6 +37,7 @@ public record ClusterStatus(
     @Nullable ControllerStatistics controller,
     List<Integer> controllerNodeIds,
     boolean settled,
+    boolean mapStale,
     boolean repairSuspended,
     int pendingShardCount,
     int underReplicatedShardCount,
@@ -108,6 +111,7 @@ public record ClusterStatus(
         health.controller() == null ? null : health.controller().counters(),
         requireNonNull(map.findShard(ClusterMap.CONTROLLER_GROUP_ID)).membership().voters(),
         settled,
+        health.isMapStale(),
         MassOutage.isInProgress(map),
         pendingCount,
         underReplicatedCount,

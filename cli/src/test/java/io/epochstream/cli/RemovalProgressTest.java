@@ -1,0 +1,84 @@
+package io.epochstream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import com.sun.net.httpserver.HttpServer;
+import io.epochstream.controller.ClusterHealth;
+import io.epochstream.controller.ClusterStatus;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.network.ControlMessage.Statistics;
+import io.epochstream.controller.network.ControllerStatistics;
+import io.epochstream.controller.placement.InitialPlacement;
+import io.epochstream.protocol.NodeInfo;
+import io.epochstream.server.node.CommandLines;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs {@code cluster remove} against a server with scripted statuses. */
+final class RemovalProgressTest {
+  @Test
+  @Timeout(60)
+  void mapFromBeforeTheJoinDoesNotCompleteARemoval() throws IOException {
+    Queue<ClusterStatus> statuses =
+        new ConcurrentLinkedQueue<>(
+            List.of(createStatus(3, 4), createStatus(4, 4), createStatus(3, 3)));
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body =
+              OutputOptions.MAPPER.writeValueAsBytes(
+                  exchange.getRequestURI().getPath().equals("/v1/cluster")
+                      ? statuses.remove()
+                      : Map.of("nodeId", 4, "state", "REMOVING"));
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    StringWriter output = new StringWriter();
+    try {
+      CommandLines.createCommandLine(new ClusterCommand())
+          .setOut(new PrintWriter(output))
+          .execute("remove", "--url=http://127.0.0.1:" + server.getAddress().getPort(), "4");
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(output.toString())
+        .matches("Node 4 is REMOVING\\R[1-9] replicas remain\\RComplete\\R");
+    assertThat(statuses).isEmpty();
+  }
+
+  private static ClusterStatus createStatus(int localNodeCount, int controllerNodeCount) {
+    Statistics controller =
+        new Statistics(
+            new ControllerStatistics(1, 1, 0, 0, 0, 0),
+            Map.of(),
+            /* planning= */ false,
+            createMap(controllerNodeCount).computeChecksum());
+    return ClusterStatus.fromHealth(
+        "cluster", new ClusterHealth(createMap(localNodeCount), Map.of(), controller), 2);
+  }
+
+  private static ClusterMap createMap(int nodeCount) {
+    List<NodeInfo> nodes =
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(
+                id -> new NodeInfo(id, HostAndPort.fromParts("node" + id, 1), "machine" + id, ""))
+            .toList();
+    return InitialPlacement.createClusterMap(nodes, 3, nodeCount);
+  }
+}
