@@ -25,5 +25,9 @@ to the controller during a reload is repeated by its sender.
 until it repeats the split. The repeated child then stops, and its nodes are not ready. A second forced recovery deletes it, and keeps the
 older child.
 
+Letting the repeated child inherit a [raised generation](lost-move.md) was tried and undone. It replaced the running child, and so deleted
+a stream that an intact majority held. The repeated child wins that way only if the map lacked the lost child at the recovery. Keeping
+the running child needs a parent that refuses the range from its first entry on, and a split entry that creates no child. That was not built.
+
 **Test.** `LostSplitTest`, `PlannerTest.forcedPlannerRepairsAGapAnOverlapAndAnUnknownVoter` and
 `SplitTest.splitWaitsWhileTheNodeHasAReplicaWithTheChildId`.

@@ -349,6 +349,21 @@ final class Leadership {
     }
   }
 
+  /**
+   * Raises the generation to the forced increments in the term, and returns whether that has
+   * committed. The voters of a lost move can adopt a forced term from a common member, so only the
+   * generation keeps their log superseded.
+   */
+  boolean supersedeLostMoves() {
+    long generation = log.getCurrentTerm() - log.getCurrentTerm() % Recovery.FORCED_TERM_INCREMENT;
+    if (log.getConfiguration().generation() < generation
+        && !node.isSuperseded(log)
+        && isConfigurationChangeable()) {
+      appendConfiguration(log.getConfiguration().withGeneration(generation));
+    }
+    return log.getCommittedVoters().generation() >= generation;
+  }
+
   private void appendConfiguration(Configuration next) {
     appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
   }

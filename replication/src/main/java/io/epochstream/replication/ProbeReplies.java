@@ -80,7 +80,8 @@ record ProbeReplies(
     List<Integer> voterIds = localReply.membership().voters();
     return isSuperseded(localReply)
         && voterIds.size() >= replicationFactor
-        && !Recovery.isForcedSince(localReply.last().term(), getHighestTerm())
+        && !Recovery.isForcedSince(
+            localReply.last().term(), Math.max(getHighestTerm(), latestVoters.term()))
         && voterIds.stream()
             .map(this::getReply)
             .allMatch(

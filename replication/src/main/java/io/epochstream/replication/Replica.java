@@ -44,6 +44,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private Membership publishedMembership = Membership.NONE;
   private Pressure followerPressure = Pressure.NONE;
   private boolean membershipInDoubt;
+  private boolean wasForced;
   private boolean rolledBack;
   private boolean retired;
   private boolean stopped;
@@ -193,6 +194,14 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
               consensus.getLeaderId(),
               log.getGroupId(),
               new PeerMessage.FollowerReport(log.getCurrentTerm(), report));
+    }
+  }
+
+  @Override
+  public void supersedeLostMoves() {
+    Leadership leadership = getLeadership();
+    if (wasForced && leadership != null) {
+      wasForced = !leadership.supersedeLostMoves();
     }
   }
 
@@ -357,6 +366,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   boolean forceRecovery() {
     if (recovery != null) {
       recovery.force();
+      wasForced = true;
       return true;
     }
     List<Integer> awaitedIds = listAwaitedIds();

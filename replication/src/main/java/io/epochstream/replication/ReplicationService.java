@@ -428,6 +428,11 @@ public final class ReplicationService {
     return Recovery.isForcedSince(earlierTerm, laterTerm);
   }
 
+  /** Returns the number of forced increments in {@code term}. One recovery can add several. */
+  public static long countForcedIncrements(long term) {
+    return term / Recovery.FORCED_TERM_INCREMENT;
+  }
+
   /** Stops a replica, whose commits {@code leaderId} has lost, until {@link #forceRecovery}. */
   public void recordDivergence(int shardId, int leaderId) {
     Replica replica = replicas.get(shardId);

@@ -162,11 +162,14 @@ public final class ClusterMap {
     return nodes.findRecord(nodeId);
   }
 
-  /** Returns the node at {@code address} that is not removed, or null. */
+  /**
+   * Returns the node at {@code address} that is not removed, or null. An address has several ids if
+   * it joined again after a forced recovery had lost its join, and the highest one is returned.
+   */
   public @Nullable NodeRecord findNodeAt(HostAndPort address) {
     return streamMembers()
         .filter(node -> node.info().address().equals(address))
-        .findFirst()
+        .reduce((earlier, later) -> later)
         .orElse(null);
   }
 

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The records of one type, in an array indexed by id. The controller assigns ids without gaps. */
+/**
+ * The records of one type, in an array indexed by id. Only a forced recovery leaves a gap in the
+ * ids.
+ */
 final class RecordTable<T extends MetadataRecord> extends AbstractCollection<T> {
   private static final int MAX_ID = 1 << 24;
 

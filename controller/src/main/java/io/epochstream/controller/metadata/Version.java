@@ -15,7 +15,12 @@ public record Version(long term, long sequence) {
 
   /** Returns the successor that the leader of {@code leaderTerm} writes. */
   public Version createSuccessor(long leaderTerm) {
-    return new Version(Math.max(term, leaderTerm), sequence + 1);
+    return new Version(term + Math.max(0, leaderTerm - toLeaderTerm()), sequence + 1);
+  }
+
+  /** Returns the term of the last leader that wrote the record, without the offline rewrites. */
+  public long toLeaderTerm() {
+    return term % OFFLINE_TERM_STEP;
   }
 
   /**
@@ -23,7 +28,7 @@ public record Version(long term, long sequence) {
    * leader wrote before, including those that this copy of the map lacks.
    */
   public Version createOfflineSuccessor() {
-    return new Version((term / OFFLINE_TERM_STEP + 1) * OFFLINE_TERM_STEP, sequence);
+    return new Version(term + OFFLINE_TERM_STEP, sequence);
   }
 
   /** Returns a number that orders versions as {@link #isAfter} does. */

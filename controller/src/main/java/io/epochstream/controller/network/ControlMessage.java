@@ -39,6 +39,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.ConfirmIntact.class),
   @JsonSubTypes.Type(ControlMessage.Join.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
+  @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
@@ -102,6 +103,13 @@ public sealed interface ControlMessage {
 
   /** Only the node {@code nodeId} answers with {@link Pong}. */
   record Ping(int nodeId) implements ControlMessage {}
+
+  /**
+   * Accepted only by the node {@code nodeId}, and not if its map shows that {@code leaderId} was
+   * removed. A removed leader runs on a backup, and its forced term would replace the node's
+   * replica.
+   */
+  record ConfirmLearner(int nodeId, int leaderId) implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.

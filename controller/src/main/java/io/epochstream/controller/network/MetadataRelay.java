@@ -4,8 +4,10 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -102,6 +104,19 @@ public final class MetadataRelay {
     return node != null
         && node.state() == NodeRecord.State.REMOVED
         && node.version().isAfter(peer.removalVersion());
+  }
+
+  /**
+   * Returns whether {@code record} shows that a forced recovery has returned a group to voters that
+   * include both {@code peerId} and this node. That recovery has lost the peer's removal.
+   */
+  boolean provesLostRemoval(int peerId, MetadataRecord record) {
+    ShardDescriptor known = map.findShard(record.id());
+    return record instanceof ShardDescriptor group
+        && known != null
+        && group.isAfter(known)
+        && ReplicationService.isForcedSince(known.version().term(), group.version().term())
+        && group.membership().voters().containsAll(List.of(peerId, localNode.id()));
   }
 
   void mergeDelta(RelayLink source, List<MetadataRecord> records) {

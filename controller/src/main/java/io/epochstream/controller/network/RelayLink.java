@@ -1,5 +1,7 @@
 package io.epochstream.controller.network;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.network.ControlMessage.Envelope;
 import io.epochstream.runtime.Connection;
@@ -28,6 +30,7 @@ final class RelayLink implements ConnectionHandler {
   private ControlMessage.@Nullable Synchronize peer;
   private boolean established;
   private boolean ignoredRecords;
+  private boolean isRemovalLost;
   private boolean sentSinceTick;
   private int silentTicks;
 
@@ -91,6 +94,7 @@ final class RelayLink implements ConnectionHandler {
       outbox.addAll(relay.map.listDifferences(digest.digest()));
       flushRecords();
     } else if (established && message instanceof ControlMessage.Delta delta) {
+      detectLostRemoval(delta.records());
       if (isPeerRemoved()) {
         ignoredRecords = true;
       } else {
@@ -114,8 +118,20 @@ final class RelayLink implements ConnectionHandler {
     return ignoredRecords;
   }
 
+  /** Accepts a removed peer if {@code records} prove that a forced recovery lost its removal. */
+  private void detectLostRemoval(List<MetadataRecord> records) {
+    int peerId = requireNonNull(peer).nodeId();
+    if (isPeerRemoved()
+        && records.stream().anyMatch(record -> relay.provesLostRemoval(peerId, record))) {
+      isRemovalLost = true;
+      ignoredRecords = false;
+      // The peer answers with the records that this link has ignored.
+      sendMessage(new ControlMessage.Digest(relay.map.getDigest()));
+    }
+  }
+
   private boolean isPeerRemoved() {
-    return peer != null && relay.isRemoved(peer);
+    return peer != null && !isRemovalLost && relay.isRemoved(peer);
   }
 
   /** An empty frame keeps the codec, and its compilation, out of an idle node's CPU time. */

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
@@ -29,6 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   /** Nodes that keep changing postpone planning by at most this many batch delays. */
   private static final int MAX_BATCH_DELAYS = 10;
+
+  /**
+   * Each forced recovery starts a new block of node ids, because it may have lost joins that used
+   * the next ids of the previous block.
+   */
+  private static final int NODE_ID_BLOCK_SIZE = 10_000;
+
+  /** Keeps the node ids within the limit of a {@link ClusterMap}. */
+  private static final int MAX_NODE_ID_BLOCK_INDEX = 1000;
 
   private final ClusterMap map;
   private final PlannerSettings settings;
@@ -70,15 +80,49 @@ public final class Planner {
     replicaBalancer = new ReplicaBalancer(placement, preferredLeaderBalancer);
     repairer = new Repairer(placement, map, this::enqueueForBalance);
     splitter = new Splitter(placement, map, settings.shardsPerNode(), this::enqueueForBalance);
-    lastNodeId = map.getNodes().stream().mapToInt(NodeRecord::id).max().orElse(0);
+    int blockIndex =
+        (int) Math.min(ReplicationService.countForcedIncrements(term), MAX_NODE_ID_BLOCK_INDEX);
+    lastNodeId =
+        map.getNodes().stream()
+            .mapToInt(NodeRecord::id)
+            .reduce(blockIndex * NODE_ID_BLOCK_SIZE, Math::max);
     for (NodeRecord record : map.getNodes()) {
       if (record.state() == NodeRecord.State.REMOVED) {
-        removedNodes.put(record.info().address(), record);
+        recordRemoval(record);
       }
     }
     placement.nodes.values().forEach(PlacedNode::inferExpiry);
     placement.nodes.values().forEach(this::trackNode);
-    unissuedNodes.clear();
+    // A record of the forced term replaces every version that the recovery has lost.
+    unissuedNodes.removeIf(node -> !predatesForcedRecovery(node.version));
+    map.getShards().forEach(this::cancelLostRemovals);
+  }
+
+  private boolean predatesForcedRecovery(Version version) {
+    return ReplicationService.isForcedSince(version.toLeaderTerm(), term);
+  }
+
+  private void recordRemoval(NodeRecord record) {
+    removedNodes.merge(
+        record.info().address(), record, (known, added) -> known.id() > added.id() ? known : added);
+  }
+
+  /**
+   * Adds the removed voters of a forced group again. Their removal can reach the map before the
+   * forced controller has issued their records.
+   */
+  private void cancelLostRemovals(ShardDescriptor group) {
+    if (!ReplicationService.isForcedSince(0, group.version().term())) {
+      return;
+    }
+    for (int voterId : group.membership().voters()) {
+      NodeRecord voter = map.findNode(voterId);
+      if (voter != null
+          && voter.equals(removedNodes.get(voter.info().address()))
+          && predatesForcedRecovery(voter.version())) {
+        addMember(voter.info());
+      }
+    }
   }
 
   /**
@@ -91,6 +135,11 @@ public final class Planner {
       return "machine %s is in zone '%s', but the node has --zone='%s'"
           .formatted(machine.name, machine.zone, candidate.zone());
     }
+    addMember(candidate);
+    return null;
+  }
+
+  private void addMember(NodeInfo candidate) {
     if (!addresses.contains(candidate.address())) {
       NodeRecord former = removedNodes.remove(candidate.address());
       PlacedNode node =
@@ -103,14 +152,13 @@ public final class Planner {
       node.version = former == null ? Version.INITIAL : former.version();
       trackNode(node);
     }
-    return null;
   }
 
   /** Applies an operator's request. Returns the reason for a refusal, or null. */
   public @Nullable String setNodeState(int nodeId, NodeRecord.State state) {
     PlacedNode node = placement.nodes.get(nodeId);
     if (node == null) {
-      return state == NodeRecord.State.REMOVING && nodeId >= 1 && nodeId <= lastNodeId
+      return state == NodeRecord.State.REMOVING && map.findNode(nodeId) != null
           ? null
           : "node " + nodeId + " is not a member of the cluster";
     } else if (state == NodeRecord.State.REMOVED) {
@@ -121,12 +169,14 @@ public final class Planner {
     long machineCount =
         placement.nodes.values().stream()
             .filter(other -> !other.equals(node) && other.state == NodeRecord.State.ACTIVE)
+            // A dead node can leave regardless, because that takes no replica out of service.
+            .filter(other -> !other.expired || node.down)
             .map(other -> other.machine.name)
             .distinct()
             .limit(placement.replicationFactor)
             .count();
     if (node.state == NodeRecord.State.ACTIVE && machineCount < placement.replicationFactor) {
-      return "without node %d, %d machines remain for %d replicas; add a node first"
+      return "without node %d, %d machines remain for %d replicas; add or restart a node first"
           .formatted(nodeId, machineCount, placement.replicationFactor);
     }
     node.state = state;
@@ -199,6 +249,9 @@ public final class Planner {
   public void onRecordChanged(MetadataRecord record) {
     mapChanged = true;
     nodesChanged |= record instanceof NodeRecord;
+    if (record instanceof ShardDescriptor group) {
+      cancelLostRemovals(group);
+    }
   }
 
   /** Runs up to {@code maxStepCount} searches, and returns whether more are due at once. */
@@ -238,7 +291,7 @@ public final class Planner {
       records.add(node.toRecord());
       if (node.state == NodeRecord.State.REMOVED) {
         addresses.remove(node.info.address());
-        removedNodes.put(node.info.address(), node.toRecord());
+        recordRemoval(node.toRecord());
       }
     }
     unissuedNodes.clear();

@@ -240,6 +240,56 @@ final class PlannerTest {
     assertThat(cluster.map.streamMembers().map(NodeRecord::id)).containsExactly(1, 2, 3, 4, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedNodeRecordsReplaceALostRemoval(boolean isRelocated) {
+    PlannerFixture cluster = new PlannerFixture(4, 1, 1);
+    NodeRecord node = cluster.map.findNode(4);
+    Version version = isRelocated ? node.version().createOfflineSuccessor() : node.version();
+    cluster.map.mergeRecord(
+        new NodeRecord(version, node.info(), node.ringSlot(), State.ACTIVE, false, false));
+    Version lostVersion = version.createSuccessor(2).createSuccessor(2);
+
+    cluster.forceRecovery();
+    cluster.runForSeconds(1);
+
+    Version forcedVersion = cluster.map.findNode(4).version();
+    assertThat(forcedVersion.isAfter(lostVersion)).isTrue();
+    assertThat(forcedVersion.createOfflineSuccessor().isAfter(lostVersion.createOfflineSuccessor()))
+        .isTrue();
+    assertThat(cluster.createPlanner().collectChanges()).isEmpty();
+  }
+
+  @Test
+  void eachForcedRecoveryStartsABlockOfNodeIds() {
+    PlannerFixture cluster = new PlannerFixture(3, 1, 1);
+    cluster.forceRecovery();
+    cluster.addMachines(1);
+    cluster.planner = cluster.createPlanner();
+    cluster.addMachines(1);
+    cluster.forceRecovery();
+    cluster.addMachines(1);
+
+    assertThat(cluster.map.getNodes())
+        .extracting(NodeRecord::id)
+        .containsExactly(1, 2, 3, 10_001, 10_002, 20_001);
+    assertThat(cluster.planner.setNodeState(9, State.REMOVING)).contains("node 9 is not a member");
+  }
+
+  @Test
+  void drainDoesNotCountAMachineThatIsDownBeyondTheRepairDelay() {
+    PlannerFixture cluster = new PlannerFixture(5, 1, 1);
+    cluster.planner.setNodeDown(4, true);
+    cluster.planner.setNodeDown(5, true);
+    cluster.runForSeconds(70);
+
+    assertThat(cluster.planner.setNodeState(3, State.DRAINING))
+        .contains("2 machines remain for 3 replicas");
+    cluster.planner.setNodeDown(3, true);
+    cluster.runForSeconds(70);
+    assertThat(cluster.planner.setNodeState(5, State.REMOVING)).isNull();
+  }
+
   @Test
   void invalidRequestsAreRefused() {
     Planner planner = new PlannerFixture(3, 1, 1).planner;

@@ -98,6 +98,8 @@ public final class ClusterRelocation {
   }
 
   private static void replaceAddresses(ClusterMap map, Map<HostAndPort, HostAndPort> newAddresses) {
+    // An address can already have two ids, after a forced recovery that lost its first join.
+    int addressCount = Set.copyOf(listAddresses(map)).size();
     for (NodeRecord node : List.copyOf(map.getNodes())) {
       map.mergeRecord(
           new NodeRecord(
@@ -110,7 +112,7 @@ public final class ClusterRelocation {
     }
     List<HostAndPort> addresses = listAddresses(map);
     checkArgument(
-        Set.copyOf(addresses).size() == addresses.size(),
+        Set.copyOf(addresses).size() == addressCount,
         "--address would give two current or removed nodes the same address: %s",
         addresses);
   }

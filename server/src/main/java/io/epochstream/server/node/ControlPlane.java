@@ -3,6 +3,7 @@ package io.epochstream.server.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import io.epochstream.controller.ClusterHealth;
 import io.epochstream.controller.ClusterHealth.GroupHealth;
 import io.epochstream.controller.ClusterStatus;
@@ -225,6 +226,13 @@ public final class ControlPlane {
               getDiskState(),
               listLedGroupIds(),
               context.listSuspendedNodeIds()));
+    } else if (request instanceof ControlMessage.ConfirmLearner learner
+        && learner.nodeId() == context.nodeId()) {
+      NodeRecord leader = context.map().findNode(learner.leaderId());
+      callback.accept(
+          leader != null && leader.state() == NodeRecord.State.REMOVED
+              ? new Unavailable("node " + leader.id() + " was removed")
+              : new Accepted());
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
     } else if (request instanceof ControlMessage.StartReplica start) {
@@ -266,7 +274,8 @@ public final class ControlPlane {
       return new Refused(
           "machine %s is not in zone '%s'".formatted(candidate.machine(), candidate.zone()));
     }
-    for (NodeRecord removed : context.map().getNodes()) {
+    // The planner also selects the highest id of an address.
+    for (NodeRecord removed : Lists.reverse(List.copyOf(context.map().getNodes()))) {
       if (removed.info().address().equals(candidate.address())) {
         return new ControlMessage.Joined(
             clusterId,

@@ -35,9 +35,9 @@ final class LearnerAdmission {
           .client()
           .sendRequest(
               requireNonNull(context.map().findAddress(nodeId)),
-              new ControlMessage.Ping(nodeId),
+              new ControlMessage.ConfirmLearner(nodeId, context.nodeId()),
               reply -> {
-                if (reply instanceof ControlMessage.Pong) {
+                if (reply instanceof ControlMessage.Accepted) {
                   mapFile.saveNewNodes(() -> admittedNodeIds.set(nodeId));
                 } else {
                   pendingNodeIds.clear(nodeId);

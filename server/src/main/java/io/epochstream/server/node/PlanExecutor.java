@@ -45,6 +45,10 @@ final class PlanExecutor {
   boolean advanceGroup(GroupStatus status) {
     ShardReplica shard = replicas.findShard(status.shardId());
     ShardDescriptor actual = publishDescriptor(status);
+    // A repeated child would inherit the raised generation, and replace one that may be intact.
+    if (ReplicationService.isForcedSince(0, status.term()) && !hasLostChild(actual)) {
+      requireNonNull(replicas.findGroup(status.shardId())).supersedeLostMoves();
+    }
     ShardPlan plan = context.map().findPlan(status.shardId());
     if (plan == null || plan.isFulfilledBy(actual) || plan.endHash() > actual.endHash()) {
       pacer.resetGroup(status.shardId());
@@ -86,6 +90,13 @@ final class PlanExecutor {
   /** Drops the state for a group that this node does not lead. */
   void releaseGroup(int groupId) {
     pacer.resetGroup(groupId);
+  }
+
+  private boolean hasLostChild(ShardDescriptor parent) {
+    return context.map().getShards().stream()
+        .anyMatch(
+            shard ->
+                shard.startHash() > parent.startHash() && shard.startHash() < parent.endHash());
   }
 
   private Membership computeNextMembership(GroupStatus status, ShardPlan plan) {

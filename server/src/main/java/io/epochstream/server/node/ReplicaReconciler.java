@@ -9,6 +9,7 @@ import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.replication.CommittedVoters;
 import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Cancellable;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -205,7 +206,9 @@ final class ReplicaReconciler {
    * log grows while the reply is in flight, the node may have been added again, and it asks anew.
    */
   private void deleteIfRemoved(int groupId) {
-    if (assignedGroups.containsKey(groupId) || !confirmingGroupIds.add(groupId)) {
+    if (assignedGroups.containsKey(groupId)
+        || hasLostDescriptor(groupId)
+        || !confirmingGroupIds.add(groupId)) {
       return;
     }
     long lastIndex = getLastIndex(groupId);
@@ -224,6 +227,17 @@ final class ReplicaReconciler {
             replicas.deleteReplica(groupId);
           }
         });
+  }
+
+  /** Returns whether the map names voters that the local replica's forced recovery supersedes. */
+  private boolean hasLostDescriptor(int groupId) {
+    if (context.replication().getGroupStatus(groupId) == null) {
+      return false;
+    }
+    CommittedVoters published = getPublishedVoters(groupId);
+    CommittedVoters local = context.replication().getCommittedVoters(groupId);
+    return local.generation() > published.generation()
+        && ReplicationService.isForcedSince(published.term(), local.term());
   }
 
   private void confirmRemoval(int groupId, Consumer<ControlMessage> callback) {

@@ -14,6 +14,7 @@ import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
@@ -151,11 +152,20 @@ class LostSplitTest {
     cluster.addNode("machine5");
     cluster.runFor(Duration.ofSeconds(15));
     ClusterFixture.moveGroup(cluster, 4, List.of(4, 5, staleNode.getId()));
+    String childStream =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "later" + index)
+            .filter(name -> getMap().findShard(4).toRoute().containsHash(StreamHash.hashName(name)))
+            .findFirst()
+            .orElseThrow();
+    client.createStream(childStream, Expiry.UNSET);
     cluster.runFor(Duration.ofSeconds(5));
 
     forceRestoredNodes();
     startStaleNode();
 
+    assertThat(client.sendRequest(new Query.Describe(childStream)))
+        .isInstanceOf(Response.Described.class);
     assertStreamsExist();
     KnownIssues.expectFailure(
         "A child of a lost split keeps running on a majority of other nodes",

@@ -1,0 +1,212 @@
+package io.epochstream.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.replication.ReplicationService;
+import io.epochstream.server.node.NodeIdentity;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Nodes 1 and 3 are restored from before some joins and removals, and forced to recover. Node 2
+ * then returns with the records of those changes.
+ */
+class LostMembershipTest {
+  private final SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3);
+  private final ScriptedClient client = new ScriptedClient(cluster);
+  private final SimulatedNode staleNode = cluster.getNode(2);
+  private final List<SimulatedNode> restoredNodes = List.of(cluster.getNode(1), cluster.getNode(3));
+  private List<NodeStorage> backups = List.of();
+
+  @BeforeEach
+  void createBackups() {
+    client.commitRecord(1);
+    cluster.runFor(Duration.ofSeconds(3));
+    backups = restoredNodes.stream().map(node -> node.getStorage().copy()).toList();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void replacementDoesNotGetTheIdOfALostJoin() {
+    SimulatedNode lostNode = addNode();
+    restoreBackups();
+    forceRestoredNodes();
+    SimulatedNode replacement = addNode();
+
+    assertThat(readNodeId(replacement)).isNotEqualTo(readNodeId(lostNode));
+    staleNode.start();
+    lostNode.start();
+    assertRunningNodesAreMembers();
+  }
+
+  @Test
+  void addressThatJoinsInBothHistoriesKeepsItsLaterId() {
+    SimulatedNode node = addNode();
+    restoreBackups();
+    forceRestoredNodes();
+    restartWithEmptyDisk(node);
+    int nodeId = readNodeId(node);
+
+    staleNode.start();
+
+    assertRunningNodesAreMembers();
+    assertThat(cluster.fetchStatus().settled()).isTrue();
+    restartWithEmptyDisk(node);
+    assertThat(readNodeId(node)).isEqualTo(nodeId);
+
+    removeNode(4);
+    removeNode(nodeId);
+    restartWithEmptyDisk(node);
+    assertThat(readNodeId(node)).isEqualTo(nodeId);
+    assertThat(node.isReady()).isTrue();
+  }
+
+  @Test
+  void returningNodeDoesNotRepeatALostRemoval() {
+    replaceRestoredNodes();
+    restoreBackups();
+    forceRestoredNodes();
+
+    staleNode.start();
+
+    assertRunningNodesAreMembers();
+  }
+
+  @Test
+  void returningMajorityOfALostMoveDiscardsItsReplicas() {
+    replaceRestoredNodes();
+    restoreBackups();
+    forceRestoredNodes();
+
+    cluster.nodes.forEach(SimulatedNode::start);
+
+    assertRunningNodesAreMembers();
+  }
+
+  @Test
+  void forcedRecoveryCancelsARemovalThatItsMapAlreadyHas() {
+    replaceRestoredNodes();
+    restoreBackups();
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(15));
+    staleNode.kill();
+
+    forceRestoredNodes();
+    staleNode.start();
+
+    assertRunningNodesAreMembers();
+  }
+
+  @Test
+  void returningNodeWithoutAControllerReplicaAcceptsTheRecoveredNodes() {
+    replaceRestoredNodes();
+    addNode();
+    staleNode.runOnControlPlane(
+        control -> control.setNodeState(staleNode.getId(), NodeRecord.State.DRAINING, reply -> {}));
+    cluster.pollCondition("the drain", () -> staleNode.getGroupStatuses().isEmpty());
+    cluster.runFor(Duration.ofSeconds(3));
+    restoreBackups();
+    forceRestoredNodes();
+
+    staleNode.start();
+
+    assertRunningNodesAreMembers();
+  }
+
+  @Test
+  void forcedNodesDoNotTakeOverAClusterThatReplacedAllTheirPeers() {
+    replaceRestoredNodes();
+    addNode();
+    removeNode(staleNode.getId());
+    restoreBackups();
+    forceRestoredNodes();
+    List<SimulatedNode> laterNodes = cluster.nodes.subList(3, 6);
+
+    laterNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(60));
+
+    for (SimulatedNode node : laterNodes) {
+      assertThat(node.isReady()).as(cluster.describeReplicas()).isTrue();
+      assertThat(node.getGroupStatuses())
+          .noneMatch(status -> ReplicationService.isForcedSince(0, status.term()));
+    }
+  }
+
+  private SimulatedNode addNode() {
+    cluster.addNode("machine" + (cluster.nodes.size() + 1));
+    cluster.runFor(Duration.ofSeconds(20));
+    return cluster.nodes.get(cluster.nodes.size() - 1);
+  }
+
+  private void restartWithEmptyDisk(SimulatedNode node) {
+    node.replaceStorage(NodeStorage.createEmpty());
+    node.start();
+    cluster.runFor(Duration.ofSeconds(20));
+  }
+
+  private void replaceRestoredNodes() {
+    addNode();
+    addNode();
+    restoredNodes.forEach(node -> removeNode(node.getId()));
+  }
+
+  private void removeNode(int nodeId) {
+    staleNode.runOnControlPlane(
+        control -> control.setNodeState(nodeId, NodeRecord.State.REMOVING, reply -> {}));
+    cluster.pollCondition(
+        "the removal",
+        () -> cluster.placement.map.findNode(nodeId).state() == NodeRecord.State.REMOVED);
+    cluster.pollCondition("the placement", cluster.placement::isSettled);
+  }
+
+  private void restoreBackups() {
+    cluster.nodes.forEach(SimulatedNode::kill);
+    for (int i = 0; i < restoredNodes.size(); i++) {
+      restoredNodes.get(i).replaceStorage(backups.get(i));
+    }
+    restoredNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+  }
+
+  /** Also commits a second record, which only the forced history has. */
+  private void forceRestoredNodes() {
+    for (SimulatedNode node : restoredNodes) {
+      node.runOnReplication(
+          replication ->
+              replication
+                  .getGroupStatuses()
+                  .forEach(status -> replication.forceRecovery(status.shardId())));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+    client.commitRecord(2);
+  }
+
+  private void assertRunningNodesAreMembers() {
+    cluster.runFor(Duration.ofSeconds(60));
+    List<SimulatedNode> runningNodes =
+        cluster.nodes.stream().filter(node -> node.getProcess().isAlive()).toList();
+    assertThat(runningNodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+    for (SimulatedNode node : runningNodes) {
+      assertThat(requireNonNull(node.findMap()).getNodes())
+          .filteredOn(record -> record.state() == NodeRecord.State.ACTIVE && !record.down())
+          .extracting(NodeRecord::id)
+          .containsExactlyElementsOf(
+              runningNodes.stream().map(LostMembershipTest::readNodeId).toList());
+    }
+    assertThat(client.readTailOffset()).isEqualTo(2);
+    client.commitRecord(3);
+  }
+
+  private static int readNodeId(SimulatedNode node) {
+    return requireNonNull(NodeIdentity.readFrom(node.getStorage().disk())).nodeId();
+  }
+}
