@@ -471,3 +471,32 @@ test.concurrent.for(["first", "second"])(
     expect(await getStreamName(thirdRunId)).toBe(name);
   },
 );
+
+test.concurrent(
+  "a deleted stream without records does not return after its id is reused",
+  async (context) => {
+    const { expect, baseName, startExecution, getHandle, getStreamName } =
+      await createOwnershipFixture(context);
+    const runId = await startExecution([]);
+    await getHandle().result();
+    await deleteStream(await getStreamName(runId));
+    expect(await getStreamName(await startExecution([["waitForSignal"]]))).toBe(baseName);
+
+    await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
+  },
+);
+
+test.concurrent(
+  "an execution without output gets a stream if an earlier one is deleted after its end",
+  async (context) => {
+    const { baseName, startExecution, getHandle, getStreamName, waitForStream, expectTranscript } =
+      await createOwnershipFixture(context);
+    await startExecution(["first"]);
+    await waitForStream(baseName, { closed: true });
+    const runId = await startExecution([]);
+    await getHandle().result();
+    await deleteStream(baseName);
+
+    await expectTranscript(await getStreamName(runId), "end:completed");
+  },
+);

@@ -7,7 +7,7 @@ import {
   type RunEnd,
   type RunInfo,
 } from "./history-reader.js";
-import { getClaimState, parseReference, type Run } from "./reference.js";
+import { getClaimState, parseReference, type Reference, type Run } from "./reference.js";
 
 /** A search ends after this many unclaimed names in a row, because fewer may have been deleted. */
 const FIRST_RUN_LOOKAHEAD = 2;
@@ -93,6 +93,17 @@ export class CandidateSearch {
   async getCandidateName(run: Run, index: number): Promise<string> {
     const { firstRunId } = await this.#history.getRunInfo(run);
     return formatName(this.#streamPrefix + run.workflowId, firstRunId, index);
+  }
+
+  /** Resolves to the owner of the last deleted stream of a candidate, if that was closed. */
+  async findDeletedOwner(run: Run, index: number): Promise<Reference | undefined> {
+    const reference = await this.#client.admin.getDeletedReference(await this.getCandidateName(run, index));
+    const owner = getClaimState(reference) === "revoked" ? undefined : parseReference(reference);
+    return owner?.firstRunId &&
+      owner.run.namespace === run.namespace &&
+      owner.run.workflowId === run.workflowId
+      ? owner
+      : undefined;
   }
 
   async #readStoredIndex(run: Run): Promise<number> {

@@ -66,22 +66,57 @@ export class StreamLocator {
   }
 
   /**
-   * Like `locateStream`, but for a chain that ended without output, only a later deletion of the name to claim
-   * refuses the claim. Any other deletion may have been that of another chain's stream, because a tombstone
-   * has no owner.
+   * Like `locateStream`, but a chain that ended without output gets a stream after the deletion of what may
+   * have been another chain's.
    */
   async locateStreamForReader(run: Run, startedAtMs: number): Promise<string> {
     try {
       return await this.locateStream(run, startedAtMs);
     } catch (error) {
-      const end = hasCode(error, "FENCED")
-        ? await this.#history.findEndWithoutOutput(run).catch(ignoreNotFound)
+      const claimTimeMs = hasCode(error, "FENCED")
+        ? await this.#findClaimTimeWithoutOutput(run, startedAtMs)
         : undefined;
-      if (end === undefined) {
+      if (claimTimeMs === undefined) {
         throw error;
       }
-      return this.#claimStream(run, end.endedAtMs, undefined, false);
+      return this.#claimStream(run, claimTimeMs, undefined, false);
     }
+  }
+
+  /** Resolves to whether a later `startedAtMs` may let `locateStreamForReader` succeed. */
+  async canClaimLater(run: Run): Promise<boolean> {
+    return (
+      (await this.#history.findCurrentRun(run).catch(ignoreNotFound)) !== undefined ||
+      (await this.#findClaimTimeWithoutOutput(run, Infinity)) === Infinity
+    );
+  }
+
+  /**
+   * Resolves to the time after which a deletion of the name to claim must refuse the claim. Resolves to
+   * `undefined` unless the chain ended without output, and no tombstone shows that it had a stream.
+   */
+  async #findClaimTimeWithoutOutput(run: Run, startedAtMs: number): Promise<number | undefined> {
+    let claimTimeMs = (await this.#history.findEndWithoutOutput(run).catch(ignoreNotFound))?.endedAtMs;
+    if (claimTimeMs === undefined) {
+      return undefined;
+    }
+    const { firstRunId, runNumber } = await this.#history.getRunInfo(run);
+    const { index: freeIndex } = await this.#search.findClaims(run);
+    for (let index = 0; index <= freeIndex + 1; index++) {
+      const owner = await this.#search.findDeletedOwner(run, index);
+      if (owner === undefined) {
+        continue;
+      }
+      const isOwnChain = owner.firstRunId === firstRunId;
+      const isEarlier = ((await this.#history.findRunInfo(owner.run))?.runNumber ?? 0) < runNumber;
+      if (isOwnChain && !isEarlier) {
+        return undefined;
+      }
+      if (index === freeIndex && !isOwnChain && isEarlier) {
+        claimTimeMs = startedAtMs;
+      }
+    }
+    return claimTimeMs;
   }
 
   /** Resolves to whether `stream`, which a search for `run` found, is that of a reset after the run's end. */

@@ -116,7 +116,7 @@ export class WorkflowStreams {
         if (
           !hasCode(error, "FENCED") ||
           retryCount === MAX_CLAIM_RETRIES ||
-          (await this.#hasChainEnded(owner))
+          !(await this.#locator.canClaimLater(owner))
         ) {
           throw error;
         }

@@ -7,6 +7,8 @@ import com.google.common.base.Suppliers;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -220,6 +222,19 @@ record CandidateSearch(
                     found
                         .filter(stream -> stream.closed() || !stream.reference().isEmpty())
                         .orElse(null)));
+  }
+
+  /** Returns the owner of the last deleted stream of a candidate, if that was closed. */
+  Optional<StoredReference> findDeletedOwner(RunReference run, int index) {
+    var query = new Query.DescribeDeleted(getCandidateName(run, index));
+    return Optional.of(
+            awaitLookup(client.getAdmin().sendRequest(query, Response.DeletedReference.class))
+                .reference())
+        .filter(reference -> ClaimState.fromReference(reference) != ClaimState.REVOKED)
+        .flatMap(StoredReference::fromText)
+        .filter(
+            owner ->
+                owner.run().withRunId(run.runId()).equals(run) && !owner.firstRunId().isEmpty());
   }
 
   Optional<StreamInfo> findStream(String name) {

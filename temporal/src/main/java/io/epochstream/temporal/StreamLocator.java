@@ -101,9 +101,8 @@ final class StreamLocator {
   }
 
   /**
-   * Like {@link #locateStream}, but for a chain that ended without output, only a later deletion of
-   * the name to claim refuses the claim. Any other deletion may have been that of another chain's
-   * stream, because a tombstone has no owner.
+   * Like {@link #locateStream}, but a chain that ended without output gets a stream after the
+   * deletion of what may have been another chain's.
    *
    * @param skipsExpiredRuns whether an expired history counts as one without output
    */
@@ -111,13 +110,50 @@ final class StreamLocator {
     try {
       return locateStream(run, startedAtMs);
     } catch (FencedException e) {
-      RunEnd end =
-          HistoryReader.findRetained(() -> history.findEndWithoutOutput(run, skipsExpiredRuns))
-              .flatMap(found -> found)
-              .orElseThrow(() -> e);
-      return claimStream(
-          run, end.endedAtMs(), search.findClaims(run), /* probesFirstName= */ false);
+      long claimTimeMs =
+          findClaimTimeWithoutOutput(run, startedAtMs, skipsExpiredRuns).orElseThrow(() -> e);
+      return claimStream(run, claimTimeMs, search.findClaims(run), /* probesFirstName= */ false);
     }
+  }
+
+  /** Returns whether a later {@code startedAtMs} may let {@link #locateStreamForReader} succeed. */
+  boolean canClaimLater(RunReference run) {
+    return history.findCurrentRun(run).isPresent()
+        || findClaimTimeWithoutOutput(run, Long.MAX_VALUE, /* skipsExpiredRuns= */ false)
+            .equals(Optional.of(Long.MAX_VALUE));
+  }
+
+  /**
+   * Returns the time after which a deletion of the name to claim must refuse the claim. Returns
+   * empty unless the chain ended without output, and no tombstone shows that it had a stream.
+   */
+  private Optional<Long> findClaimTimeWithoutOutput(
+      RunReference run, long startedAtMs, boolean skipsExpiredRuns) {
+    Optional<Long> claimTimeMs =
+        HistoryReader.findRetained(() -> history.findEndWithoutOutput(run, skipsExpiredRuns))
+            .flatMap(end -> end.map(RunEnd::endedAtMs));
+    if (claimTimeMs.isEmpty()) {
+      return claimTimeMs;
+    }
+    HistoryReader.RunInfo info = history.getRunInfo(run);
+    int freeIndex = search.findClaims(run).index();
+    for (int index = 0; index <= freeIndex + 1; index++) {
+      StoredReference owner = search.findDeletedOwner(run, index).orElse(null);
+      if (owner == null) {
+        continue;
+      }
+      boolean isOwnChain = owner.firstRunId().equals(info.firstRunId());
+      boolean isEarlier =
+          history.findRunInfo(owner.run()).map(HistoryReader.RunInfo::runNumber).orElse(0L)
+              < info.runNumber();
+      if (isOwnChain && !isEarlier) {
+        return Optional.empty();
+      }
+      if (index == freeIndex && !isOwnChain && isEarlier) {
+        claimTimeMs = Optional.of(startedAtMs);
+      }
+    }
+    return claimTimeMs;
   }
 
   /** Returns whether a search for {@code run} finds the stream of a reset after its end. */

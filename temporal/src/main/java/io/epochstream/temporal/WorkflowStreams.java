@@ -107,7 +107,7 @@ final class WorkflowStreams implements AutoCloseable {
         return locator.locateStreamForReader(
             owner, System.currentTimeMillis(), /* skipsExpiredRuns= */ false);
       } catch (FencedException e) {
-        if (retryCount == MAX_CLAIM_RETRIES || history.findCurrentRun(owner).isEmpty()) {
+        if (retryCount == MAX_CLAIM_RETRIES || !locator.canClaimLater(owner)) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(CLAIM_RETRY_INTERVAL);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
@@ -196,7 +197,41 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(readStream(worker.getStreamName(second))).containsExactly("end:failed");
   }
 
-  /** Temporal and the cluster reach the same state as in the previous test. */
+  @Test
+  void executionWithoutOutputGetsAStreamIfAnEarlierOneIsDeletedAfterItsEnd() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first");
+    endRun("completed");
+    readStream(baseName);
+    startExecution();
+    endRun("failed");
+    deleteStream(baseName);
+
+    assertThat(readStream(worker.getStreamName(currentRun))).containsExactly("end:failed");
+  }
+
+  /** A tombstone has only the name's last owner. */
+  @Test
+  void executionWithoutOutputGetsAStreamAfterALaterOneIsDeleted() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution first = startExecution();
+    endRun("failed");
+    startExecution();
+    writeRecord(ACTIVITY, "second");
+    endRun("completed");
+    readStream(baseName);
+    deleteStream(baseName);
+
+    Throwable failure =
+        catchThrowableOfType(FencedException.class, () -> worker.getStreamName(first));
+
+    KnownIssues.expectFailure(
+        "A deleted stream without records cannot be told from one that never existed",
+        () -> assertThat(failure).isNull());
+  }
+
+  /** Only the owner in the tombstone shows that this execution had a stream. */
   @Test
   void deletedStreamWithoutRecordsDoesNotReturn() throws Exception {
     startWorker(IDLE_RESOLVER);
@@ -209,9 +244,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
     Throwable failure = catchThrowable(() -> worker.getStreamName(execution));
 
-    KnownIssues.expectFailure(
-        "A deleted stream without records cannot be told from one that never existed",
-        () -> assertThat(failure).isInstanceOf(FencedException.class));
+    assertThat(failure).isInstanceOf(FencedException.class);
   }
 
   /** A purge of unrelated tombstones refuses the same claim as the delete in this test. */
@@ -344,9 +377,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
     Throwable failure = catchThrowable(() -> worker.getStreamName(currentRun));
 
-    KnownIssues.expectFailure(
-        "A deleted stream without records cannot be told from one that never existed",
-        () -> assertThat(failure).isInstanceOf(FencedException.class));
+    assertThat(failure).isInstanceOf(FencedException.class);
   }
 
   /** Deletes the first execution's stream while the second one runs. */
