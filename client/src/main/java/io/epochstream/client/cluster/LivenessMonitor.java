@@ -137,10 +137,11 @@ final class LivenessMonitor {
   private void countSilentTick(int largestInFlightBytes, long maxPingDelayNanos) {
     silentTicks++;
     unansweredTicks += unansweredCount > 0 ? 1 : 0;
-    stalled |=
-        !receivingFrame
-            && Math.max(silentTicks, unansweredTicks)
-                >= STALLED_AFTER_TICKS + largestInFlightBytes / MIN_BYTES_PER_TICK;
+    int overdueTicks = Math.max(silentTicks, unansweredTicks) - STALLED_AFTER_TICKS;
+    // A large response reports its progress, so only a large request explains a longer silence.
+    if (!stalled && !receivingFrame && overdueTicks >= 0) {
+      stalled = overdueTicks >= connection.findLargestSentPayloadBytes() / MIN_BYTES_PER_TICK;
+    }
     if (!silenceProbed
         && (silentTicks >= PING_AFTER_TICKS
             || unansweredTicks == PING_AFTER_TICKS

@@ -97,6 +97,14 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return liveness.isStalled();
   }
 
+  int findLargestSentPayloadBytes() {
+    return requests.values().stream()
+        .filter(request -> request.sent)
+        .mapToInt(PendingRequest::getPayloadBytes)
+        .max()
+        .orElse(0);
+  }
+
   /** Explains, for a log line, what {@code request} waits for on this connection. */
   String describeWait(PendingRequest request) {
     return "%s %s, which has %d unanswered requests of %d bytes"

@@ -67,6 +67,18 @@ class UnreachableLeaderTest {
     assertPlainCommandsSucceed();
   }
 
+  @Test
+  void requestedPageSizeDoesNotDelayTheSwitchToFollower() {
+    subscribeToStream();
+    assertAttemptCommitsWithin(1, Duration.ofSeconds(1));
+
+    cluster.network.getLink(HOST, leader.getHost()).setConditions(1, 0);
+    cluster.network.getLink(leader.getHost(), HOST).setConditions(1, 0);
+    assertThat(sendRequests(Duration.ofSeconds(2), new Query.Read("s", 0, 0, 1 << 20)))
+        .singleElement()
+        .isNotInstanceOf(Response.Refused.class);
+  }
+
   private void assertAttemptCommitsWithin(int task, Duration limit) {
     AttemptId id = new AttemptId("s", AttemptId.DEFAULT_PRODUCER, new Epoch(1, task, 1), "w");
     List<Response> responses =
