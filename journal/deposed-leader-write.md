@@ -6,17 +6,19 @@
 resumes, and writes the record to its log. The entry never commits, no reader sees it, and the writer gets `FENCED`. The bytes stay on that disk
 until the log segment is released.
 
-**Why no fix exists.** A leader's decision to write and the write itself are two steps, and its process or its disk can pause between
+**Why no full fix exists.** A leader's decision to write and the write itself are two steps, and its process or its disk can pause between
 them for any time. The other replicas cannot tell that pause from a dead machine. They must then acknowledge the higher `open` without that
 node, or a shard would stop whenever one machine fails. The node resumes with the write already decided, and no message can reach it first.
-A lease or a confirmation round only moves the check, which still precedes the write.
+A lease or a confirmation round only moves the check, which still precedes the write. A second model-run reading agrees.
 
-**What could be narrowed.** The argument covers appends that the leader checked before the higher `open` was acknowledged. In the test, it
-checks the append later. That order needs no second round trip in every write: before it logs a batch, a leader could compare its monotonic
-clock with its last contact with a quorum, and confirm its leadership only if that contact is older than `failureTimeout`. This would cover
-every long pause before the check, but not an election after a closed connection, which only a confirmation of each batch covers.
-Overwriting a truncated entry would limit how long its bytes stay. None of these is implemented or measured. The bytes would still reach the
-disk whenever the pause falls after the check.
+**Partial fix.** The argument covers only appends that the leader checked before the higher `open` was acknowledged. A leader that has paused
+for over `failureTimeout`, or has found no responsive quorum, now holds its proposals until a quorum confirms it. A deposed one discards them.
 
-**Test.** `DeposedLeaderWriteTest`, as an expected failure. It also checks that the write is refused and reaches no other disk. It shows the
-order that could be narrowed; no test stalls the leader's disk after the check.
+**Cost.** One more round trip for a group's first write after such an event, and after its node was idle, because idle ticks look like pauses.
+
+**Not covered.** A leader that is cut off without a pause logs what it receives until it notices, and so does one that was deposed after a
+closed connection. Only a confirmation of every batch covers those. It was rejected, because it adds a round trip to every write,
+and the bytes would still reach the disk whenever a pause follows the check.
+
+**Test.** `DeposedLeaderWriteTest`. A pause before the check is a plain test, and a disk that stalls after it is the expected failure.
+Both run in the simulation. On real processes, HTTP appends to a resumed node got 503 and reached no disk, with and without the fix.

@@ -11,6 +11,7 @@ waits until other writes have added as many bytes, so rewrites cannot sustain th
 **Cost.** One copy of the entries per retained log.
 
 **Limits.** The block is built on the heap, so a group with more than 64 MiB above its marker is not rewritten. That can be a busy shard that
-waits for recovery after a crash.
+waits for recovery after a crash. A rewrite in several blocks needs a new record type, because a crash after the truncation would lose
+the later entries. That was not tried.
 
 **Test.** `LogSpaceTest.groupWithoutAMajorityKeepsItsEntriesButNoOldSegments`, and two tests of `rewriteSuffix` in `WriteAheadLogTest`.

@@ -52,7 +52,7 @@ final class Leadership {
   private final Map<Integer, ReachabilityReport> reportsByVoter = new LinkedHashMap<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
 
-  /** Proposals made during a transfer. They are appended only if it fails. */
+  /** Proposals that await the failure of a transfer, or a confirmation of this leadership. */
   private final List<byte[]> heldProposals = new ArrayList<>();
 
   private long lastSequence;
@@ -66,6 +66,12 @@ final class Leadership {
   private boolean confirmationScheduled;
   private int urgentSuccessorId;
   private boolean ended;
+  private long lastTickNanos;
+
+  /** Whether a pause or a lost quorum may have let the followers elect a successor. */
+  private boolean inDoubt;
+
+  private boolean awaitsConfirmation;
 
   Leadership(NodeContext node, ReplicaLog log, Listener listener) {
     this.node = node;
@@ -74,12 +80,13 @@ final class Leadership {
     suspensionPolicy = new SuspensionPolicy(node);
     term = log.getCurrentTerm();
     firstIndex = log.getLastIndex() + 1;
+    lastTickNanos = node.loop().nanoTime();
   }
 
   void start() {
     log.getMembership().without(node.nodeId()).getMembers().forEach(this::addFollower);
     updateOptionalFollowers();
-    propose(StateMachineDriver.EMPTY_PAYLOAD);
+    appendEntry(ReplicaLog.DATA_ENTRY, StateMachineDriver.EMPTY_PAYLOAD);
   }
 
   /**
@@ -97,11 +104,38 @@ final class Leadership {
     return heldProposals.size();
   }
 
+  /**
+   * A leader that may be deposed confirms first, so that it logs no write that a successor fenced.
+   */
   void propose(byte[] payload) {
-    if (transferTargetId != 0) {
+    if (!awaitsConfirmation && (inDoubt || isTickOverdue())) {
+      inDoubt = false;
+      awaitsConfirmation = true;
+      confirm(
+          () -> {
+            awaitsConfirmation = false;
+            releaseHeldProposals();
+          });
+    }
+    if (isHoldingProposals()) {
       heldProposals.add(payload);
     } else {
       appendEntry(ReplicaLog.DATA_ENTRY, payload);
+    }
+  }
+
+  private boolean isTickOverdue() {
+    return node.loop().nanoTime() - lastTickNanos > node.settings().failureTimeout().toNanos();
+  }
+
+  private boolean isHoldingProposals() {
+    return transferTargetId != 0 || awaitsConfirmation;
+  }
+
+  private void releaseHeldProposals() {
+    if (!isHoldingProposals()) {
+      heldProposals.forEach(payload -> appendEntry(ReplicaLog.DATA_ENTRY, payload));
+      heldProposals.clear();
     }
   }
 
@@ -234,6 +268,8 @@ final class Leadership {
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
             : noQuorumNanos + FailureDetector.TICK_NANOS;
+    inDoubt |= noQuorumNanos > 0 || isTickOverdue();
+    lastTickNanos = node.loop().nanoTime();
     if (urgentSuccessorId != 0 || noQuorumNanos > node.settings().failureTimeout().toNanos()) {
       listener.onResignation(urgentSuccessorId);
     } else if (transferTargetId != 0) {
@@ -370,7 +406,7 @@ final class Leadership {
 
   private boolean isConfigurationChangeable() {
     return log.getCommitIndex() >= Math.max(firstIndex, log.getConfigurationIndex())
-        && transferTargetId == 0;
+        && !isHoldingProposals();
   }
 
   /** Also renews the suspensions of an earlier term, which a forced recovery may have cancelled. */
@@ -406,8 +442,7 @@ final class Leadership {
   private void abortTransfer() {
     getFollower(transferTargetId).resetCaughtUpTime();
     transferTargetId = 0;
-    heldProposals.forEach(this::propose);
-    heldProposals.clear();
+    releaseHeldProposals();
   }
 
   private void addFollower(int peerId) {

@@ -37,7 +37,7 @@ class DeposedLeaderWriteTest {
   }
 
   @Test
-  void supersededWriteReachesNoDisk() throws Exception {
+  void supersededWriteReachesNoDisk() {
     assertThat(sendRequest(client, zombieChannel, createOpen(1)))
         .hasExactlyElementsOfTypes(Response.Opened.class);
     leader.getProcess().setPaused(true);
@@ -65,6 +65,29 @@ class DeposedLeaderWriteTest {
         .map(response -> ((Response.Refused) response).code())
         .containsExactly(ErrorCode.FENCED);
     assertThat(others).noneMatch(DeposedLeaderWriteTest::isRecordOnDisk);
+    assertThat(isRecordOnDisk(leader)).isFalse();
+  }
+
+  @Test
+  void writeThatAwaitsAStalledDiskIsNotStoredAfterTheFence() throws Exception {
+    assertThat(sendRequest(client, zombieChannel, createOpen(1)))
+        .hasExactlyElementsOfTypes(Response.Opened.class);
+    leader.getProcess().setDiskStalled(true);
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(leader))
+        .forEach(node -> ClusterFixture.setDisconnected(cluster, leader, node.getHost(), true));
+    sendRequest(
+        client, zombieChannel, new Command.Append(createId(1), 0, RecordBatch.ofStrings(RECORD)));
+    SimulatedClient retryClient = cluster.addClient("retry");
+    assertThat(
+            sendRequest(
+                retryClient, retryClient.openChannel(ChannelOptions.DEFAULT), createOpen(2)))
+        .hasExactlyElementsOfTypes(Response.Opened.class);
+    assertThat(isRecordOnDisk(leader)).isFalse();
+
+    leader.getProcess().setDiskStalled(false);
+    cluster.runFor(Duration.ofSeconds(2));
+
     boolean isStored = isRecordOnDisk(leader);
     KnownIssues.expectFailure(
         "A deposed leader logs a superseded write", () -> assertThat(isStored).isFalse());
