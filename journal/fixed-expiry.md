@@ -44,6 +44,10 @@ previous one, the reading was a backward step and is forgotten. Otherwise it is 
 A backward step of up to an hour therefore delays fixed expiries by its size: for an hour, or permanently if downtime or another step comes
 first. Without the limit, one boot in 1970 would stop all fixed expiries.
 
+In seed 65101339, at `4e8c065e`, the three clocks were right, 5.9 s ahead and 308 s ahead at the founding. A stream expired by their median before
+any correction. If no majority agrees at the founding, the leader now logs the earliest clock as such a reading. A minority still cannot
+overrule a majority that agrees.
+
 ## What stays open
 
 Each case has a twin with the same inputs, which needs the opposite result. `DeadlineTest` has the first and the last as expected failures.
@@ -51,5 +55,5 @@ Each case has a twin with the same inputs, which needs the opposite result. `Dea
 | Case | Twin |
 | --- | --- |
 | Clocks are over an hour ahead at the founding, briefly right, and ahead again | The founding clock was right, and a majority booted with clocks far behind after downtime |
-| Clocks are ahead at the founding, and are never right or return to that error for an hour | The founding clock was right |
+| A majority is equally ahead at the founding, and is never right or returns to that error for an hour | The founding clock was right |
 | A stream that is created after two days of downtime expires two days late | The cluster restarted at once with clocks that stay two days ahead |

@@ -170,6 +170,17 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   @Override
+  public long[] getVoterWallClocksMs() {
+    return log.getMembership().voters().stream()
+        .mapToLong(
+            voterId ->
+                voterId == node.nodeId()
+                    ? node.loop().currentTimeMillis()
+                    : node.transport().getWallClockMs(voterId))
+        .toArray();
+  }
+
+  @Override
   public Pressure getFollowerPressure() {
     return followerPressure;
   }

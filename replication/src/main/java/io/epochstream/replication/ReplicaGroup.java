@@ -26,6 +26,11 @@ public interface ReplicaGroup {
    */
   long getMajorityWallClockMs();
 
+  /** Returns a new array with the wall clock of each voter, or 0 where it is unknown. */
+  default long[] getVoterWallClocksMs() {
+    return new long[] {getMajorityWallClockMs()};
+  }
+
   /** Returns how far a leader must slow down for the other voters. */
   default Pressure getFollowerPressure() {
     return Pressure.NONE;

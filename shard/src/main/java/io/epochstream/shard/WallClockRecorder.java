@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.WallClockEstimate;
 import io.epochstream.replication.ReplicaGroup;
+import java.util.Arrays;
 
 /** Logs the wall clock of a majority of the voters, for one term of leadership. */
 final class WallClockRecorder {
@@ -41,6 +42,28 @@ final class WallClockRecorder {
         || timeMs - recordedAtMs >= MAX_INTERVAL_MS) {
       recordedAtMs = timeMs;
       proposer.addWallClockEntry(wallClockMs).applyHeader(speculativeShard);
+    }
+    if (!estimate.hasReading()) {
+      recordEarliestClock(wallClockMs);
+    }
+  }
+
+  /**
+   * If no majority of the clocks agrees at the founding, {@code majorityClockMs} may be ahead. The
+   * earliest clock is then logged as a brief reading, which only postpones fixed expiries.
+   */
+  private void recordEarliestClock(long majorityClockMs) {
+    long[] clocksMs = group.getVoterWallClocksMs();
+    long marginMs = speculativeShard.getSettings().clockSkewMarginMs();
+    long agreeingCount =
+        Arrays.stream(clocksMs)
+            .filter(clockMs -> Math.abs(clockMs - majorityClockMs) <= marginMs)
+            .count();
+    long earliestMs =
+        Arrays.stream(clocksMs).filter(clockMs -> clockMs > 0).reduce(majorityClockMs, Math::min);
+    if (agreeingCount <= clocksMs.length / 2 && majorityClockMs - earliestMs > marginMs) {
+      proposer.addWallClockEntry(earliestMs).applyHeader(speculativeShard);
+      proposer.addWallClockEntry(majorityClockMs).applyHeader(speculativeShard);
     }
   }
 }

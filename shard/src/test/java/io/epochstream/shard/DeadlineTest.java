@@ -12,6 +12,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.storage.Table;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -223,6 +224,28 @@ class DeadlineTest {
     KnownIssues.expectFailure(
         "A fixed expiry passes early if the clocks were ahead at the founding",
         () -> assertThat(errorCode).isNull());
+  }
+
+  /** The first voter is 5.9 s behind the median. It counts only if the other two disagree. */
+  @ParameterizedTest
+  @CsvSource({"300000, 6900", "0, 1000"})
+  void fixedExpiryWaitsForTheEarliestClockUnlessAMajorityAgreedAtTheFounding(
+      long thirdVoterOffsetMs, long expectedLifetimeMs) {
+    // An empty log and empty stores make the next leader found the shard.
+    shard.log.clear();
+    shard.nodes.replaceAll(
+        node ->
+            new TestReplica(
+                new MemoryKeyValueStore(),
+                new ShuffledLoop(shard.random, shard.nowMs),
+                TestShard.FULL_ROUTE,
+                ReplicaSettings.DEFAULT));
+    shard.getLeader().voterClockOffsetsMs = new long[] {-5_900, 0, thirdVoterOffsetMs};
+    shard.electLeader(0);
+
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs + 1_000));
+
+    assertExpiresAfter(expectedLifetimeMs);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.epochstream.storage.Table;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** One process with one replica. Its group only records proposals and confirmation requests. */
@@ -26,6 +27,9 @@ final class TestReplica implements ReplicaGroup {
 
   /** The wall clock of the majority minus this node's. */
   long majorityClockOffsetMs;
+
+  /** The wall clock of each voter minus that of the majority. */
+  long[] voterClockOffsetsMs = {0};
 
   boolean receivesEntries = true;
 
@@ -81,6 +85,13 @@ final class TestReplica implements ReplicaGroup {
   @Override
   public long getMajorityWallClockMs() {
     return loop.currentTimeMillis() + majorityClockOffsetMs;
+  }
+
+  @Override
+  public long[] getVoterWallClocksMs() {
+    return Arrays.stream(voterClockOffsetsMs)
+        .map(offsetMs -> getMajorityWallClockMs() + offsetMs)
+        .toArray();
   }
 
   long getCount(ShardCounters.Counter counter) {
