@@ -15,6 +15,6 @@ tool calls and started another workflow.
 Holding calls until the stream's end was rejected: it would stall a workflow that waits for the page's result. So a second page that reads
 live still runs the calls. If such a tool returns after the answer's end, the SDK continues the answer in that page.
 
-**Cost.** An application must adopt both lines of the manual. A stop runs one more activity. A `records` event with an unanswered call sends one `describe`.
+**Cost.** An application must adopt both lines of the manual. A stop runs one more activity. A `records` event with an unanswered call costs one more request.
 
 **Test.** `late-stop.test.js`, with the manual's workflow on a Temporal server.

@@ -15,7 +15,7 @@ the page had answered a call, which the stream does not show. An `abort` after a
 `onToolCall` run a call that the stop had ended, so such a call is now only displayed. A third test showed that a large attempt
 can have the call and the `abort` in different events, which the transport now joins.
 
-The join asks the cluster whether more records follow. If that request fails, the page still runs such a call.
+The join asks the cluster whether more records follow; see [chat-events-proxy](chat-events-proxy.md).
 
 [late-stop](late-stop.md) covers a Stop that the activity does not learn of.
 

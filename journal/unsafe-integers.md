@@ -12,3 +12,8 @@ a `number` changed from 1e20 to 1e21 for that reason. Writing such a number with
 readers in other languages would get a fraction where they now get an integer.
 
 **Test.** `text.test.js`, "every integer beyond the safe range is a bigint".
+
+**A regression in chats.** An independent model-run test of the chat transport approved a call with the input 1e18. The transport had
+made it a string, so `streamText` refused the call that the page sent back. The transport now keeps a `number` that prints as the same text, as
+0.2.0 did. Requiring an equal value would still break 2^60, which `JSON.stringify` writes as 1152921504606847000. The cost is that a page
+must convert a 64-bit id with `BigInt(String(value))`. The test is "the tool input stays a number" in `stopped-answers.test.js`.

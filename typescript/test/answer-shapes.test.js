@@ -133,9 +133,12 @@ async function runScenario(seed) {
 
   let finalMessage;
   // Each `records` event is the stream's tail when it is read.
-  const admin = { describeStream: async () => ({ nextOffset: committed.length }) };
+  async function* readTailEvents() {
+    yield { type: "caught-up", offset: committed.length };
+  }
+  const client = { readEvents: (_, { offset }) => (offset === "now" ? readTailEvents() : readEvents()) };
   const chat = createPlainChat(
-    { client: { readEvents, admin }, startAnswer: () => ({ stream: "s" }) },
+    { client, startAnswer: () => ({ stream: "s" }) },
     {
       onToolCall: ({ toolCall }) => void announced.push(toolCall),
       onData: (part) => isPreviewPart(part) || announced.push({ ...part }),

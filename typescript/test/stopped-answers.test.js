@@ -3,9 +3,10 @@ import {
   lastAssistantMessageIsCompleteWithToolCalls,
   streamText,
   tool,
+  validateUIMessages,
 } from "ai";
 import { convertArrayToReadableStream, MockLanguageModelV4 } from "ai/test";
-import { expect, inject, test, vi } from "vitest";
+import { expect, inject, onTestFinished, test, vi } from "vitest";
 import { z } from "zod";
 import { writeAnswer } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
@@ -157,4 +158,96 @@ test("a page's tool output continues an answer that has no finish chunk", async 
   await chat.sendMessage({ text: "?" });
   await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
   await expect.poll(() => streams.length).toBe(2);
+});
+
+test.each([
+  ["during the attempt", [{ type: "abort" }]],
+  ["after the attempt", [FINISH, { type: "abort" }]],
+])("a stop %s denies an unanswered approval request", async (_, lastChunks) => {
+  const { chat, streams } = createAutomaticChat([[START_STEP, CALL, APPROVAL_REQUEST, ...lastChunks]]);
+  await chat.sendMessage({ text: "?" });
+  expect(getToolStates(chat)).toEqual(["output-denied"]);
+  expect(streams).toHaveLength(1);
+  await validateUIMessages({ messages: chat.messages });
+});
+
+test.each([
+  [
+    "has a result",
+    [{ type: "tool-approval-response", approvalId: "approval", approved: true }, OUTPUT],
+    ["output-available"],
+  ],
+  [
+    "has a response",
+    [{ type: "tool-approval-response", approvalId: "approval", approved: true }],
+    ["approval-responded"],
+  ],
+  ["was removed", [{ type: "reset-step" }], []],
+])("a stop does not deny an approval request that %s", async (_, chunks, expectedStates) => {
+  const { chat } = createAutomaticChat([[START_STEP, CALL, APPROVAL_REQUEST, ...chunks, { type: "abort" }]]);
+  await chat.sendMessage({ text: "?" });
+  expect(chat.error).toBeUndefined();
+  expect(getToolStates(chat)).toEqual(expectedStates);
+});
+
+test("a stop does not affect an earlier step's call with the same id", async () => {
+  const onToolCall = vi.fn();
+  const firstCall = { ...CALL, input: { step: 1 } };
+  const chunks = [START_STEP, firstCall, OUTPUT, ...(await stopDuringTool())];
+  const { chat } = createAutomaticChat([chunks], { onToolCall });
+  await chat.sendMessage({ text: "?" });
+  expect(getToolStates(chat)).toEqual(["output-available", "output-error"]);
+  expect(onToolCall.mock.calls).toEqual([[{ toolCall: firstCall }]]);
+});
+
+/** Starts an answer that ends with an unanswered call and stays open. `fetchResponse` replaces `fetch` in the page. */
+async function startOpenAnswer(fetchResponse) {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [START_STEP, CALL]);
+  const originalFetch = fetch;
+  const [nodeUrl] = inject("nodeUrls");
+  const pageUrl = `${nodeUrl}/page`;
+  vi.stubGlobal("fetch", (url, request) =>
+    url.startsWith(pageUrl)
+      ? fetchResponse(new URL(url), () => originalFetch(url.replace(pageUrl, nodeUrl), request))
+      : originalFetch(url, request),
+  );
+  onTestFinished(() => vi.unstubAllGlobals());
+  const onToolCall = vi.fn();
+  const pageClient = new EpochStreamClient({ urls: pageUrl, writeTimeoutMs: 1 });
+  const chat = createPlainChat(
+    { client: pageClient, view: "committed", startAnswer: () => ({ stream }) },
+    { onToolCall },
+  );
+  return { stream, chat, onToolCall, answered: chat.sendMessage({ text: "?" }) };
+}
+
+test("the page runs the last call of an open answer with requests to /v1/events only", async () => {
+  const paths = new Set();
+  const { chat, onToolCall } = await startOpenAnswer((url, forwardRequest) => {
+    paths.add(url.pathname);
+    return forwardRequest();
+  });
+  await expect.poll(() => onToolCall.mock.calls.length).toBe(1);
+  await chat.stop();
+  expect([...paths]).toEqual(["/page/v1/events"]);
+});
+
+test("the page reads on and runs no stopped call while its further requests fail", async () => {
+  let requestCount = 0;
+  const { stream, chat, onToolCall, answered } = await startOpenAnswer((_, forwardRequest) =>
+    requestCount++ === 0 ? forwardRequest() : Promise.resolve(new Response("", { status: 503 })),
+  );
+  await expect.poll(() => requestCount).toBeGreaterThan(2);
+  chat.transport.markAnswerStopped(chat.id);
+  await commitRecords(client, stream, [0, 2, 1], [{ type: "abort" }], { close: true });
+  await answered;
+  expect(onToolCall).not.toHaveBeenCalled();
+  expect(getToolStates(chat)).toEqual(["output-error"]);
+});
+
+test.each([1e18, 2 ** 60, -1e20])("the tool input %d stays a number", async (amount) => {
+  const { chat } = createAutomaticChat([[START_STEP, { ...CALL, input: { amount } }, FINISH]]);
+  await chat.sendMessage({ text: "?" });
+  expect(chat.lastMessage.parts.at(-1).input).toEqual({ amount });
 });

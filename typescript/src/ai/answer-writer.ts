@@ -10,7 +10,7 @@ export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessage
   isStopRequested?: () => boolean | undefined;
 }
 
-const STOPPED_TOOL_TEXT = "The user stopped the answer before this tool call had a result.";
+export const STOPPED_TOOL_TEXT = "The user stopped the answer before this tool call had a result.";
 
 /**
  * Writes a model's output as `UIMessageChunk` records. Rejects unless the model finished or the user

@@ -8,6 +8,7 @@ import type { ReadOptions } from "../reader.js";
 import { ChunkSequencer } from "./chunk-sequencer.js";
 import { type Chunk, convertMessage, mergeDeltas } from "./chunks.js";
 import { joinToolCallPages } from "./page-joiner.js";
+import { Version6Adapter } from "./version-6.js";
 
 type SendRequest<Message extends UIMessage> = Parameters<ChatTransport<Message>["sendMessages"]>[0];
 type ReconnectRequest = Parameters<ChatTransport<UIMessage>["reconnectToStream"]>[0];
@@ -168,24 +169,28 @@ export class EpochStreamChatTransport<
     signal: AbortSignal,
   ): AsyncGenerator<Chunk, void> {
     const { client, idleTimeoutMs, onRetry } = this.#options;
-    const { interruptAnswer, selectView } = await import("./sdk-support.js");
+    const { interruptAnswer, isVersion6, selectView } = await import("./sdk-support.js");
     const view = await selectView(this.#options.view);
-    const initialChunks = continuedMessage ? convertMessage(continuedMessage) : [];
-    const sequencer = new ChunkSequencer(initialChunks);
+    const adapter = (await isVersion6()) ? new Version6Adapter() : undefined;
+    const adaptChunk = (chunk: Chunk) => adapter?.convertChunk(chunk) ?? chunk;
+    const sequencer = new ChunkSequencer(continuedMessage ? convertMessage(continuedMessage) : []);
     yield { type: "start", messageId: continuedMessage?.id ?? messageId ?? stream };
     // The SDK starts a replay with an empty message.
-    yield* isReplay ? initialChunks : [];
+    if (isReplay && continuedMessage) {
+      const message = adapter?.removeApprovalResponses(continuedMessage) ?? continuedMessage;
+      yield* convertMessage(message).map(adaptChunk);
+    }
     let isFinished = false;
     let firstOffset: number | undefined;
     const readOptions = { view, signal, idleTimeoutMs, onRetry, parseNumber };
     try {
-      for await (const event of joinToolCallPages(client, client.readEvents<Chunk>(stream, readOptions))) {
+      for await (const event of joinToolCallPages(client, stream, readOptions)) {
         if ("offset" in event && (firstOffset ??= event.offset) > 0) {
           throw new Error(`the answer in ${stream} is incomplete: it is trimmed to offset ${firstOffset}`);
         }
         for (const chunk of mergeDeltas(sequencer.convertEvent(event, state.isStopRequested))) {
           isFinished = chunk.type === "finish" || chunk.type === "abort";
-          yield chunk;
+          yield adaptChunk(chunk);
         }
         if (
           event.type === "end" &&
@@ -197,7 +202,7 @@ export class EpochStreamChatTransport<
             errorText: `the answer in ${stream} is incomplete: the stream's end reason is ${event.reason}`,
           };
         } else if (event.type === "end" && sequencer.isStoppedAfterCalls) {
-          yield await interruptAnswer();
+          yield* await interruptAnswer(sequencer.createDenialChunks());
         }
       }
     } catch (error) {
@@ -222,7 +227,10 @@ function checkAnswer(optionName: string, answer: Answer | null): asserts answer 
   }
 }
 
-/** Keeps a large integer's digits in a string, since applications pass messages to `JSON.stringify`. */
+/**
+ * Keeps a large integer's digits in a string, since applications pass messages to `JSON.stringify`.
+ * A `number` that prints as `text` keeps them too, and is the type that a tool's input had in the worker.
+ */
 function parseNumber(text: string): string | number {
-  return isIntegerText(text) ? text : Number(text);
+  return isIntegerText(text) && String(Number(text)) !== text ? text : Number(text);
 }

@@ -1,6 +1,6 @@
 import { getAttemptKey, type StreamEvent } from "../events.js";
 import { StreamState } from "../stream-state.js";
-import { createStoppedResults } from "./answer-writer.js";
+import { createStoppedResults, STOPPED_TOOL_TEXT } from "./answer-writer.js";
 import { type Chunk, convertSettledCall, isContentChunk, isDataChunk } from "./chunks.js";
 import { CommittedMessage } from "./committed-message.js";
 import { Preview } from "./preview.js";
@@ -26,6 +26,11 @@ export class ChunkSequencer {
     return this.#message.isStoppedAfterCalls;
   }
 
+  /** Returns the chunks that deny the open approval requests of a stopped answer. */
+  createDenialChunks(): Chunk[] {
+    return this.#message.createDenialChunks(STOPPED_TOOL_TEXT);
+  }
+
   /** With `isStopRequested`, the calls that `event` commits are ended, as if the worker had seen the stop. */
   *convertEvent(event: StreamEvent<Chunk>, isStopRequested = false): Generator<Chunk> {
     const committedCount = this.#state.committed.length;
@@ -46,10 +51,10 @@ export class ChunkSequencer {
       const endIndex = newChunks.findLastIndex(({ type }) => type !== "finish" && type !== "abort") + 1;
       newChunks.splice(endIndex, 0, ...createStoppedResults(newChunks));
     }
-    const stoppedCallIds = findStoppedCalls(newChunks);
+    const stoppedCalls = findStoppedCalls(newChunks);
     for (const chunk of newChunks) {
       const converted = [...this.#convertCommittedChunk(chunk)].flatMap((call) =>
-        call.type === "tool-input-available" && (isLateStop || stoppedCallIds.has(call.toolCallId))
+        call.type === "tool-input-available" && (isLateStop || stoppedCalls.has(call))
           ? convertSettledCall(call)
           : call,
       );
@@ -103,10 +108,18 @@ export class ChunkSequencer {
   }
 }
 
-/** Returns the ids of the calls that a stopped attempt has ended. `onToolCall` must not run them. */
-function findStoppedCalls(chunks: Chunk[]): Set<string> {
+/** Returns the calls that a stopped attempt has ended. `onToolCall` must not run them. */
+function findStoppedCalls(chunks: Chunk[]): Set<Chunk> {
   const stoppedChunks = chunks.slice(0, chunks.findLastIndex(({ type }) => type === "abort") + 1);
-  return new Set(
-    stoppedChunks.flatMap((chunk) => (chunk.type === "tool-output-error" ? chunk.toolCallId : [])),
-  );
+  const stoppedCalls = new Set<Chunk>();
+  // A provider may reuse an id in a later step. A result belongs to the latest call with its id.
+  const latestCalls = new Map<string, Chunk>();
+  for (const chunk of stoppedChunks) {
+    if (chunk.type === "tool-input-available") {
+      latestCalls.set(chunk.toolCallId, chunk);
+    } else if (chunk.type === "tool-output-error" && latestCalls.has(chunk.toolCallId)) {
+      stoppedCalls.add(latestCalls.get(chunk.toolCallId)!);
+    }
+  }
+  return stoppedCalls;
 }

@@ -94,6 +94,16 @@ function* convertToolPart(part: ToolPart): Generator<Chunk> {
   };
   if (part.state === "input-available") {
     yield call;
+  } else if (part.state === "output-error" && input === undefined && "rawInput" in part) {
+    // Version 6 keeps the input of an invalid call only in `rawInput`.
+    yield { ...call, type: "tool-input-start" };
+    yield {
+      ...call,
+      type: "tool-input-error",
+      providerMetadata: undefined,
+      input: part.rawInput,
+      errorText: part.errorText,
+    };
   } else {
     yield* part.state === "input-streaming" ? convertForDisplay(call) : convertSettledCall(call);
   }

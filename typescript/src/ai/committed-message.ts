@@ -19,6 +19,8 @@ export class CommittedMessage {
   /** For each data or tool part, the chunks that undo a later update, or null if none can. */
   readonly #undoChunks = new Map<string, Chunk[] | null>();
   readonly #callIdsByApproval = new Map<string, string>();
+  /** By part key, the approval requests that have neither a response nor a result. */
+  readonly #openApprovalRequests = new Map<string, Chunk<"tool-approval-request">>();
   #hasOpenPartInEarlierStep = false;
   /** The last chunk that ended the message after its last tool chunk. Undefined if it has no tool chunk. */
   #endAfterCalls: "finish" | "abort" | "none" | undefined;
@@ -48,6 +50,14 @@ export class CommittedMessage {
     );
   }
 
+  /** Returns the chunks that deny each open approval request with `reason`. */
+  createDenialChunks(reason: string): Chunk[] {
+    return [...this.#openApprovalRequests.values()].flatMap(({ approvalId, toolCallId }): Chunk[] => [
+      { type: "tool-approval-response", approvalId, approved: false, reason },
+      { type: "tool-output-denied", toolCallId },
+    ]);
+  }
+
   /** Returns undefined if the message has no data or tool part with `partKey`. */
   getUndoChunks(partKey: string): Chunk[] | null | undefined {
     return this.#undoChunks.get(partKey);
@@ -61,6 +71,9 @@ export class CommittedMessage {
     }
     if (chunk.type === "reset-step") {
       this.#openParts.clear();
+      for (const removedCall of this.#stepChunks.filter(({ type }) => type.startsWith("tool-input-"))) {
+        this.#openApprovalRequests.delete(getPartKey(removedCall)!);
+      }
     }
     if (chunk.type === "start-step" || chunk.type === "reset-step") {
       this.#stepChunks = [];
@@ -80,6 +93,7 @@ export class CommittedMessage {
       const clearResult: Chunk = { type: "tool-output-error", toolCallId, errorText: NO_ERROR_TEXT };
       this.#undoChunks.set(getPartKey(clearResult)!, [clearResult, chunk]);
       this.#unansweredCalls.delete(getPartKey(clearResult)!);
+      this.#openApprovalRequests.delete(getPartKey(clearResult)!);
     }
     const partKey = getPartKey(chunk);
     if (partKey === undefined) {
@@ -97,6 +111,11 @@ export class CommittedMessage {
         );
       }
       this.#undoChunks.set(partKey, null);
+      if (chunk.type === "tool-approval-request") {
+        this.#openApprovalRequests.set(partKey, chunk);
+      } else {
+        this.#openApprovalRequests.delete(partKey);
+      }
       setMembership(this.#unansweredCalls, partKey, /(input-available|approval-request)$/.test(chunk.type));
     }
   }

@@ -1,5 +1,6 @@
 import type { EpochStreamClient } from "../client.js";
 import { getAttemptKey, type StreamEvent } from "../events.js";
+import type { ReadOptions } from "../reader.js";
 import { createStoppedResults } from "./answer-writer.js";
 import type { Chunk } from "./chunks.js";
 
@@ -12,30 +13,39 @@ type RecordsEvent = Extract<StreamEvent<Chunk>, { type: "records" }>;
  */
 export async function* joinToolCallPages(
   client: EpochStreamClient,
-  events: AsyncIterable<StreamEvent<Chunk>>,
+  stream: string,
+  options: ReadOptions,
 ): AsyncGenerator<StreamEvent<Chunk>, void> {
+  const reader = openEventReader(client, stream, options);
   let held: RecordsEvent | undefined;
-  for await (let event of events) {
-    if (held !== undefined && event.type !== "reset") {
-      if (event.type === "records" && getAttemptKey(event) === getAttemptKey(held)) {
-        event = { ...event, offset: held.offset, records: held.records.concat(event.records) };
-      } else if (event.type === "records" && event.records[0]?.type === "abort") {
-        yield { ...held, records: [...held.records, event.records[0]] };
-        event = { ...event, offset: event.offset + 1, records: event.records.slice(1) };
-      } else {
-        yield held;
+  let nextEvent: Promise<StreamEvent<Chunk> | undefined> | undefined;
+  try {
+    for (let event: StreamEvent<Chunk> | undefined; (event = await (nextEvent ?? reader.readEvent()));) {
+      nextEvent = undefined;
+      if (held !== undefined && event.type !== "reset") {
+        if (event.type === "records" && getAttemptKey(event) === getAttemptKey(held)) {
+          event = { ...event, offset: held.offset, records: held.records.concat(event.records) };
+        } else if (event.type === "records" && event.records[0]?.type === "abort") {
+          yield { ...held, records: [...held.records, event.records[0]] };
+          event = { ...event, offset: event.offset + 1, records: event.records.slice(1) };
+        } else {
+          yield held;
+        }
+        held = undefined;
       }
-      held = undefined;
+      if (
+        event.type === "records" &&
+        (endsInStepWithCall(event.records) || createStoppedResults(event.records).length > 0)
+      ) {
+        nextEvent = reader.readEvent();
+        held = (await hasLaterEvent(client, event, nextEvent, options)) ? event : undefined;
+      }
+      if (held !== event) {
+        yield event;
+      }
     }
-    if (
-      event.type === "records" &&
-      (endsInStepWithCall(event.records) || createStoppedResults(event.records).length > 0) &&
-      (await hasLaterRecords(client, event))
-    ) {
-      held = event;
-    } else {
-      yield event;
-    }
+  } finally {
+    reader.close();
   }
 }
 
@@ -44,8 +54,46 @@ function endsInStepWithCall(chunks: Chunk[]): boolean {
   return last?.type === "tool-input-available";
 }
 
-async function hasLaterRecords(client: EpochStreamClient, event: RecordsEvent): Promise<boolean> {
-  // Holding a call without a later record could stall an answer that waits for the page's result.
-  const description = await client.admin.describeStream(event.stream).catch(() => undefined);
-  return (description?.nextOffset ?? 0) > event.offset + event.records.length;
+/**
+ * Returns whether `nextEvent` has arrived or is certain to. Holding a call otherwise could stall an answer
+ * that waits for the page's result. A page's proxy may forward no path other than `/v1/events`.
+ */
+async function hasLaterEvent(
+  client: EpochStreamClient,
+  { stream, offset, records }: RecordsEvent,
+  nextEvent: Promise<unknown>,
+  options: ReadOptions,
+): Promise<boolean> {
+  const tailReader = openEventReader(client, stream, {
+    ...options,
+    view: "committed",
+    offset: "now",
+    caughtUp: true,
+  });
+  try {
+    return await Promise.race([
+      nextEvent.then(() => true),
+      tailReader
+        .readEvent()
+        .then((tail) => tail?.type !== "caught-up" || tail.offset > offset + records.length),
+    ]);
+  } finally {
+    tailReader.close();
+  }
+}
+
+/** Unlike a generator's `return`, `close` also ends a pending `readEvent`. */
+function openEventReader(client: EpochStreamClient, stream: string, { signal, ...options }: ReadOptions) {
+  signal?.throwIfAborted();
+  const controller = new AbortController();
+  const abortRead = () => controller.abort(signal?.reason);
+  signal?.addEventListener("abort", abortRead);
+  const events = client.readEvents<Chunk>(stream, { ...options, signal: controller.signal });
+  return {
+    readEvent: async () => (await events.next()).value ?? undefined,
+    close() {
+      signal?.removeEventListener("abort", abortRead);
+      abortRead();
+    },
+  };
 }

@@ -1,0 +1,93 @@
+import { execFile } from "node:child_process";
+import { cp, mkdtemp, rm } from "node:fs/promises";
+import { createRequire } from "node:module";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { beforeAll, expect, inject, test, vi } from "vitest";
+import { EpochStreamClient } from "../src/index.js";
+import { createPlainChat } from "./support/chat.js";
+import { expectFailure } from "./support/known-issues.js";
+import { commitRecords } from "./support/streams.js";
+
+const client = new EpochStreamClient({ urls: inject("nodeUrls") });
+const INPUT = { to: "alice" };
+const CALL = { type: "tool-input-available", toolCallId: "call", toolName: "pay", input: INPUT };
+const OUTPUT = { type: "tool-output-available", toolCallId: "call", output: "paid" };
+const DENIAL = { type: "tool-output-denied", toolCallId: "call" };
+const APPROVED = { state: "approval-responded", approval: { id: "approval", approved: true } };
+const DENIED = { state: "approval-responded", approval: { id: "approval", approved: false, reason: "no" } };
+
+let sdk;
+let EpochStreamChatTransport;
+
+beforeAll(async () => {
+  const directory = await mkdtemp(join(tmpdir(), "epochstream-ai6-"));
+  const installOptions = ["--prefer-offline", "--no-audit", "--prefix", directory];
+  await promisify(execFile)("npm", ["install", ...installOptions, "ai@6.0.359"]);
+  // A copy of the built package resolves `ai` in `directory`.
+  const packageDirectory = join(directory, "node_modules/epochstream");
+  for (const name of ["dist", "package.json"]) {
+    await cp(join(import.meta.dirname, "..", name), join(packageDirectory, name), { recursive: true });
+  }
+  sdk = createRequire(join(directory, "package.json"))("ai");
+  ({ EpochStreamChatTransport } = await import(join(packageDirectory, "dist/ai/index.js")));
+  return () => rm(directory, { recursive: true });
+});
+
+/** Returns the messages of a version 6 page that replays `chunks`, and checks that it runs no tool call. */
+async function replayAnswer(chunks, continuedMessage) {
+  const stream = `ai6/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], chunks, { close: true });
+  const findAnswer = () => ({ stream, continuedMessage });
+  const transport = new EpochStreamChatTransport({ client, view: "committed", findAnswer });
+  const onToolCall = vi.fn();
+  const chat = new sdk.AbstractChat({ state: createPlainChat({}).state, transport, onToolCall });
+  await chat.resumeStream();
+  expect(chat.error).toBeUndefined();
+  expect(onToolCall).not.toHaveBeenCalled();
+  return JSON.parse(JSON.stringify(chat.messages));
+}
+
+function createToolMessage(fields) {
+  const part = { type: "tool-pay", toolCallId: "call", input: INPUT, ...fields };
+  return { id: "answer", role: "assistant", parts: [{ type: "step-start" }, part] };
+}
+
+async function expectModelCall(messages, expectedResult) {
+  const modelMessages = await sdk.convertToModelMessages(await sdk.validateUIMessages({ messages }));
+  expect(modelMessages.flatMap(({ content }) => content)).toMatchObject([
+    { type: "tool-call", input: INPUT },
+    { type: "tool-result", output: { value: expectedResult } },
+  ]);
+}
+
+test("with ai 6, a stop keeps the input of a call with a preliminary result", async () => {
+  const stoppedResult = { type: "tool-output-error", toolCallId: "call", errorText: "stopped" };
+  const chunks = [CALL, { ...OUTPUT, preliminary: true }, stoppedResult, { type: "abort" }];
+  await expectModelCall(await replayAnswer(chunks), "stopped");
+});
+
+test.each([
+  ["an approved call", APPROVED, [OUTPUT], "paid"],
+  ["an approved dynamic call", { ...APPROVED, type: "dynamic-tool", toolName: "pay" }, [OUTPUT], "paid"],
+  ["a denied call", DENIED, [DENIAL], "no"],
+  ["a call that an earlier answer denied", { ...DENIED, state: "output-denied" }, [], "no"],
+  ["a call with a result", { state: "output-available", output: "paid" }, [], "paid"],
+  [
+    "an invalid call",
+    { state: "output-error", input: undefined, rawInput: INPUT, errorText: "bad" },
+    [],
+    "bad",
+  ],
+])("with ai 6, a reload keeps the input and the result of %s", async (_, fields, chunks, expectedResult) => {
+  const messages = await replayAnswer([...chunks, { type: "finish" }], createToolMessage(fields));
+  await expectModelCall(messages, expectedResult);
+});
+
+test("with ai 6, a reload keeps an approval response", async () => {
+  const [{ parts }] = await replayAnswer([OUTPUT, { type: "finish" }], createToolMessage(APPROVED));
+  await expectFailure("With `ai` 6, a reload drops a continued message's approval responses", () =>
+    expect(parts.at(-1).approval).toEqual(APPROVED.approval),
+  );
+});
