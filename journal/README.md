@@ -177,13 +177,16 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [abandoned-uploads](abandoned-uploads.md) | Uploads that timed out during an outage exhausted the heap |
 | [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
 | [abort-within-skew-margin](abort-within-skew-margin.md) | An acknowledged abort just after a delete stored no fence |
+| [ai6-tool-input](ai6-tool-input.md) | With `ai` 6, a Stop or a reload erased a tool's input |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
+| [approval-after-stop](approval-after-stop.md) | An approval in a stopped answer was never sent |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
 | [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
 | [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
+| [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
@@ -205,8 +208,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
 | [dot-segment-names](dot-segment-names.md) | The names `.` and `..` gave unrelated errors in TypeScript |
 | [downgrade-refusal](downgrade-refusal.md) | Release 0.2.0 took a newer directory for damaged |
+| [drain-without-target](drain-without-target.md) | A drain was accepted although only dead machines could take its replicas |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
+| [ends-between-resets](ends-between-resets.md) | An end between two resets |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
@@ -222,10 +227,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [json-key-table](json-key-table.md) | The keys of JSON records accumulated in the heap |
 | [large-tests](large-tests.md) | The large tests in CI |
 | [last-copy](last-copy.md) | A returning replica could discard the last copy |
+| [late-stop](late-stop.md) | A Stop just before an activity's end was lost |
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
+| [lost-join](lost-join.md) | Two nodes shared an id after a forced recovery |
+| [lost-move](lost-move.md) | The voters of a lost move replaced the forced history |
 | [lost-plans](lost-plans.md) | The controller gave the id of a running shard to another range |
 | [lost-record-rows](lost-record-rows.md) | A lost record stopped a salvaged node |
+| [lost-removal](lost-removal.md) | A returning node removed the recovered nodes |
 | [lost-split](lost-split.md) | A split that a forced recovery lost crashed every node |
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
@@ -246,10 +255,12 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
 | [pre-upgrade-backup](pre-upgrade-backup.md) | A backup of an earlier release counted as original |
+| [premature-removal](premature-removal.md) | `cluster remove` printed "Complete" too early |
 | [premature-status](premature-status.md) | The status said safe before it was |
 | [prepare-request-timeout](prepare-request-timeout.md) | A prepare ignored a longer request timeout |
 | [prepare-total-timeout](prepare-total-timeout.md) | Slow queries for predecessors held a prepare for minutes |
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
+| [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
 | [relocated-segment-salvage](relocated-segment-salvage.md) | A salvage erased an intact segment after a relocation |
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
@@ -264,6 +275,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [resolver-unavailable-shard](resolver-unavailable-shard.md) | One unavailable shard stopped the TypeScript resolver |
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
 | [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
+| [reused-tool-call-id](reused-tool-call-id.md) | A stop suppressed `onToolCall` for an earlier call with the same id |
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
@@ -271,6 +283,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
+| [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
 | [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
 | [short-padding-upgrade](short-padding-upgrade.md) | The upgrade from 0.1.0 took intact segments for foreign ones |
 | [short-timeout-after-restore](short-timeout-after-restore.md) | Short timeouts kept the routes from before a restore |
@@ -278,6 +291,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
+| [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
@@ -287,7 +301,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
-| [temporal-remaining-limits](temporal-remaining-limits.md) | Three limits of the Temporal plugins, and two unexplained events |
+| [temporal-remaining-limits](temporal-remaining-limits.md) | Two limits of the Temporal plugins, and two unexplained events |
 | [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
 | [text-resume-at-trim-point](text-resume-at-trim-point.md) | A false 410 at the trim point of a text stream |
 | [text-split-characters](text-split-characters.md) | ISO-8859-1 text passed as a split UTF-8 character |
@@ -295,6 +309,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [tls-upload-bursts](tls-upload-bursts.md) | With TLS, a burst of uploads was still reset |
 | [token-expiry-overflow](token-expiry-overflow.md) | A token that expired long ago was accepted |
 | [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
+| [tombstone-owner](tombstone-owner.md) | A deleted stream without records |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
@@ -303,6 +318,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [typescript-slow-transfers](typescript-slow-transfers.md) | Large requests and pages failed on slow links |
 | [typescript-surrogate-names](typescript-surrogate-names.md) | A TypeScript reader could read another stream |
 | [unanswered-outcome-query](unanswered-outcome-query.md) | One unanswered query stopped the TypeScript resolver |
+| [undetected-resumption](undetected-resumption.md) | Another SDK could drop records after a child's cancellation |
 | [unequal-zones](unequal-zones.md) | Unequal zones put two replicas in one zone |
 | [unreachable-leader](unreachable-leader.md) | A client that reached only followers was not served |
 | [unreadable-inode-file](unreadable-inode-file.md) | An unreadable `inode` file failed every start |
