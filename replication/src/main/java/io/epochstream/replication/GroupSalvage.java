@@ -10,10 +10,11 @@ import io.epochstream.storage.wal.ScannedGroup;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ public final class GroupSalvage {
 
   /** The most up-to-date first, because another may hold entries that the group has discarded. */
   private final List<ScannedGroup> sources;
+
+  /** By source: the term from which its entries belong to a discarded history. */
+  private final Map<ScannedGroup, Long> firstDiscardedTerms = new HashMap<>();
 
   private final Configuration knownConfiguration;
 
@@ -60,10 +64,11 @@ public final class GroupSalvage {
       long knownGeneration) {
     this.groupId = groupId;
     localGroups = localLogs.stream().map(log -> log.getGroup(groupId)).toList();
-    sources =
+    List<ScannedGroup> groups =
         Stream.concat(localGroups.stream(), peerLogs.stream().map(log -> log.getGroup(groupId)))
-            .sorted(BY_LAST_POSITION.reversed())
             .toList();
+    sources = groups.stream().sorted(BY_LAST_POSITION.reversed()).toList();
+    recordDiscardedTerms(groups);
     knownConfiguration = new Configuration(knownMembership).withGeneration(knownGeneration);
   }
 
@@ -132,11 +137,13 @@ public final class GroupSalvage {
         localGroups.stream()
             .map(ScannedGroup::getHardState)
             .reduce(HardState.INITIAL, (best, next) -> next.term() > best.term() ? next : best);
+    // The entries after a gap stay in quarantine, so no new leader may reuse their term.
+    long term =
+        localGroups.stream()
+            .mapToLong(ScannedGroup::getHighestTerm)
+            .reduce(plan.last().term(), Math::max);
     output.saveHardState(
-        groupId,
-        hardState.term() >= plan.last().term()
-            ? hardState
-            : new HardState(plan.last().term(), HardState.NO_VOTE));
+        groupId, hardState.term() == term ? hardState : new HardState(term, HardState.NO_VOTE));
     store.write(
         List.of(
             AppliedHistory.createMutation(
@@ -200,11 +207,30 @@ public final class GroupSalvage {
             .encode());
   }
 
+  /** If two of {@code groups} have different entries of one term, the earlier element wins. */
+  private void recordDiscardedTerms(List<ScannedGroup> groups) {
+    for (int i = 0; i < groups.size(); i++) {
+      ScannedGroup group = groups.get(i);
+      for (ScannedGroup preferred : groups.subList(0, i)) {
+        OptionalLong term = group.findConflictingTerm(preferred);
+        if (term.isPresent() && !isDiscarded(preferred, term.getAsLong())) {
+          firstDiscardedTerms.merge(group, term.getAsLong(), Math::min);
+        }
+      }
+    }
+  }
+
+  private boolean isDiscarded(ScannedGroup source, long term) {
+    return term >= firstDiscardedTerms.getOrDefault(source, Long.MAX_VALUE);
+  }
+
   private @Nullable LogEntry readSuccessor(LogPosition position) {
-    return sources.stream()
-        .map(source -> source.readSuccessor(position.index(), position.term()))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    for (ScannedGroup source : sources) {
+      LogEntry entry = source.readSuccessor(position.index(), position.term());
+      if (entry != null && !isDiscarded(source, entry.term())) {
+        return entry;
+      }
+    }
+    return null;
   }
 }

@@ -12,6 +12,7 @@ import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GroupSalvageTest {
@@ -64,16 +65,59 @@ class GroupSalvageTest {
         .isEqualTo(new LogPosition(9, 3));
   }
 
+  @Test
+  void hardStateHasTheTermOfTheEntriesAfterAGap() {
+    ScannedLog damaged = scanEntries(createEntry(1, 1), createEntry(3, 2));
+    GroupSalvage salvage = createSalvage(damaged, List.of());
+    MemoryDisk disk = new MemoryDisk();
+    try (OfflineLogWriter output = new OfflineLogWriter(disk, OWNER)) {
+      salvage.writeGroup(salvage.createPlan(damaged, store, 1), output, store);
+    }
+
+    assertThat(new ScannedLog(disk, OWNER).getGroup(GROUP_ID).getHardState().term()).isEqualTo(2);
+  }
+
+  /** A salvage by release 0.2.0 let the node reuse term 2. */
+  @Test
+  void logWithOtherEntriesOfTheSameTermContinuesNoNewerLog() {
+    ScannedLog current = scanLog(1, 2, 2);
+    ScannedLog discarded =
+        scanEntries(
+            createEntry(1, 1),
+            new LogEntry(3, 2, ReplicaLog.DATA_ENTRY, new byte[] {1}),
+            createEntry(4, 2));
+    GroupSalvage salvage =
+        new GroupSalvage(GROUP_ID, List.of(current, discarded), List.of(), INITIAL.membership(), 0);
+
+    assertThat(salvage.createPlan(discarded, store, 1).last()).isEqualTo(new LogPosition(2, 3));
+    assertThat(createSalvage(current, List.of(discarded)).createPlan(current, store, 1).last())
+        .isEqualTo(new LogPosition(2, 3));
+    List<ScannedLog> peerLogs = List.of(scanLog(1, 2, 2, 2, 2));
+    assertThat(
+            new GroupSalvage(
+                    GROUP_ID, List.of(current, discarded), peerLogs, INITIAL.membership(), 0)
+                .createPlan(current, store, 1)
+                .last())
+        .isEqualTo(new LogPosition(2, 5));
+  }
+
   private static GroupSalvage createSalvage(ScannedLog local, List<ScannedLog> peerLogs) {
     return new GroupSalvage(GROUP_ID, List.of(local), peerLogs, INITIAL.membership(), 0);
   }
 
   /** Returns a log with one entry per element of {@code terms}, from index 1 on. */
   private static ScannedLog scanLog(long... terms) {
+    return scanEntries(
+        IntStream.range(0, terms.length)
+            .mapToObj(i -> createEntry(i + 1, terms[i]))
+            .toArray(LogEntry[]::new));
+  }
+
+  private static ScannedLog scanEntries(LogEntry... entries) {
     MemoryDisk disk = new MemoryDisk();
     try (OfflineLogWriter writer = new OfflineLogWriter(disk, OWNER)) {
-      for (int i = 0; i < terms.length; i++) {
-        writer.appendEntry(GROUP_ID, createEntry(i + 1, terms[i]));
+      for (LogEntry entry : entries) {
+        writer.appendEntry(GROUP_ID, entry);
       }
     }
     return new ScannedLog(disk, OWNER);

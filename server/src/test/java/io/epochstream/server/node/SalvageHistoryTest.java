@@ -4,10 +4,12 @@ import static io.epochstream.server.node.DirectoryFixtures.copyDirectories;
 import static io.epochstream.server.node.DirectoryFixtures.replacePath;
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -17,8 +19,10 @@ import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,26 @@ class SalvageHistoryTest {
           .isEqualTo("<own0>" + "x".repeat(20));
     }
     assertThat(report).anyMatch(line -> line.contains("has another history"));
+  }
+
+  @Test
+  void secondSalvageOmitsTheEntriesThatTheFirstDiscarded() throws IOException {
+    Path segment = Path.of("0".repeat(19) + ".wal");
+    int restartOffset = (int) Files.size(node.resolve(segment));
+    appendRecords(earlier, "discarded", 10);
+    byte[] contents = Files.readAllBytes(earlier.resolve(segment));
+    Arrays.fill(
+        contents, restartOffset, Bytes.indexOf(contents, "discarded".getBytes(UTF_8)), (byte) 0);
+    Files.write(node.resolve(segment), contents);
+    salvageNode();
+    appendRecords(node, "x", 2);
+
+    salvageNode();
+
+    try (EmbeddedCluster cluster = startNode(node)) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "GET", "/v1/stream/s0", "").body())
+          .isEqualTo("<own0>xx");
+    }
   }
 
   @Test

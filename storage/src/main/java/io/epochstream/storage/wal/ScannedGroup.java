@@ -1,8 +1,11 @@
 package io.epochstream.storage.wal;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +14,7 @@ public final class ScannedGroup {
   private final NavigableMap<Long, Slot> slots = new TreeMap<>();
   private final NavigableMap<Long, SnapshotMarker> markers = new TreeMap<>();
   private HardState hardState = HardState.INITIAL;
+  private long highestTerm;
 
   /**
    * An index whose term is known.
@@ -23,6 +27,7 @@ public final class ScannedGroup {
   ScannedGroup() {}
 
   void addRecord(LogRecord record, EntryLocation location, int gapCount) {
+    highestTerm = Math.max(highestTerm, record.term());
     switch (record.type()) {
       case ENTRY -> {
         slots.tailMap(record.index()).clear();
@@ -43,6 +48,11 @@ public final class ScannedGroup {
 
   public HardState getHardState() {
     return hardState;
+  }
+
+  /** Returns the highest term of any record. A gap may hide the hard state of that term. */
+  public long getHighestTerm() {
+    return highestTerm;
   }
 
   /** Returns the markers since the last reset, by index. */
@@ -102,6 +112,32 @@ public final class ScannedGroup {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the lowest term that two histories have used: the last index at which both this log and
+   * {@code other} have an entry of that term has two different payloads.
+   */
+  public OptionalLong findConflictingTerm(ScannedGroup other) {
+    NavigableMap<Long, List<EntryLocation>> lastPairsByTerm = new TreeMap<>();
+    slots.forEach(
+        (index, slot) -> {
+          Slot otherSlot = other.slots.get(index);
+          if (otherSlot != null
+              && otherSlot.term() == slot.term()
+              && slot.location() != null
+              && otherSlot.location() != null) {
+            lastPairsByTerm.put(slot.term(), List.of(slot.location(), otherSlot.location()));
+          }
+        });
+    return lastPairsByTerm.entrySet().stream()
+        .filter(
+            pair ->
+                !Arrays.equals(
+                    pair.getValue().get(0).readEntry().payload(),
+                    pair.getValue().get(1).readEntry().payload()))
+        .mapToLong(Map.Entry::getKey)
+        .findFirst();
   }
 
   private void addMarker(LogRecord record, int gapCount) {

@@ -1,0 +1,17 @@
+# A second salvage appended a discarded history
+
+An independent model-run test of recovery damaged the entries that a restart had written, salvaged the node, wrote more, and salvaged
+it again. Discarded records followed the new ones, or the node exited. In a reproduction on real processes, they also replaced the new ones.
+
+**Cause.** The gap hid the hard state of the restart, and `GroupSalvage.writeGroup` took the term from before it. The next leader reused
+the term of the entries after the gap, so the second salvage took two histories for one.
+
+**Fix.** The salvaged hard state has the highest term of any intact record in the node's logs. A salvage by an earlier release may
+already have reused a term. So the salvage also compares each pair of logs at their last common entry of each term. If the payloads
+differ, it ignores the older log, or the peer's, from that term on.
+
+**Cost.** Two reads per common term and pair of logs, not measured.
+
+**Limits.** A term that an earlier release reused is not detected if the two logs share no entry of it, or their last common one is equal.
+
+**Test.** `SalvageHistoryTest.secondSalvageOmitsTheEntriesThatTheFirstDiscarded`, `GroupSalvageTest`.
