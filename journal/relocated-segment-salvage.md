@@ -6,18 +6,19 @@ segment for foreign, and reported lost records in all 100 streams. Release 0.2.0
 **Cause.** The [check for foreign files](foreign-segment-salvage.md) learned former stamps only from segments with an intact end. It also
 read the last bytes of an earlier salvage's padding as a stamp, although they were the remains of a record.
 
-**Fix.** The index keeps each former stamp, and a salvage's padding ends with the owner's. A store that 0.2.0 has opened may have former
-stamps that the index lacks. There, an unknown stamp is accepted if the file has exactly the indexed length, and all its rows match.
+**Fix.** The index keeps each former stamp, and a salvage's padding ends with the owner's.
 
-A second model-run test removed the last byte of such a store's only segment, and the salvage again lost all 100 streams. So each start
-of such a store now records the stamps that precede a relocation's padding at the end of a segment.
+A store of 0.2.0 may have former stamps that its index lacks. Two rules for it were too narrow: accepting an unknown stamp only at the
+indexed file length, and recording only the stamps at a segment's end. The salvage still dropped a truncated segment that was written to
+after its relocation, or truncated before the upgrade. Both cases were reproduced on real processes.
 
-**Cost.** In such a store, each start reads at least one more disk block per segment. A foreign file passes if it has the same length,
-the same keys at the same offsets, and a damaged end.
+The first start of such a store now finds all its stamps, and marks the list as complete. Segments are written in order, so it follows
+the block headers only of the first segment and of those in which the stamp changes. Until then, a salvage accepts any stamp in a file with
+a damaged end, if each remaining row has its indexed key, size and offset.
 
-**What remains.** The salvage drops intact records that the salvage of 0.2.0 kept, if a segment loses everything since a relocation by
-0.2.0, and its former stamp is neither recorded nor shown by an intact segment. The stamp is not recorded if the segment was written to
-after that relocation, or was truncated before the first start after the upgrade. The affected streams are reported, and the file stays
-in quarantine. Scanning whole segments once would close the first case, and was not tried.
+**Cost.** That one scan, not measured.
+
+**Limits.** Before that start, a foreign file with a damaged or missing end passes if all its rows match in that way, as it did in 0.2.0.
+The index of 0.2.0 has no former stamp and no checksum of a row, so it cannot tell that file from the store's own.
 
 **Test.** `SegmentDamageTest`.

@@ -136,6 +136,11 @@ final class BlockCodec implements AutoCloseable {
     return stamp;
   }
 
+  /** Returns whether the unverified {@code header} states no decoded bytes. */
+  static boolean isPadding(ByteBuffer header) {
+    return header.getInt(2 * Integer.BYTES) == 0;
+  }
+
   /** Returns the size that the unverified header at {@code index} states. */
   static int getBlockBytes(ByteBuffer blocks, int index) {
     return HEADER_BYTES + blocks.getInt(index + Integer.BYTES);

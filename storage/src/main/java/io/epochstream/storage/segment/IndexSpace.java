@@ -21,7 +21,8 @@ enum IndexSpace {
   SAMPLES('s'),
   /**
    * By stamp, without a value: a former owner of the store. A row with an empty key states that no
-   * former owner is missing, which is unknown in a store that release 0.2.0 has opened.
+   * former owner is missing, which is unknown in a store of release 0.2.0 until its segments have
+   * been scanned.
    */
   FORMER_OWNERS('t');
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.epochstream.storage.Disk;
-import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.StorageOwner;
 import io.netty.buffer.Unpooled;
@@ -61,7 +60,7 @@ public final class SegmentRepair {
             damageEndOffset < contents.length
                 ? !hasAcceptedEnd(contents, owner)
                 : !offsets.isEmpty()
-                    && !((mayBeFormerOwner(index, disk, segment, lastStamp)
+                    && !((StoreRecovery.mayBeFormerOwner(index, lastStamp)
                             || ownStamps.get().contains(lastStamp))
                         && hasIndexedRows(index, segment, contents, offsets, codec));
         if (isForeign) {
@@ -94,17 +93,6 @@ public final class SegmentRepair {
 
   private static boolean hasAcceptedEnd(byte[] contents, StorageOwner owner) {
     return owner.acceptsStamp(BlockCodec.getStamp(ByteBuffer.wrap(contents), contents.length));
-  }
-
-  /** If the index may lack {@code stamp}, the file's exact length is the evidence instead. */
-  private static boolean mayBeFormerOwner(
-      KeyValueStore index, Disk disk, SegmentUsage segment, long stamp) {
-    if (StoreRecovery.hasAllFormerOwners(index)) {
-      return StoreRecovery.isFormerOwner(index, stamp);
-    }
-    try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
-      return StoreRecovery.isFormerOwner(index, stamp) || file.getSize() == segment.fileBytes();
-    }
   }
 
   /** Includes the stamps from before a relocation, which precede the owner's in its files. */

@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -34,8 +35,6 @@ final class StoreRecovery {
     Set<String> fileNames = Set.copyOf(SegmentFiles.listFileNames(disk));
     checkIndex(index, owner, !fileNames.isEmpty());
     List<SegmentUsage> outdatedSegments = new ArrayList<>();
-    Set<Long> formerStamps = new HashSet<>();
-    boolean mayLackFormerOwners = !hasAllFormerOwners(index);
     for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
       if (!fileNames.contains(SegmentFiles.getFileName(segment.segmentId()))) {
         throw createException(segment, "is missing");
@@ -47,13 +46,10 @@ final class StoreRecovery {
       if (stamp != owner.stamp()) {
         outdatedSegments.add(segment);
       }
-      if (mayLackFormerOwners) {
-        formerStamps.addAll(readFormerStamps(disk, segment));
-      }
     }
     List<Mutation> indexChanges = new ArrayList<>();
-    for (long stamp : formerStamps) {
-      indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(Longs.toByteArray(stamp), EMPTY_VALUE));
+    if (mayLackFormerOwners(index)) {
+      recordFormerOwners(SegmentUsage.readAll(index).values(), disk, indexChanges);
     }
     outdatedSegments.forEach(
         segment -> indexChanges.add(appendStamp(disk, segment, owner.stamp()).toMutation()));
@@ -70,12 +66,82 @@ final class StoreRecovery {
     return SegmentUsage.readAll(index);
   }
 
-  static boolean isFormerOwner(KeyValueStore index, long stamp) {
-    return IndexSpace.FORMER_OWNERS.get(index, Longs.toByteArray(stamp)) != null;
+  static boolean mayBeFormerOwner(KeyValueStore index, long stamp) {
+    return mayLackFormerOwners(index)
+        || IndexSpace.FORMER_OWNERS.get(index, Longs.toByteArray(stamp)) != null;
   }
 
-  static boolean hasAllFormerOwners(KeyValueStore index) {
-    return IndexSpace.FORMER_OWNERS.get(index, EMPTY_KEY) != null;
+  /** Release 0.2.0 replaced the owner's stamp without recording it. Release 0.1.0 had no stamps. */
+  private static boolean mayLackFormerOwners(KeyValueStore index) {
+    return IndexSpace.OWNER.get(index, EMPTY_KEY) != null
+        && IndexSpace.FORMER_OWNERS.get(index, EMPTY_KEY) == null;
+  }
+
+  /**
+   * Records the stamps in {@code segments}, and marks the list as complete unless damage hides any.
+   * Segments are written in order of id, so one is scanned only if its last write has another stamp
+   * than that of its predecessor.
+   */
+  private static void recordFormerOwners(
+      Collection<SegmentUsage> segments, Disk disk, List<Mutation> indexChanges) {
+    Set<Long> stamps = new HashSet<>();
+    boolean isComplete = true;
+    Long previousWriteStamp = null;
+    for (SegmentUsage segment : segments) {
+      try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
+        long endStamp = readStamp(disk, segment);
+        List<Long> formerStamps = readFormerStamps(disk, file, segment);
+        stamps.addAll(formerStamps);
+        long writeStamp =
+            formerStamps.isEmpty() ? endStamp : formerStamps.get(formerStamps.size() - 1);
+        if (previousWriteStamp == null || previousWriteStamp != writeStamp) {
+          isComplete &= scanStamps(file, segment, writeStamp, stamps);
+        }
+        // A repair repeats the owner's stamp, and has overwritten that of the last write.
+        previousWriteStamp = formerStamps.contains(endStamp) ? null : writeStamp;
+      } catch (UnreadableFileException e) {
+        // The store can open without these stamps. A read of an affected row reports the damage.
+        isComplete = false;
+      }
+    }
+    for (long stamp : stamps) {
+      indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(Longs.toByteArray(stamp), EMPTY_VALUE));
+    }
+    if (isComplete) {
+      indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(EMPTY_KEY, EMPTY_VALUE));
+    }
+  }
+
+  /**
+   * Adds the stamps before the first occurrence of {@code lastStamp} to {@code stamps}. Returns
+   * false if a damaged block header hides that occurrence.
+   */
+  private static boolean scanStamps(
+      DiskFile file, SegmentUsage segment, long lastStamp, Set<Long> stamps) {
+    int offset = 0;
+    while (segment.fileBytes() - offset >= BlockCodec.HEADER_BYTES) {
+      ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);
+      file.read(offset, header);
+      int blockBytes = BlockCodec.getBlockBytes(header, 0);
+      if (blockBytes < BlockCodec.HEADER_BYTES || blockBytes > segment.fileBytes() - offset) {
+        return false;
+      }
+      offset += blockBytes;
+      if (BlockCodec.isPadding(header)) {
+        long stamp = readStampBefore(file, offset);
+        if (stamp == lastStamp) {
+          return true;
+        }
+        stamps.add(stamp);
+      }
+    }
+    return false;
+  }
+
+  private static long readStampBefore(DiskFile file, int endOffset) {
+    ByteBuffer stamp = ByteBuffer.allocate(Long.BYTES);
+    file.read(endOffset - Long.BYTES, stamp);
+    return BlockCodec.getStamp(stamp, Long.BYTES);
   }
 
   private static void checkIndex(KeyValueStore index, StorageOwner owner, boolean hasSegmentFiles) {
@@ -95,34 +161,27 @@ final class StoreRecovery {
         throw createException(
             segment, "has " + file.getSize() + " bytes, expected " + segment.fileBytes());
       }
-      ByteBuffer stamp = ByteBuffer.allocate(Long.BYTES);
-      file.read(segment.fileBytes() - Long.BYTES, stamp);
-      return BlockCodec.getStamp(stamp, Long.BYTES);
+      return readStampBefore(file, segment.fileBytes());
     } catch (UnreadableFileException e) {
       throw createException(segment, "is unreadable: " + e.getMessage());
     }
   }
 
   /** Returns the stamps before the blocks that {@link #appendStamp} put at the segment's end. */
-  private static List<Long> readFormerStamps(Disk disk, SegmentUsage segment) {
+  private static List<Long> readFormerStamps(Disk disk, DiskFile file, SegmentUsage segment) {
     List<Long> stamps = new ArrayList<>();
     int paddingBytes = createPadding(disk, StorageOwner.NO_STAMP).remaining();
     int readBytes = Long.BYTES + paddingBytes;
-    try (DiskFile file = disk.openFile(SegmentFiles.getFileName(segment.segmentId()))) {
-      for (int offset = segment.fileBytes() - readBytes; offset >= 0; offset -= paddingBytes) {
-        ByteBuffer bytes = ByteBuffer.allocate(readBytes);
-        file.read(offset, bytes);
-        ByteBuffer expected = createPadding(disk, bytes.getLong(paddingBytes));
-        if (!bytes.slice(Long.BYTES, paddingBytes).equals(expected)) {
-          break;
-        }
-        stamps.add(BlockCodec.getStamp(bytes, Long.BYTES));
+    for (int offset = segment.fileBytes() - readBytes; offset >= 0; offset -= paddingBytes) {
+      ByteBuffer bytes = ByteBuffer.allocate(readBytes);
+      file.read(offset, bytes);
+      ByteBuffer expected = createPadding(disk, bytes.getLong(paddingBytes));
+      if (!bytes.slice(Long.BYTES, paddingBytes).equals(expected)) {
+        break;
       }
-      return stamps;
-    } catch (UnreadableFileException e) {
-      // The store can open without these stamps. A read of an affected row reports the damage.
-      return stamps;
+      stamps.add(BlockCodec.getStamp(bytes, Long.BYTES));
     }
+    return stamps;
   }
 
   private static ByteBuffer createPadding(Disk disk, long stamp) {

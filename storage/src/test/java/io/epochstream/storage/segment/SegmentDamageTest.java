@@ -11,7 +11,6 @@ import io.epochstream.storage.Table;
 import io.epochstream.storage.UnreadableFileException;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
-import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -151,11 +150,54 @@ class SegmentDamageTest {
         List.of(new Mutation.DeleteRange(Table.CHUNKS, new byte[] {'t'}, new byte[] {'u'})));
     openStore(index, disk, OWNER);
     disk.openFile(FILE_NAME).truncate(15_000);
-    List<String> lostKeys = repairSegments(OWNER);
-    assertThat(lostKeys).contains("b", "c");
-    KnownIssues.expectFailure(
-        "A salvage can drop a truncated segment that 0.2.0 relocated",
-        () -> assertThat(lostKeys).doesNotContain("a"));
+    assertThat(repairSegments(OWNER)).containsExactly("b", "c");
+  }
+
+  /** Neither the first nor the last write of the segment has the intermediate stamp. */
+  @Test
+  void repairKeepsSegmentThatEndsBetweenTwoRelocationsBeforeTheUpgrade() {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a");
+    long intermediateStamp = StorageOwner.of("intermediate", 1).stamp();
+    writeRows(
+        openStore(index, disk, new StorageOwner(intermediateStamp, OTHER_OWNER.stamp())), "b");
+    writeRows(openStore(index, disk, new StorageOwner(OWNER.stamp(), intermediateStamp)), "c");
+    deleteFormerOwners();
+    openStore(index, disk, OWNER);
+    disk.openFile(FILE_NAME).truncate(15_000);
+    assertThat(repairSegments(OWNER)).containsExactly("b", "c");
+  }
+
+  @Test
+  void repairKeepsRelocatedSegmentThatWasTruncatedBeforeTheUpgrade() {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a", "b");
+    openStore(index, disk, new StorageOwner(OWNER.stamp(), OTHER_OWNER.stamp()));
+    deleteFormerOwners();
+    disk.openFile(FILE_NAME).truncate(15_000);
+    assertThat(repairSegments(OWNER)).containsExactly("b");
+  }
+
+  @Test
+  void repairRejectsForeignFileWithOtherKeysBeforeTheUpgrade() {
+    writeRows(openStore(index, disk, OWNER), "a", "b");
+    deleteFormerOwners();
+    disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "x"));
+    assertThat(repairSegments(OWNER)).containsExactly("a", "b");
+  }
+
+  @Test
+  void repairRejectsForeignFileWithEqualKeysAfterTheUpgrade() {
+    writeRows(openStore(index, disk, OWNER), "a", "b");
+    deleteFormerOwners();
+    openStore(index, disk, OWNER);
+    disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a", "b"));
+    flipBit(disk.readFile(FILE_NAME).length - 1);
+    assertThat(repairSegments(OWNER)).containsExactly("a", "b");
+  }
+
+  /** Leaves the index as release 0.2.0 wrote it. */
+  private void deleteFormerOwners() {
+    index.write(
+        List.of(new Mutation.DeleteRange(Table.CHUNKS, new byte[] {'t'}, new byte[] {'u'})));
   }
 
   @Test
