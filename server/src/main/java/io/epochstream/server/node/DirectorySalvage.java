@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -471,7 +472,7 @@ public final class DirectorySalvage {
     for (String name : selection.listDamagedStreams()) {
       report.accept(
           "Stream %s has lost records, and reads of them fail. Trim or delete it"
-              .formatted(new TextNode(name)));
+              .formatted(quoteName(name)));
     }
     if (!selection.hasState()) {
       sources.stream()
@@ -499,6 +500,15 @@ public final class DirectorySalvage {
                 ? "; the entries through %d are lost unless a peer has them"
                     .formatted(lastSeenIndex)
                 : ""));
+  }
+
+  /** Returns a JSON string in ASCII, because the report's charset may lack other characters. */
+  private static String quoteName(String name) {
+    return new TextNode(name)
+        .toString()
+        .chars()
+        .mapToObj(unit -> unit < 0x7F ? Character.toString(unit) : "\\u%04X".formatted(unit))
+        .collect(Collectors.joining());
   }
 
   static ScannedLog scanLog(NodeIdentity identity, Path directory) {
