@@ -30,17 +30,19 @@ public final class CommandLines {
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(
             (failure, commandLine, parseResult) -> {
-              LOG.debug("The command failed", failure);
-              Throwable cause =
-                  failure instanceof CompletionException && failure.getCause() != null
-                      ? failure.getCause()
-                      : failure;
-              String message = describeFailure(cause, findSourceVariables(commandLine));
-              commandLine
-                  .getErr()
-                  .println("error: " + message.replaceAll("[\\p{Cc}&&[^\\n]]", "?"));
+              printFailure(failure, commandLine);
               return 1;
             });
+  }
+
+  static void printFailure(Exception failure, CommandLine commandLine) {
+    LOG.debug("The command failed", failure);
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    String message = describeFailure(cause, findSourceVariables(commandLine));
+    commandLine.getErr().println("error: " + message.replaceAll("[\\p{Cc}&&[^\\n]]", "?"));
   }
 
   /** Parses one URL of {@code --url}. */

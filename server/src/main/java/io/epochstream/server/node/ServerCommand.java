@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.server.affinity.CpuReservation;
 import io.epochstream.server.node.ExternalSettings.Setting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,7 +61,13 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerOptions options = resolveOptions(System.getenv());
-    NodeServer server = startServer(options);
+    NodeServer server;
+    try {
+      server = startServer(options);
+    } catch (UncheckedIOException e) {
+      CommandLines.printFailure(e, requireNonNull(spec).commandLine());
+      return FAILURE_EXIT_CODE;
+    }
     if (options.reservesCpus) {
       CpuReservation.start();
     }
