@@ -6,9 +6,15 @@ any error.
 **Cause.** `wal.end` was written on a timer. The reason given, the cost of a second fsync, applies only to a power loss: the page cache
 survives a crash of the process.
 
-**Fix.** The log's thread writes `wal.end` after each fsync, before the block is reported durable.
+A first fix wrote the file after each fsync without syncing it, so it could still be old after a power loss.
 
-**Cost.** One buffered write of 20 bytes per fsync, not measured. After a power loss the file may still be old. A second fsync per commit
-would close that unless the device loses both writes, and was not tried.
+**Fix.** The log's thread writes and syncs `wal.end` after each block's fsync, before the block is reported durable. The two syncs cannot
+overlap: a position that became durable before its block would turn a torn tail into corruption. A start also records the end that it
+has recovered, because it reports those blocks as durable.
 
-**Test.** `LogDamageTest`, which expects the failure after a power loss.
+**Cost.** A second fsync per group commit. The median of 700 sequential HTTP appends to one node rose from 3.85 and 3.76 ms to 4.46 and
+3.95 ms, in two runs on a heavily loaded shared machine. Throughput was not measured, and the figures in `docs/` predate this change.
+
+**Limits.** If `wal.end` is damaged or deleted together with the last block, that block still passes as a torn tail.
+
+**Test.** `LogDamageTest`, with simulated power loss.

@@ -10,9 +10,9 @@ import java.nio.ByteBuffer;
  * Records the durable position outside the segments. Without it, a log that has lost its end looks
  * like one whose last write was interrupted. Owned by the write executor.
  *
- * <p>The file is written after the log's fsync and before the block is reported durable. It is
- * never synced, so a power loss, unlike a crash of the process, may leave it old or invalid. That
- * weakens the check, but never fails an intact log.
+ * <p>The file is written and synced after the log's fsync, so it never fails an intact log, and
+ * before the block is reported durable, so it covers every acknowledged block. It is within one
+ * sector, so a power loss cannot tear it.
  *
  * <pre>
  * ownerStamp:8 position:8 crc32c:4
@@ -26,13 +26,18 @@ final class LogEndFile {
   private final DiskFile file;
   private final long ownerStamp;
 
-  /** Creates the file if it is absent. Blocks. */
-  LogEndFile(Disk disk, long ownerStamp) {
+  /** Creates the file if it is absent, and records {@code durablePosition}. Blocks. */
+  LogEndFile(Disk disk, long ownerStamp, long durablePosition) {
     this.ownerStamp = ownerStamp;
     file =
         disk.listFiles().contains(FILE_NAME)
             ? disk.openFile(FILE_NAME)
             : disk.createFile(FILE_NAME);
+    // In an empty log, the first block syncs the directory.
+    if (durablePosition > 0) {
+      writePosition(durablePosition);
+      disk.syncDirectory();
+    }
   }
 
   /** Returns a position that the log of {@code owner} has reached, or 0 if none is known. */
@@ -52,6 +57,7 @@ final class LogEndFile {
   /** Returns {@code durablePosition}. Blocks. */
   long writePosition(long durablePosition) {
     file.write(0, encodeContents(ownerStamp, durablePosition));
+    file.sync();
     return durablePosition;
   }
 

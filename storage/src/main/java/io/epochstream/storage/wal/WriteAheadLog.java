@@ -84,7 +84,7 @@ public final class WriteAheadLog implements AutoCloseable {
     this.segmentBytes = segmentBytes;
 
     ownerStamp = owner.stamp();
-    endFile = new LogEndFile(disk, ownerStamp);
+    endFile = new LogEndFile(disk, ownerStamp, recovery.endPosition);
     writer = new BlockWriter(disk, segmentBytes);
     spareFiles = new SpareFiles(disk, readExecutor);
     pacer = new CommitPacer(loop, this::startWrite);

@@ -8,11 +8,11 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,15 +74,39 @@ class LogDamageTest {
   }
 
   @Test
-  void damagedLastBlockAfterAPowerLossIsCorruption() throws Exception {
-    MemoryDisk crashed = damageAcknowledgedBlock();
-    // The file is never synced, so a power loss may leave it empty.
-    crashed.replaceFile(LogEndFile.FILE_NAME, new byte[0]);
+  void damagedLastBlockAfterAPowerLossIsCorruption() {
+    for (int seed = 0; seed < 50; seed++) {
+      MemoryDisk crashed = new MemoryDisk();
+      WriteAheadLog log = openLog(crashed);
+      log.appendEntry(1, createEntry(1));
+      loop.runUntilIdle();
+      long endPosition = log.appendEntry(1, createEntry(2));
+      SplittableRandom random = new SplittableRandom(seed);
+      log.whenDurable(endPosition, () -> crashed.crash(random));
+      loop.runUntilIdle();
+      flipBit(crashed, (int) endPosition - 1);
 
-    KnownIssues.expectFailure(
-        "Damage to the log's last blocks after a power loss goes unnoticed",
-        () ->
-            assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class));
+      assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  /** A start reports each intact block as durable, even one beyond the recorded position. */
+  @Test
+  void damagedRecoveredBlockAfterAPowerLossIsCorruption() {
+    WriteAheadLog log = openLog(disk);
+    for (long index = 1; index <= 2; index++) {
+      log.appendEntry(1, createEntry(index));
+      loop.runUntilIdle();
+    }
+    disk.deleteFile(LogEndFile.FILE_NAME);
+    for (int seed = 0; seed < 50; seed++) {
+      MemoryDisk crashed = disk.copy();
+      long endPosition = openLog(crashed).getDurablePosition();
+      crashed.crash(new SplittableRandom(seed));
+      flipBit(crashed, (int) endPosition - 1);
+
+      assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class);
+    }
   }
 
   /** Returns the files as of the acknowledgement of a second block, which is damaged in them. */
