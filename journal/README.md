@@ -243,7 +243,6 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
-| [open-recovery-cases](open-recovery-cases.md) | Four open bugs in salvage, forced recovery and catch-up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
 | [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
@@ -279,8 +278,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
+| [salvage-report-charset](salvage-report-charset.md) | The salvage report lost the names of streams |
 | [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
+| [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
 | [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
@@ -296,6 +297,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
 | [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
+| [start-exit-code](start-exit-code.md) | A disk error at the start had the exit code of a wrong setting |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
