@@ -61,6 +61,8 @@ export const FIRST_PAGE_SIZE = 4;
 const PAGE_SIZE = 64;
 /** Bounds the descriptions that are read to find the run that a reset started from. */
 const MAX_BASE_RUNS = 64;
+/** Bounds the histories that a write reads in each direction, unless it finds a reset run. */
+const MAX_NEARBY_RUNS = 16;
 /** Shorter than it takes to delete a namespace and create it again, with another id. */
 const NAMESPACE_ID_LIFETIME_MS = 1_000;
 
@@ -150,6 +152,29 @@ export class HistoryReader {
     maxRunCount = Infinity,
   ): Promise<RunEnd | undefined> {
     return this.findEndBefore(earlierRun, (await this.getRunInfo(laterRun)).runNumber, maxRunCount);
+  }
+
+  /**
+   * Like `findEndBeforeReset`, but at a bounded cost for a chain that was never reset. Misses an end unless it
+   * is within `MAX_NEARBY_RUNS` of `earlierRun`, or the reset is within that many runs of `laterRun`.
+   */
+  async findNearbyEndBeforeReset(earlierRun: Run, laterRun: Run): Promise<RunEnd | undefined> {
+    const { runNumber: earlierRunNumber } = await this.getRunInfo(earlierRun);
+    let runBeforeReset: Run | undefined;
+    let info: RunInfo | undefined = await this.getRunInfo(laterRun);
+    for (let runCount = 0; info !== undefined && runCount < MAX_NEARBY_RUNS; runCount++) {
+      const previousRun: Run = { ...laterRun, runId: info.previousRunId };
+      const found = previousRun.runId === "" ? undefined : await this.findRunInfo(previousRun);
+      const previousInfo = found && found.runNumber > earlierRunNumber ? found : undefined;
+      if (info.isReset) {
+        runBeforeReset = previousInfo === undefined ? earlierRun : previousRun;
+      } else if (runBeforeReset === undefined && previousRun.runId === earlierRun.runId) {
+        return undefined;
+      }
+      info = previousInfo;
+    }
+    const end = await this.findEndBeforeReset(earlierRun, laterRun, MAX_NEARBY_RUNS);
+    return end ?? (runBeforeReset && this.findEndBeforeReset(runBeforeReset, laterRun));
   }
 
   /**

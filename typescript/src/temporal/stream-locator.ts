@@ -96,10 +96,7 @@ export class StreamLocator {
    * `undefined` unless the chain ended without output, and no tombstone shows that it had a stream.
    */
   async #findClaimTimeWithoutOutput(run: Run, startedAtMs: number): Promise<number | undefined> {
-    let claimTimeMs = (await this.#history.findEndWithoutOutput(run).catch(ignoreNotFound))?.endedAtMs;
-    if (claimTimeMs === undefined) {
-      return undefined;
-    }
+    let followsEarlierChain = false;
     const { firstRunId, runNumber } = await this.#history.getRunInfo(run);
     const { index: freeIndex } = await this.#search.findClaims(run);
     for (let index = 0; index <= freeIndex + 1; index++) {
@@ -112,11 +109,11 @@ export class StreamLocator {
       if (isOwnChain && !isEarlier) {
         return undefined;
       }
-      if (index === freeIndex && !isOwnChain && isEarlier) {
-        claimTimeMs = startedAtMs;
-      }
+      followsEarlierChain ||= index === freeIndex && !isOwnChain && isEarlier;
     }
-    return claimTimeMs;
+    // This reads every history of the chain up to its first output, so it is the last check.
+    const end = await this.#history.findEndWithoutOutput(run).catch(ignoreNotFound);
+    return end && (followsEarlierChain ? startedAtMs : end.endedAtMs);
   }
 
   /** Resolves to whether `stream`, which a search for `run` found, is that of a reset after the run's end. */
@@ -310,12 +307,13 @@ export class StreamLocator {
     ) {
       return this.#recordRun(stream.stream, run, startedAtMs);
     }
-    const end = await this.#history.findEndBeforeReset(owner, run).catch(ignoreNotFound);
-    if (end !== undefined) {
+    const end = await this.#history.findNearbyEndBeforeReset(owner, run).catch(ignoreNotFound);
+    // A later run may miss that end and continue the stream, unless the reference names its run.
+    if (end !== undefined && (await this.prepareClose(stream, { ...run, runId: end.runId }))) {
       await this.#client.admin.closeStream(stream, end.reason);
       return false;
     }
-    // A run that no history links to may have ended. Its close first stores its reference, so that either
+    // A run that was not read above may have ended. Its close first stores its reference, so that either
     // shows in the description below or is fenced.
     await this.#raiseReference(stream.stream, [runNumber - 1, 0, 0], startedAtMs, "");
     const current = await this.#client.admin.describeStream(stream.stream);

@@ -19,6 +19,7 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import io.temporal.internal.retryer.GrpcRetryer;
 import io.temporal.serviceclient.WorkflowServiceStubs;
@@ -43,9 +44,13 @@ import org.jspecify.annotations.Nullable;
 final class HistoryReader {
   private static final int MAX_CACHED_RUNS = 20_000;
   private static final int PAGE_SIZE = 32;
+  private static final int MAX_LISTED_RUNS = 1000;
 
   /** Bounds the descriptions that are read to find the run that a reset started from. */
   private static final int MAX_BASE_RUNS = 64;
+
+  /** Bounds the histories that a write reads in each direction, unless it finds a reset run. */
+  private static final int MAX_NEARBY_RUNS = 16;
 
   private final Supplier<WorkflowServiceStubs> service;
   private final Cache<RunReference, RunInfo> runs =
@@ -118,6 +123,36 @@ final class HistoryReader {
   Optional<RunEnd> findEndBeforeReset(
       RunReference earlierRun, RunReference laterRun, int maxRunCount) {
     return findEndBefore(earlierRun, getRunInfo(laterRun).runNumber(), maxRunCount);
+  }
+
+  /**
+   * Like {@link #findEndBeforeReset}, but at a bounded cost for a chain that was never reset.
+   * Misses an end unless it is within {@link #MAX_NEARBY_RUNS} of {@code earlierRun}, or the reset
+   * is within that many runs of {@code laterRun}.
+   */
+  Optional<RunEnd> findNearbyEndBeforeReset(RunReference earlierRun, RunReference laterRun) {
+    long earlierRunNumber = getRunInfo(earlierRun).runNumber();
+    RunReference runBeforeReset = null;
+    RunInfo info = getRunInfo(laterRun);
+    for (int runCount = 0; info != null && runCount < MAX_NEARBY_RUNS; runCount++) {
+      RunReference previousRun = laterRun.withRunId(info.previousRunId());
+      RunInfo previousInfo =
+          previousRun.runId().isEmpty()
+              ? null
+              : findRunInfo(previousRun)
+                  .filter(found -> found.runNumber() > earlierRunNumber)
+                  .orElse(null);
+      if (info.isReset()) {
+        runBeforeReset = previousInfo == null ? earlierRun : previousRun;
+      } else if (runBeforeReset == null && previousRun.equals(earlierRun)) {
+        return Optional.empty();
+      }
+      info = previousInfo;
+    }
+    Optional<RunEnd> end = findEndBeforeReset(earlierRun, laterRun, MAX_NEARBY_RUNS);
+    return end.isPresent() || runBeforeReset == null
+        ? end
+        : findEndBeforeReset(runBeforeReset, laterRun);
   }
 
   /** Returns the end of the runs from {@code earlierRun} on, if it precedes {@code runNumber}. */
@@ -339,6 +374,45 @@ final class HistoryReader {
             && TemporalOutcomeSource.toEndReason(latest.getStatus()).isEmpty()
         ? Optional.of(run.withRunId(latest.getExecution().getRunId()))
         : Optional.empty();
+  }
+
+  /**
+   * Returns the newest closed run with {@code firstRunId} on the first page of Temporal's list for
+   * the workflow id of {@code run}. Returns empty if there is none, or a request fails. The list is
+   * eventually consistent, so the result may have successors.
+   */
+  Optional<RunReference> findLastListedRun(RunReference run, String firstRunId) {
+    var request =
+        ListWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(run.namespace())
+            .setQuery(
+                "WorkflowId = '%s' AND ExecutionStatus != 'Running'"
+                    .formatted(run.workflowId().replace("\\", "\\\\").replace("'", "\\'")))
+            .setPageSize(MAX_LISTED_RUNS)
+            .build();
+    try {
+      var page = callService(stub -> stub.listWorkflowExecutions(request));
+      long runNumber = getRunInfo(run).runNumber();
+      RunReference lastRun = null;
+      // A binary search: the page starts with the newest run, and lacks the first run ids.
+      for (int low = 0, high = page.getExecutionsCount(); low < high; ) {
+        int middle = (low + high) / 2;
+        RunReference listedRun =
+            run.withRunId(page.getExecutions(middle).getExecution().getRunId());
+        RunInfo info = findRunInfo(listedRun).orElse(null);
+        if (info == null || info.runNumber() < runNumber) {
+          high = middle;
+        } else if (info.firstRunId().equals(firstRunId)) {
+          lastRun = listedRun;
+          high = middle;
+        } else {
+          low = middle + 1;
+        }
+      }
+      return Optional.ofNullable(lastRun);
+    } catch (StatusRuntimeException e) {
+      return Optional.empty();
+    }
   }
 
   boolean isFirstRun(RunReference run) {

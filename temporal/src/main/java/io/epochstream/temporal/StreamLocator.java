@@ -129,12 +129,7 @@ final class StreamLocator {
    */
   private Optional<Long> findClaimTimeWithoutOutput(
       RunReference run, long startedAtMs, boolean skipsExpiredRuns) {
-    Optional<Long> claimTimeMs =
-        HistoryReader.findRetained(() -> history.findEndWithoutOutput(run, skipsExpiredRuns))
-            .flatMap(end -> end.map(RunEnd::endedAtMs));
-    if (claimTimeMs.isEmpty()) {
-      return claimTimeMs;
-    }
+    boolean followsEarlierChain = false;
     HistoryReader.RunInfo info = history.getRunInfo(run);
     int freeIndex = search.findClaims(run).index();
     for (int index = 0; index <= freeIndex + 1; index++) {
@@ -149,11 +144,13 @@ final class StreamLocator {
       if (isOwnChain && !isEarlier) {
         return Optional.empty();
       }
-      if (index == freeIndex && !isOwnChain && isEarlier) {
-        claimTimeMs = Optional.of(startedAtMs);
-      }
+      followsEarlierChain |= index == freeIndex && !isOwnChain && isEarlier;
     }
-    return claimTimeMs;
+    // This reads every history of the chain up to its first output, so it is the last check.
+    Optional<Long> endedAtMs =
+        HistoryReader.findRetained(() -> history.findEndWithoutOutput(run, skipsExpiredRuns))
+            .flatMap(end -> end.map(RunEnd::endedAtMs));
+    return followsEarlierChain ? endedAtMs.map(unused -> startedAtMs) : endedAtMs;
   }
 
   /** Returns whether a search for {@code run} finds the stream of a reset after its end. */
@@ -372,13 +369,16 @@ final class StreamLocator {
       return recordRun(stream.name(), run, startedAtMs);
     }
     Optional<RunEnd> end =
-        HistoryReader.findRetained(() -> history.findEndBeforeReset(owner, run))
+        HistoryReader.findRetained(() -> history.findNearbyEndBeforeReset(owner, run))
             .flatMap(found -> found);
-    if (end.isPresent()) {
+    // A later run may miss that end and continue the stream, unless the reference names its run.
+    if (end.map(found -> run.withRunId(found.runId()))
+        .filter(lastRun -> lastRun.equals(owner) || recordLastRun(stream.name(), lastRun))
+        .isPresent()) {
       closeStream(stream, end.get().reason());
       return false;
     }
-    // A run that no history links to may have ended. Its close first stores its reference, so that
+    // A run that was not read above may have ended. Its close first stores its reference, so that
     // either shows in the description below or is fenced.
     try {
       abortAttempt(

@@ -18,6 +18,9 @@ final class TemporalOutcomeSource implements OutcomeSource {
   /** The end reason of a chain whose last run Temporal has deleted. */
   static final String UNKNOWN_END_REASON = "unknown";
 
+  /** The number of runs to follow before a list query skips the others. */
+  private static final int MAX_RUNS_BEFORE_LIST = 16;
+
   private final HistoryReader history;
 
   /** {@code lastRun} is the last known run if Temporal has deleted the chain. */
@@ -74,12 +77,35 @@ final class TemporalOutcomeSource implements OutcomeSource {
             : owner.firstRunId();
     WorkflowExecutionInfo latest =
         history.describeRun(owner.run().withRunId("")).getWorkflowExecutionInfo();
-    return latest.getFirstRunId().equals(firstRunId) ? latest : followRuns(owner.run());
+    if (latest.getFirstRunId().equals(firstRunId)) {
+      return latest;
+    }
+    return followRuns(owner.run(), MAX_RUNS_BEFORE_LIST)
+        .or(() -> followLastListedRun(owner.run(), firstRunId))
+        .or(() -> followRuns(owner.run(), Integer.MAX_VALUE))
+        .orElseThrow();
   }
 
-  /** Follows the runs of a chain whose workflow id a later chain has reused. */
-  private WorkflowExecutionInfo followRuns(RunReference knownRun) {
-    for (RunReference run = knownRun; ; ) {
+  /** The list may lag. A skipped run may have the only link to the reset run that it lacks. */
+  private Optional<WorkflowExecutionInfo> followLastListedRun(RunReference run, String firstRunId) {
+    return history
+        .findLastListedRun(run, firstRunId)
+        .flatMap(listedRun -> followRuns(listedRun, Integer.MAX_VALUE))
+        .filter(
+            last ->
+                history
+                    .findRunEnd(run.withRunId(last.getExecution().getRunId()))
+                    .filter(RunEnd::isCausedByReset)
+                    .isEmpty());
+  }
+
+  /**
+   * Follows the runs of a chain whose workflow id a later chain has reused. Returns empty if there
+   * are more than {@code maxRunCount}.
+   */
+  private Optional<WorkflowExecutionInfo> followRuns(RunReference knownRun, int maxRunCount) {
+    RunReference run = knownRun;
+    for (int runCount = 0; runCount < maxRunCount; runCount++) {
       DescribeWorkflowExecutionResponse description = history.describeRun(run);
       String resetRunId = description.getWorkflowExtendedInfo().getResetRunId();
       String nextRunId =
@@ -87,10 +113,11 @@ final class TemporalOutcomeSource implements OutcomeSource {
               ? history.findRunEnd(run).map(RunEnd::nextRunId).orElse("")
               : resetRunId;
       if (nextRunId.isEmpty()) {
-        return description.getWorkflowExecutionInfo();
+        return Optional.of(description.getWorkflowExecutionInfo());
       }
       run = run.withRunId(nextRunId);
     }
+    return Optional.empty();
   }
 
   /** Returns whether a run that this Temporal cluster lacks can exist in no other. */

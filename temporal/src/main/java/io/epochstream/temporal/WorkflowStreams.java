@@ -188,6 +188,7 @@ final class WorkflowStreams implements AutoCloseable {
                     stream.closed()
                         || (!StreamLocator.namesRun(stream, root)
                             && locator.findsStreamOfLaterReset(root)))
+            .or(() -> HistoryReader.findRetained(() -> history.findCurrentRun(root).isEmpty()))
             .orElseGet(
                 () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
     return hasRootEnded && history.isRunning(run) ? run : root;

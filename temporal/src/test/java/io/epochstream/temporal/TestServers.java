@@ -19,8 +19,12 @@ final class TestServers implements AutoCloseable {
   private final EmbeddedCluster cluster;
 
   TestServers() throws IOException {
+    this(new String[0]);
+  }
+
+  TestServers(String... dynamicConfig) throws IOException {
     directory = Files.createTempDirectory("epochstream-temporal");
-    temporal = TemporalDevServer.start(directory.resolve("temporal.log"));
+    temporal = TemporalDevServer.start(directory.resolve("temporal.log"), dynamicConfig);
     cluster = EmbeddedCluster.start(directory, 3);
   }
 
