@@ -86,6 +86,9 @@ public final class TemporalDevServer implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    // The shutdown hook closes again. onExit would then wait for any process that reuses the pid.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 }
