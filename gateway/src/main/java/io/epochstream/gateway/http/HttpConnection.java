@@ -9,19 +9,21 @@ import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.ReceiveReservation;
 import io.epochstream.runtime.netty.UnavailableResponder;
-import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   static final Response.Refused MEMORY_EXHAUSTED =
       new Response.Refused(ErrorCode.OVERLOADED, MemoryAccount.EXHAUSTED_DETAIL);
+
+  /** An estimate for a response's status line, buffer objects, queue entries and promise. */
+  private static final int PENDING_WRITE_OVERHEAD_BYTES = 512;
 
   private final HttpGateway gateway;
   private final RequestDecoder decoder;
@@ -185,13 +190,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (exchange != null) {
       retainedBytes += getUnreservedBytes(exchange.getRequest()) + exchange.getStateBytes();
     }
-    if (!account.isAuthenticated()) {
-      // The OutputBudget exempts small responses.
-      Channel channel = getContext().channel();
-      retainedBytes +=
-          Math.max(
-              0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable());
-    }
     if (!account.tryAddBytes(retainedBytes - chargedBytes)) {
       return false;
     }
@@ -245,19 +243,48 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // The client may still be sending this request.
       queuedRequests.clear();
       decoder.removeFromPipeline();
-      getContext()
-          .writeAndFlush(lastPart)
+      writeLastPart(lastPart)
           .addListener(written -> LingeringClose.closeChannel(getContext().channel()));
     } else if (closing) {
-      getContext().writeAndFlush(lastPart).addListener(ChannelFutureListener.CLOSE);
+      writeLastPart(lastPart).addListener(ChannelFutureListener.CLOSE);
     } else {
-      getContext().writeAndFlush(lastPart, getContext().voidPromise());
+      writeLastPart(lastPart).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
     exchange = null;
 
     dispatchRequests();
     updateReading();
     boolean unused = tryUpdateCharge();
+  }
+
+  /**
+   * Charges {@code lastPart} to the account until the socket has accepted it, because the {@link
+   * OutputBudget} exempts small responses. Disconnects if the account refuses the charge.
+   */
+  private ChannelFuture writeLastPart(LastHttpContent lastPart) {
+    int bodyBytes = lastPart.content().readableBytes();
+    ChannelFuture write = getContext().writeAndFlush(lastPart);
+    if (!write.isDone()) {
+      long sizeBytes = PENDING_WRITE_OVERHEAD_BYTES + countHeaderBytes(lastPart) + bodyBytes;
+      if (account.tryAddBytes(sizeBytes)) {
+        write.addListener(written -> account.releaseBytes(sizeBytes));
+      } else {
+        closing = true;
+        // Bypasses a TLS handler, which would wait to send its close_notify behind the output.
+        getContext().pipeline().firstContext().close();
+      }
+    }
+    return write;
+  }
+
+  private static long countHeaderBytes(LastHttpContent lastPart) {
+    long byteCount = 0;
+    if (lastPart instanceof HttpResponse response) {
+      for (Map.Entry<String, String> header : response.headers()) {
+        byteCount += header.getKey().length() + header.getValue().length();
+      }
+    }
+    return byteCount;
   }
 
   void shutDown() {

@@ -235,22 +235,37 @@ class RequestMemoryTest {
   }
 
   @Test
-  void smallResponsesOfStalledClientsWithATokenAreBounded() throws Exception {
+  void smallResponsesOfStalledClientsWithATokenAreBounded() {
     String requests = "GET /missing HTTP/1.1\r\n\r\n".repeat(40);
     for (int i = 0; i < 200; i++) {
       EmbeddedChannel socket = stallOutput(openSocket());
       assertThat(ConnectionBudget.getAccount(socket).trySetAuthenticated(true)).isTrue();
       sendText(socket, requests);
     }
+    // An eviction closes its socket in a task.
+    sockets.forEach(EmbeddedChannel::runPendingTasks);
     long unsentBytes =
         sockets.stream()
             .filter(EmbeddedChannel::isOpen)
             .mapToLong(socket -> socket.unsafe().outboundBuffer().totalPendingWriteBytes())
             .sum();
 
-    KnownIssues.expectFailure(
-        "Unread small responses have no limit per node",
-        () -> assertThat(unsentBytes).isLessThan(POOL_BYTES + OUTPUT_BYTES + 200 * (16 << 10)));
+    assertThat(unsentBytes).isLessThan(POOL_BYTES + 200 * (4 << 10));
+    assertThat(sendText(openSocket(), requests)).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void smallResponsesAreChargedUntilTheSocketAcceptsThem() {
+    EmbeddedChannel socket = stallOutput(openSocket());
+    var account = ConnectionBudget.getAccount(socket);
+    assertThat(account.trySetAuthenticated(true)).isTrue();
+    sendText(socket, "GET /missing HTTP/1.1\r\n\r\n".repeat(40));
+    assertThat(account.tryAddBytes(POOL_BYTES - 8192)).isFalse();
+
+    socket.pipeline().removeFirst();
+    socket.flush();
+
+    assertThat(account.tryAddBytes(POOL_BYTES - 8192)).isTrue();
   }
 
   @Test

@@ -1,0 +1,17 @@
+# Unread small responses
+
+This was a known issue with an expected failure. On a real node with a heap of 128 MiB, connections each pipelined 25 reads of a 12 KB
+record and read nothing. The node ran out of direct memory and exited after about 1,500 of them.
+
+**Cause.** `OutputBudget` exempts responses up to 16 KiB, and a connection queues them up to the channel's high water mark. Only
+connections without a token were charged for that.
+
+**Fix.** A response that the socket does not accept at once is charged to the [connection's account](connection-memory.md) until
+its write completes. If the pool refuses the charge, the connection closes. The same node then served a read and a write after 3,000
+such connections.
+
+**Cost.** One promise per response, whose effect on throughput was not measured. Stalled connections can now fill the pool until the
+request timeout or a smaller connection closes them. The 16 KiB of an event stream are still bounded only by `--max-connections`: a
+stalled tail has no timeout, so charging it would get writes refused indefinitely.
+
+**Tests.** `RequestMemoryTest`: `smallResponsesOfStalledClientsWithATokenAreBounded`, `smallResponsesAreChargedUntilTheSocketAcceptsThem`.
