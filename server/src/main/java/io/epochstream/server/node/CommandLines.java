@@ -1,5 +1,9 @@
 package io.epochstream.server.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.NodeUrl;
 import java.lang.reflect.AnnotatedElement;
@@ -12,13 +16,16 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** The parsing and error reporting that all commands share. */
 public final class CommandLines {
   private static final Logger LOG = LoggerFactory.getLogger(CommandLines.class);
   private static final Pattern VARIABLE_DEFAULT = Pattern.compile("\\$\\{env:(\\w+)");
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   private CommandLines() {}
 
@@ -28,11 +35,43 @@ public final class CommandLines {
         .registerConverter(HostAndPort.class, CommandLines::parseAddress)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(CommandLines::executeCommand)
         .setExecutionExceptionHandler(
             (failure, commandLine, parseResult) -> {
               printFailure(failure, commandLine);
               return 1;
             });
+  }
+
+  private static int executeCommand(ParseResult parseResult) {
+    CommandLine commandLine = requireNonNull(Iterables.getLast(parseResult.asCommandLineList()));
+    try {
+      for (ArgSpec argument : commandLine.getParseResult().matchedArgs()) {
+        String name =
+            argument instanceof OptionSpec option ? option.longestName() : argument.paramLabel();
+        argument.originalStringValues().forEach(value -> checkDecodedText(name, value));
+      }
+      for (String variable : findSourceVariables(commandLine).values()) {
+        checkDecodedText(variable, System.getenv().getOrDefault(variable, ""));
+      }
+    } catch (IllegalArgumentException e) {
+      printFailure(e, commandLine);
+      return 1;
+    }
+    return new CommandLine.RunLast().execute(parseResult);
+  }
+
+  /**
+   * Refuses the argument or environment variable {@code name} if the JVM has replaced bytes of its
+   * {@code value} with U+FFFD. In a UTF-8 locale, that character is valid input.
+   */
+  static void checkDecodedText(String name, String value) {
+    String encoding = System.getProperty("sun.jnu.encoding", "UTF-8");
+    checkArgument(
+        value.indexOf(REPLACEMENT_CHARACTER) < 0 || encoding.equals("UTF-8"),
+        "%s has bytes that the locale's encoding %s cannot decode; set a UTF-8 locale, such as LC_ALL=C.UTF-8",
+        name,
+        encoding);
   }
 
   static void printFailure(Exception failure, CommandLine commandLine) {

@@ -68,6 +68,7 @@ final class ExternalSettings {
                         .replace('_', '-');
             checkArgument(
                 optionNames.contains(option), "the environment variable %s names no setting", name);
+            CommandLines.checkDecodedText(name, value);
             settings.put(option, new Setting(checkNotEmpty(name, value), name));
           }
         });
