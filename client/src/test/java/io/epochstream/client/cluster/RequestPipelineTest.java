@@ -105,6 +105,21 @@ class RequestPipelineTest {
   }
 
   @Test
+  void commitIsSentWhileOpensOfItsStreamAreRefused() {
+    AttemptId laterAttempt =
+        new AttemptId(STREAM, OPEN.attempt().producer(), new Epoch(1, 2, 1), "writer");
+    Command otherCommit =
+        new Command.Commit(new AttemptId(STREAM, "other", new Epoch(1, 1, 1), "writer"));
+    shard.sendRequests(
+        OPEN, new Command.Open(laterAttempt, 1, List.of(), 0, "text/plain", ""), otherCommit);
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+    shard.awaitBackoff();
+
+    assertThat(leader.getUnansweredRequests()).contains(otherCommit);
+  }
+
+  @Test
   void resendsToLeaderWhatRelayRefuses() {
     sendOpenThroughRelay().sendResponses(createRefusal(ErrorCode.FENCED));
     assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
