@@ -204,10 +204,13 @@ final class ClusterCommand {
 
   private static void requestChange(ClientOptions options, String action, List<Integer> nodeIds)
       throws IOException, InterruptedException {
-    ClusterApi api = new ClusterApi(options);
-    for (int nodeId : nodeIds) {
-      JsonNode change = api.sendRequest("POST", "/v1/cluster/" + action + "?node=" + nodeId);
-      options.printResult(change, "Node " + nodeId + " is " + change.path("state").asText());
+    String parameter = nodeIds.stream().map(String::valueOf).collect(Collectors.joining(","));
+    JsonNode result =
+        new ClusterApi(options).sendRequest("POST", "/v1/cluster/" + action + "?node=" + parameter);
+    Iterable<JsonNode> changes = result.isArray() ? result : List.of(result);
+    for (JsonNode change : changes) {
+      options.printResult(
+          change, "Node " + change.path("nodeId") + " is " + change.path("state").asText());
     }
   }
 

@@ -65,6 +65,11 @@ final class ClusterCommandsTest {
     assertThat(fetchStatus().shards()).hasSize(9);
     assertThat(fetchStatus().nodes()).allMatch(node -> node.leaderCount() > 0);
 
+    assertThat(runCommand(1, "remove", getUrlOption(), "2", "3"))
+        .contains("2 machines remain for 3 replicas")
+        .doesNotContain("REMOVING");
+    assertThat(runCommand(0, "drain", "--cancel", getUrlOption(), "2", "3"))
+        .contains("Node 2 is ACTIVE", "Node 3 is ACTIVE");
     assertThat(runCommand(0, "drain", getUrlOption(), "4")).contains("replicas remain", "Complete");
     assertThat(runCommand(0, "status", getUrlOption())).containsPattern("DRAINING +up +0 +0 +0");
     stopNode(3);

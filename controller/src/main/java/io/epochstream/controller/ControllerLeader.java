@@ -153,7 +153,7 @@ final class ControllerLeader {
     if (request instanceof AddNode addition) {
       refusal = planner.addNode(addition.node());
     } else if (request instanceof SetNodeState change) {
-      refusal = planner.setNodeState(change.nodeId(), change.state());
+      refusal = planner.setNodeState(change.nodeIds(), change.state());
     } else if (request instanceof ControlMessage.SetZone change) {
       planner.setZone(change.nodeId(), change.zone());
     } else if (request instanceof RequestSplit split) {

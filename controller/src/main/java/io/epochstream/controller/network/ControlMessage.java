@@ -140,8 +140,8 @@ public sealed interface ControlMessage {
   /** Reports that a node's health seems to differ from its record. The controller then pings it. */
   record CheckNode(int nodeId) implements ControllerRequest {}
 
-  /** Drains, removes or reactivates a node. */
-  record SetNodeState(int nodeId, NodeRecord.State state) implements ControllerRequest {}
+  /** Drains, removes or reactivates all of {@code nodeIds}, or none. */
+  record SetNodeState(List<Integer> nodeIds, NodeRecord.State state) implements ControllerRequest {}
 
   /** Moves the machine of a node, with all its nodes, to {@code zone}. */
   record SetZone(int nodeId, String zone) implements ControllerRequest {}

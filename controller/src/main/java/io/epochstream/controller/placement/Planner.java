@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,8 +155,27 @@ public final class Planner {
     }
   }
 
-  /** Applies an operator's request. Returns the reason for a refusal, or null. */
-  public @Nullable String setNodeState(int nodeId, NodeRecord.State state) {
+  /** Changes all of {@code nodeIds} or none. Returns the reason for a refusal, or null. */
+  public @Nullable String setNodeState(List<Integer> nodeIds, NodeRecord.State state) {
+    Set<Integer> changedNodeIds = new TreeSet<>(nodeIds);
+    for (int nodeId : changedNodeIds) {
+      String refusal = findStateRefusal(nodeId, state, changedNodeIds);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    for (int nodeId : changedNodeIds) {
+      PlacedNode node = placement.nodes.get(nodeId);
+      if (node != null && node.state != state) {
+        node.state = state;
+        trackNode(node);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findStateRefusal(
+      int nodeId, NodeRecord.State state, Set<Integer> changedNodeIds) {
     PlacedNode node = placement.nodes.get(nodeId);
     if (node == null) {
       return state == NodeRecord.State.REMOVING && map.findNode(nodeId) != null
@@ -168,7 +188,10 @@ public final class Planner {
     }
     long machineCount =
         placement.nodes.values().stream()
-            .filter(other -> !other.equals(node) && other.state == NodeRecord.State.ACTIVE)
+            .filter(
+                other ->
+                    !changedNodeIds.contains(other.info.id())
+                        && other.state == NodeRecord.State.ACTIVE)
             // A dead node can leave regardless, because that takes no replica out of service.
             .filter(other -> !other.expired || node.down)
             .map(other -> other.machine.name)
@@ -176,11 +199,9 @@ public final class Planner {
             .limit(placement.replicationFactor)
             .count();
     if (node.state == NodeRecord.State.ACTIVE && machineCount < placement.replicationFactor) {
-      return "without node %d, %d machines remain for %d replicas; add or restart a node first"
-          .formatted(nodeId, machineCount, placement.replicationFactor);
+      return "without nodes %s, %d machines remain for %d replicas; add or restart a node first"
+          .formatted(changedNodeIds, machineCount, placement.replicationFactor);
     }
-    node.state = state;
-    trackNode(node);
     return null;
   }
 

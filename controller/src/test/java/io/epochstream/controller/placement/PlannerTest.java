@@ -226,7 +226,7 @@ final class PlannerTest {
   void removalSurvivesFailoverAndTheAddressKeepsItsId() {
     PlannerFixture cluster = new PlannerFixture(4, 1, 1);
     NodeInfo removed = requireNonNull(cluster.map.findNode(4)).info();
-    assertThat(cluster.planner.setNodeState(4, State.REMOVING)).isNull();
+    assertThat(cluster.planner.setNodeState(List.of(4), State.REMOVING)).isNull();
     cluster.runForSeconds(1);
     cluster.planner = cluster.createPlanner();
     cluster.runForSeconds(10);
@@ -273,7 +273,8 @@ final class PlannerTest {
     assertThat(cluster.map.getNodes())
         .extracting(NodeRecord::id)
         .containsExactly(1, 2, 3, 10_001, 10_002, 20_001);
-    assertThat(cluster.planner.setNodeState(9, State.REMOVING)).contains("node 9 is not a member");
+    assertThat(cluster.planner.setNodeState(List.of(9), State.REMOVING))
+        .contains("node 9 is not a member");
   }
 
   @Test
@@ -283,19 +284,38 @@ final class PlannerTest {
     cluster.planner.setNodeDown(5, true);
     cluster.runForSeconds(70);
 
-    assertThat(cluster.planner.setNodeState(3, State.DRAINING))
+    assertThat(cluster.planner.setNodeState(List.of(3), State.DRAINING))
         .contains("2 machines remain for 3 replicas");
     cluster.planner.setNodeDown(3, true);
     cluster.runForSeconds(70);
-    assertThat(cluster.planner.setNodeState(5, State.REMOVING)).isNull();
+    assertThat(cluster.planner.setNodeState(List.of(5), State.REMOVING)).isNull();
+  }
+
+  @Test
+  void stateChangeAppliesToAllNodesOrNone() {
+    PlannerFixture cluster = new PlannerFixture(5, 1, 1);
+
+    assertThat(cluster.planner.setNodeState(List.of(2, 3, 4), State.REMOVING))
+        .contains("2 machines remain for 3 replicas");
+    assertThat(cluster.planner.setNodeState(List.of(2, 9), State.DRAINING))
+        .contains("node 9 is not a member");
+    cluster.runForSeconds(5);
+    assertThat(cluster.map.getNodes()).allMatch(node -> node.state() == State.ACTIVE);
+
+    assertThat(cluster.planner.setNodeState(List.of(3, 2, 3), State.DRAINING)).isNull();
+    cluster.runForSeconds(5);
+    assertThat(cluster.map.getNodes())
+        .filteredOn(node -> node.state() == State.DRAINING)
+        .extracting(NodeRecord::id)
+        .containsExactly(2, 3);
   }
 
   @Test
   void invalidRequestsAreRefused() {
     Planner planner = new PlannerFixture(3, 1, 1).planner;
-    assertThat(planner.setNodeState(3, State.DRAINING))
+    assertThat(planner.setNodeState(List.of(3), State.DRAINING))
         .contains("2 machines remain for 3 replicas");
-    assertThat(planner.setNodeState(9, State.REMOVING)).contains("node 9 is not a member");
+    assertThat(planner.setNodeState(List.of(9), State.REMOVING)).contains("node 9 is not a member");
     assertThat(
             planner.addNode(new NodeInfo(0, HostAndPort.fromParts("new", 1), "machine0", "other")))
         .contains("is in zone 'zone0'");

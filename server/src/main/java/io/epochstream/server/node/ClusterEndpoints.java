@@ -11,9 +11,11 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP routes that report on and change the cluster's membership. */
 final class ClusterEndpoints {
@@ -62,17 +64,21 @@ final class ClusterEndpoints {
 
   private void setNodeState(HttpExchange exchange, NodeRecord.State state) {
     String parameter = exchange.getRequest().getParameter("node");
-    Integer nodeId = parameter == null ? null : Ints.tryParse(parameter);
-    if (nodeId == null) {
-      sendRefusal(exchange, ErrorCode.INVALID_REQUEST, "the parameter 'node' must be a node id");
+    List<Integer> nodeIds = parameter == null ? null : parseNodeIds(parameter);
+    if (nodeIds == null) {
+      sendRefusal(
+          exchange,
+          ErrorCode.INVALID_REQUEST,
+          "the parameter 'node' must be a node id, or several with commas between them");
       return;
     }
+    List<StateChange> changes = nodeIds.stream().map(id -> new StateChange(id, state)).toList();
     executeUnlessStale(
         exchange,
         () ->
             node.getControlPlane()
                 .setNodeState(
-                    nodeId,
+                    nodeIds,
                     state,
                     reply -> {
                       if (reply instanceof ControlMessage.Refused refused) {
@@ -83,9 +89,21 @@ final class ClusterEndpoints {
                             ErrorCode.UNAVAILABLE,
                             "the controller is unavailable: " + unavailable.reason());
                       } else {
-                        sendResult(exchange, new StateChange(nodeId, state));
+                        sendResult(exchange, changes.size() == 1 ? changes.get(0) : changes);
                       }
                     }));
+  }
+
+  private static @Nullable List<Integer> parseNodeIds(String text) {
+    List<Integer> nodeIds = new ArrayList<>();
+    for (String element : text.split(",", -1)) {
+      Integer nodeId = Ints.tryParse(element);
+      if (nodeId == null) {
+        return null;
+      }
+      nodeIds.add(nodeId);
+    }
+    return nodeIds;
   }
 
   /** Only lists the blocked replicas, unless the caller accepts the risk. */

@@ -155,7 +155,13 @@ public final class ControlPlane {
 
   /** Passes {@link Accepted} to {@code callback} once the controller has committed the state. */
   public void setNodeState(int nodeId, NodeRecord.State state, Consumer<ControlMessage> callback) {
-    context.sendToController(new ControlMessage.SetNodeState(nodeId, state), callback);
+    setNodeState(List.of(nodeId), state, callback);
+  }
+
+  /** Changes all of {@code nodeIds}. A refusal changes none. */
+  void setNodeState(
+      List<Integer> nodeIds, NodeRecord.State state, Consumer<ControlMessage> callback) {
+    context.sendToController(new ControlMessage.SetNodeState(nodeIds, state), callback);
   }
 
   /**

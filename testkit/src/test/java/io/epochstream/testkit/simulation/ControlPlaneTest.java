@@ -116,7 +116,7 @@ final class ControlPlaneTest {
                 loop,
                 callback -> client.sendRequest(cluster.seeds.get(0), request, callback));
 
-    assertThat(sender.apply(new ControlMessage.SetNodeState(4, NodeRecord.State.REMOVING)))
+    assertThat(sender.apply(new ControlMessage.SetNodeState(List.of(4), NodeRecord.State.REMOVING)))
         .isEqualTo(new ControlMessage.Unavailable("the node belongs to another cluster"));
     assertThat(
             sender.apply(
