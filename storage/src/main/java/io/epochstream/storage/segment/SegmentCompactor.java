@@ -31,6 +31,11 @@ final class SegmentCompactor {
   private static final int MIN_DISK_BLOCKS_PER_STEP = 8;
 
   /**
+   * A step keeps its decoded rows on the heap, so it ends at this multiple of {@link #stepBytes}.
+   */
+  private static final long MAX_DECODED_FACTOR = 8;
+
+  /**
    * While more segments await compaction, this many deletions share one flush of the index, unless
    * the disk has less than {@link #LOW_FREE_BYTES}.
    */
@@ -131,7 +136,8 @@ final class SegmentCompactor {
     int endOffset =
         segment.deletedBytes() == segment.rowBytes()
             ? segment.fileBytes()
-            : files.readRows(segment, startOffset, stepBytes, rows::put);
+            : files.readRows(
+                segment, startOffset, stepBytes, MAX_DECODED_FACTOR * stepBytes, rows::put);
     boolean isFinished = endOffset == segment.fileBytes();
     // The lock covers the scan, because moving a row that is deleted meanwhile would bring it back.
     synchronized (writer) {

@@ -109,12 +109,14 @@ final class SegmentFiles implements AutoCloseable {
 
   /**
    * Visits the rows of the blocks that start within {@code length} bytes from {@code startOffset},
-   * and returns the offset of the next block.
+   * and returns the offset of the next block. Stops early after the block with which the decoded
+   * rows reach {@code maxDecodedBytes}.
    */
   int readRows(
       SegmentUsage segment,
       int startOffset,
       int length,
+      long maxDecodedBytes,
       BiConsumer<RowLocation, Mutation.Put> visitor) {
     int endOffset = Math.min(startOffset + length, segment.fileBytes());
     int offset = startOffset;
@@ -124,7 +126,8 @@ final class SegmentFiles implements AutoCloseable {
               file,
               startOffset,
               Math.min(endOffset + BlockCodec.HEADER_BYTES, segment.fileBytes()) - startOffset);
-      while (offset < endOffset) {
+      long decodedBytes = 0;
+      while (offset < endOffset && decodedBytes < maxDecodedBytes) {
         int spanIndex = offset - startOffset;
         int blockBytes = BlockCodec.getBlockBytes(span, spanIndex);
         if (blockBytes < BlockCodec.HEADER_BYTES || blockBytes > segment.fileBytes() - offset) {
@@ -135,7 +138,9 @@ final class SegmentFiles implements AutoCloseable {
                 ? span.slice(spanIndex, blockBytes)
                 : readBytes(file, offset, blockBytes);
         BlockAddress address = new BlockAddress(segment.segmentId(), offset, blockBytes);
-        BlockCodec.forEachRow(decodeBlock(block, address), address, visitor);
+        ByteBuffer rows = decodeBlock(block, address);
+        decodedBytes += rows.limit();
+        BlockCodec.forEachRow(rows, address, visitor);
         offset += blockBytes;
       }
     } catch (UnreadableFileException e) {

@@ -109,6 +109,24 @@ class SegmentedStoreTest {
   }
 
   @Test
+  void compactionStepDecodesALimitedNumberOfBytes() {
+    store = SegmentedStore.open(index, disk, OWNER, SegmentSettings.DEFAULT);
+    String value = "x".repeat(1 << 20);
+    for (int number = 0; number < 90; number++) {
+      store.write(List.of(createPut(number, value)));
+    }
+    store.write(List.of(createPut(90, createRandomValue(90, 1 << 20))));
+    store.write(List.of(createDeletion(40, 91)));
+
+    store.reclaimSpace();
+
+    assertThat(SegmentUsage.readAll(index).lastEntry().getValue().rowBytes()).isLessThan(16 << 20);
+    reclaimAllSpace();
+    assertThat(disk.listFiles()).doesNotContain(SegmentFiles.getFileName(0));
+    assertThat(readRows(store).values()).hasSize(40).allMatch(value::equals);
+  }
+
+  @Test
   void countsOverlappingDeletionsOnce() {
     writeInterleavedRows();
     store.write(List.of(createDeletion(100, 400), createDeletion(0, 300)));
