@@ -162,7 +162,12 @@ final class Applier {
       if (operationIndex % CachePrefetcher.BATCH_SIZE == 0) {
         prefetchOperations(entry.operations());
       }
-      if (!applyOperation(entry.operations().get(operationIndex))) {
+      Operation operation = entry.operations().get(operationIndex);
+      if (operation.newTimeMs != Operation.UNCHANGED_TIME) {
+        shard.advanceTime(operation.newTimeMs);
+        clock.followEntry(operation.newTimeMs);
+      }
+      if (!applyOperation(operation)) {
         startLoads();
         return false;
       }

@@ -271,7 +271,7 @@ final class Leader {
     if (stream == null
         || stream.blockedRequests != null
         || !handle.tryAppend(
-            requireNonNull(machine), append, isValidatedJson, proposer.getOperationTimeMs())) {
+            requireNonNull(machine), append, isValidatedJson, proposer.refreshOperationTimeMs())) {
       return false;
     }
     Operation operation =
@@ -321,7 +321,8 @@ final class Leader {
       return false;
     }
     StreamState speculative = stream.getSpeculativeState();
-    long nowMs = proposer.getOperationTimeMs();
+    // executeCommand reuses nowMs, so that no deadline passes between the two.
+    long nowMs = proposer.refreshOperationTimeMs();
     if (speculative.getNextDeadlineMs() <= nowMs) {
       machine.runMaintenance(speculative, nowMs);
       proposeOperation(

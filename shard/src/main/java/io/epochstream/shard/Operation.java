@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One change to a stream in a log entry. Its encoding starts with a tag byte. */
 abstract sealed class Operation permits StreamOperation, AttemptOperation {
+  static final long UNCHANGED_TIME = 0;
+
+  /**
+   * The shard time of this operation and the later ones of its entry, or {@link #UNCHANGED_TIME}.
+   */
+  long newTimeMs = UNCHANGED_TIME;
+
   /** Set only for a command, on the leader that proposed it. */
   @Nullable Consumer<Response> callback;
 

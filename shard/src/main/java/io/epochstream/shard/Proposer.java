@@ -45,6 +45,9 @@ final class Proposer {
   private @Nullable ShardSettings unloggedSettings;
   private long timeMs;
 
+  /** The latest shard time in {@link #openBuffer}. */
+  private long encodedTimeMs;
+
   private long openedCount;
   private long proposedCount;
   private long appliedCount;
@@ -68,11 +71,14 @@ final class Proposer {
     unloggedSettings = settings;
   }
 
+  /** Sets {@link #getOperationTimeMs} to the current shard time, and returns it. */
+  long refreshOperationTimeMs() {
+    timeMs = state.clock.getTimeMs();
+    return timeMs;
+  }
+
   /** Returns the shard time at which the next added operation will be applied. */
   long getOperationTimeMs() {
-    if (openEntry == null) {
-      timeMs = state.clock.getTimeMs();
-    }
     return timeMs;
   }
 
@@ -82,7 +88,9 @@ final class Proposer {
       openEntry = startEntry(ShardEntry.NO_WALL_CLOCK);
     }
     openEntry.operations().add(operation);
-    operation.writeTo(openBuffer, state.context.settings.packsRecords());
+    operation.newTimeMs = timeMs == encodedTimeMs ? Operation.UNCHANGED_TIME : timeMs;
+    encodedTimeMs = timeMs;
+    ShardEntry.writeOperation(openBuffer, operation, state.context.settings.packsRecords());
     if (openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
       sealOpenEntry();
     }
@@ -101,6 +109,7 @@ final class Proposer {
   private ShardEntry startEntry(long wallClockMs) {
     ShardEntry entry = new ShardEntry(timeMs, wallClockMs, unloggedSettings, new ArrayList<>());
     entry.writeHeader(openBuffer);
+    encodedTimeMs = timeMs;
     unloggedSettings = null;
     openedCount++;
     queueFlush();
@@ -116,7 +125,7 @@ final class Proposer {
     queueFlush();
   }
 
-  /** Ends the open entry, so that the next operation gets a fresh time. */
+  /** Ends the open entry, so that the next operation starts a new one. */
   void sealOpenEntry() {
     if (openEntry != null) {
       boolean takesArray = openBuffer.capacity() > MAX_BUFFER_BYTES && !openBuffer.isWritable();

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The content of one log entry. Its encoding is a version, the time, flags for the optional fields,
- * those fields, and the operations up to the end of the entry.
+ * those fields, and the operations up to the end of the entry. {@link #TIME_TAG} and a shard time
+ * precede each operation that is later than its predecessor.
  *
- * @param timeMs the shard time of all the operations
+ * @param timeMs the shard time of the operations before the first {@link Operation#newTimeMs}
  * @param wallClockMs the wall clock of a majority at {@code timeMs}, or {@link #NO_WALL_CLOCK}
  * @param settings the settings that take effect with this entry, or null if they are unchanged
  */
@@ -37,6 +38,9 @@ record ShardEntry(
   private static final int SETTINGS_FLAG = 1;
   private static final int WALL_CLOCK_FLAG = 2;
 
+  /** Shares its number space with the tags of the operations. */
+  private static final int TIME_TAG = 7;
+
   // Size the list of a decoded entry.
   private static final int USUAL_OPERATION_BYTES = 256;
   private static final int MAX_INITIAL_OPERATIONS = 512;
@@ -57,6 +61,13 @@ record ShardEntry(
     if (settings != null) {
       RowCodec.writeSettings(output, settings);
     }
+  }
+
+  static void writeOperation(ByteBuf output, Operation operation, boolean packsRecords) {
+    if (operation.newTimeMs != Operation.UNCHANGED_TIME) {
+      Fields.writeVarLong(output.writeByte(TIME_TAG), operation.newTimeMs);
+    }
+    operation.writeTo(output, packsRecords);
   }
 
   /** Applies the fields that precede the operations. */
@@ -95,12 +106,19 @@ record ShardEntry(
             Math.min(MAX_INITIAL_OPERATIONS, encoded.length / USUAL_OPERATION_BYTES + 1));
     while (input.isReadable()) {
       int tag = input.readByte();
+      long newTimeMs = Operation.UNCHANGED_TIME;
+      if (tag == TIME_TAG) {
+        newTimeMs = Fields.readVarLong(input);
+        tag = input.readByte();
+      }
       boolean namesStream =
           tag == StreamOperation.COMMAND_TAG || tag == StreamOperation.MAINTENANCE_TAG;
-      operations.add(
+      Operation operation =
           namesStream
               ? StreamOperation.readFrom(tag, input)
-              : AttemptOperation.readFrom(pool, tag, input));
+              : AttemptOperation.readFrom(pool, tag, input);
+      operation.newTimeMs = newTimeMs;
+      operations.add(operation);
     }
     return new ShardEntry(version, timeMs, wallClockMs, settings, operations);
   }

@@ -33,16 +33,20 @@ final class LogModel implements StreamEffects {
       ShardEntry entry =
           ShardEntry.decode(log.get(entryCount), new ObjectPool<>(AttemptOperation::new, 0));
       entry.applyHeader(shard);
+      long timeMs = entry.timeMs();
       for (Operation operation : entry.operations()) {
-        assertThat(entry.timeMs()).isGreaterThanOrEqualTo(shard.getTimeMs());
+        if (operation.newTimeMs != Operation.UNCHANGED_TIME) {
+          timeMs = operation.newTimeMs;
+        }
+        assertThat(timeMs).isGreaterThanOrEqualTo(shard.getTimeMs());
         Command command = getCommand(operation);
         String name = command != null ? command.stream() : ((StreamOperation) operation).streamName;
         StreamState stream = streams.computeIfAbsent(name, StreamState::new);
         long changeCount = stream.getChangeCount();
         if (command == null) {
-          machine.runMaintenance(stream, entry.timeMs());
+          machine.runMaintenance(stream, timeMs);
         } else {
-          machine.executeNewCommand(command, stream, entry.timeMs());
+          machine.executeNewCommand(command, stream, timeMs);
         }
         assertThat(stream.getChangeCount())
             .as("change count after %s", command)
