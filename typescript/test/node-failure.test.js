@@ -1,4 +1,4 @@
-import { beforeAll, expect, test } from "vitest";
+import { beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { startLocalCluster } from "../../conformance/local-cluster.js";
 import { EpochStreamClient } from "../src/index.js";
 import { openPage } from "./support/browser.js";
@@ -16,23 +16,32 @@ beforeAll(async () => {
 
 test("a reader detects a paused node by its silence and moves to another", async () => {
   const stream = "failure/pause";
-  const writerClient = new EpochStreamClient({ urls: urls.slice(1) });
+  const writerClient = new EpochStreamClient({ urls: [urls[2], urls[1]] });
+  const fetchSpy = vi.spyOn(globalThis, "fetch");
+  onTestFinished(() => fetchSpy.mockRestore());
   const reader = startReader(new EpochStreamClient({ urls }), stream, {
     view: "provisional",
   });
   await commitRecords(writerClient, stream, [0, 1, 1], ["a"]);
   const writer = await stageRecords(writerClient, stream, [0, 2, 1], ["b"]);
   await expect.poll(() => reader.state.getRecords()).toEqual(["a", "b"]);
-  process.kill(cluster.nodes[0].pid, "SIGSTOP");
+  // If the first node answers slowly, a hedge moves the reader to the second.
+  const [eventsUrl] = fetchSpy.mock.calls.find(
+    ([url, { signal }]) => url.includes("/v1/events") && !signal.aborted,
+  );
+  const readerNode = cluster.nodes.find((node) => eventsUrl.startsWith(`${node.httpUrl}/`));
+  process.kill(readerNode.pid, "SIGSTOP");
   try {
     await appendRecords(writer, ["c"]);
     await commitAttempt(writer, { close: true });
     await expect.poll(() => reader.state.endReason).toBe("completed");
   } finally {
-    process.kill(cluster.nodes[0].pid, "SIGCONT");
+    process.kill(readerNode.pid, "SIGCONT");
   }
   expect(await reader.finished).toEqual(["a", "b", "c"]);
-  expect(reader.retryErrors[0].message).toMatch(new RegExp(`${urls[0]} sent nothing for [12]\\d{3} ms`));
+  expect(reader.retryErrors[0].message).toMatch(
+    new RegExp(`${readerNode.httpUrl} sent nothing for [12]\\d{3} ms`),
+  );
 });
 
 test("attempts that share requests with zombies keep their own records while a node is paused", async () => {
