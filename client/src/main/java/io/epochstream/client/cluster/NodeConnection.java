@@ -49,6 +49,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private int inFlightCount;
   private long inFlightBytes;
   private int largestInFlightBytes;
+  private int largestPayloadBytes;
   private boolean windowFull;
 
   private boolean skipsBackoff;
@@ -89,7 +90,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   /** Returns whether no transfer of a large request explains a silence of {@code durationNanos}. */
   boolean isSilentFor(long durationNanos) {
-    return liveness.isSilentFor(durationNanos, largestInFlightBytes);
+    return liveness.isSilentFor(durationNanos, largestPayloadBytes);
   }
 
   /** Returns whether the node has not answered for so long that a ping is overdue. */
@@ -164,6 +165,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       inFlightBytes -= request.getCostBytes();
       if (--inFlightCount == 0) {
         largestInFlightBytes = 0;
+        largestPayloadBytes = 0;
       }
       if (windowFull) {
         flushTimer.scheduleImmediateFlush();
@@ -217,6 +219,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         inFlightCount++;
         inFlightBytes += request.getCostBytes();
         largestInFlightBytes = Math.max(largestInFlightBytes, request.getCostBytes());
+        largestPayloadBytes = Math.max(largestPayloadBytes, request.getPayloadBytes());
       }
     }
     encoder.flush();

@@ -79,6 +79,22 @@ class UnreachableLeaderTest {
         .isNotInstanceOf(Response.Refused.class);
   }
 
+  @Test
+  void requestedPageSizeDoesNotDelayTheEndOfAnUnansweredPlainAppend() {
+    subscribeToStream();
+    assertAttemptCommitsWithin(1, Duration.ofSeconds(1));
+
+    cluster.network.getLink(HOST, leader.getHost()).setConditions(1, 0);
+    cluster.network.getLink(leader.getHost(), HOST).setConditions(1, 0);
+    RecordBatch records = RecordBatch.ofStrings("a");
+    assertThat(
+            sendRequests(
+                Duration.ofSeconds(4),
+                new Command.PlainAppend("s", 7, "text/plain", records, false, null, null),
+                new Query.Read("other", 0, 0, 1 << 20)))
+        .hasSize(2);
+  }
+
   private void assertAttemptCommitsWithin(int task, Duration limit) {
     AttemptId id = new AttemptId("s", AttemptId.DEFAULT_PRODUCER, new Epoch(1, task, 1), "w");
     List<Response> responses =
