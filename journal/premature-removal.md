@@ -8,4 +8,7 @@ An independent model-run test of the operator's tools suspected this from the co
 
 **Cost.** The command ends only while the controller answers.
 
-**Test.** `RemovalProgressTest`.
+**Regression.** An independent model-run test of this fix found that the CLI of 0.2.0 rejected the new field. A node now sends it only for
+`includeMapStale=true`, and the CLI ignores unknown fields. No other reply that the CLI of 0.2.0 parses strictly has gained a field.
+
+**Test.** `RemovalProgressTest` and `ClusterCommandsTest`.

@@ -12,6 +12,7 @@ import io.epochstream.server.node.NodeServer;
 import io.epochstream.server.node.RuntimeDecorator;
 import io.epochstream.server.node.ServerOptions;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -87,6 +88,27 @@ final class ClusterCommandsTest {
     assertThat(runCommand(0, "recover", restartedUrlOption))
         .contains("waits for nodes", "--accept-data-loss");
     assertThat(restarted.isReady()).isFalse();
+    assertThat(runCommand(0, "status", restartedUrlOption, "--json")).contains("\"mapStale\":true");
+    URI statusUri = URI.create("http://" + nodes.get(1).address() + "/v1/cluster");
+    try (InputStream body = statusUri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+      // The CLI of 0.2.0 rejects any other field.
+      assertThat(OutputOptions.MAPPER.readTree(body).fieldNames())
+          .toIterable()
+          .isNotEmpty()
+          .isSubsetOf(
+              "clusterId",
+              "controller",
+              "controllerNodeIds",
+              "settled",
+              "repairSuspended",
+              "pendingShardCount",
+              "underReplicatedShardCount",
+              "unavailableShardCount",
+              "storageFullShardCount",
+              "unknownShardCount",
+              "nodes",
+              "shards");
+    }
     runCommand(0, "recover", restartedUrlOption, "--accept-data-loss");
     await().atMost(Duration.ofMinutes(1)).until(restarted::isReady);
   }

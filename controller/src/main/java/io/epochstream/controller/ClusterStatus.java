@@ -2,6 +2,7 @@ package io.epochstream.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstream.controller.ClusterHealth.GroupHealth;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     fulfilled, and every group is available and fully replicated. A balancing split may still
  *     follow
  * @param mapStale whether the node's cluster map differs from the controller's, or the controller
- *     did not answer
+ *     did not answer. JSON omits it if false
  * @param repairSuspended whether the {@link MassOutage} is engaged
  * @param pendingShardCount groups whose range, voters or preferred leader differ from their plan
  * @param underReplicatedShardCount groups with a voter on a node that is not up, or whose disk is
@@ -37,7 +38,7 @@ public record ClusterStatus(
     @Nullable ControllerStatistics controller,
     List<Integer> controllerNodeIds,
     boolean settled,
-    boolean mapStale,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mapStale,
     boolean repairSuspended,
     int pendingShardCount,
     int underReplicatedShardCount,
@@ -74,6 +75,24 @@ public record ClusterStatus(
       List<Integer> voters,
       List<Integer> learners,
       List<Integer> plannedVoters) {}
+
+  /** Returns a copy whose JSON lacks {@code mapStale}, for parsers that reject unknown fields. */
+  public ClusterStatus withoutMapStale() {
+    return new ClusterStatus(
+        clusterId,
+        controller,
+        controllerNodeIds,
+        settled,
+        /* mapStale= */ false,
+        repairSuspended,
+        pendingShardCount,
+        underReplicatedShardCount,
+        unavailableShardCount,
+        storageFullShardCount,
+        unknownShardCount,
+        nodes,
+        shards);
+  }
 
   public static ClusterStatus fromHealth(
       String clusterId, ClusterHealth health, int shardsPerNode) {

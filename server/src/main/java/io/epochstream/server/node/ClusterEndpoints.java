@@ -146,7 +146,10 @@ final class ClusterEndpoints {
   }
 
   private static void sendStatus(HttpExchange exchange, Supplier<ClusterStatus> builder) {
-    CompletableFuture.supplyAsync(builder).thenAccept(status -> sendResult(exchange, status));
+    boolean includesMapStale = "true".equals(exchange.getRequest().getParameter("includeMapStale"));
+    CompletableFuture.supplyAsync(builder)
+        .thenAccept(
+            status -> sendResult(exchange, includesMapStale ? status : status.withoutMapStale()));
   }
 
   private static void sendResult(HttpExchange exchange, Object result) {
