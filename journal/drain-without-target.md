@@ -4,8 +4,11 @@ An independent model-run test of the operator's tools suspected this from the co
 
 **Cause.** The planner counted every active machine as remaining.
 
-**Fix.** A machine that has been down for the repair delay does not count, unless the node that leaves is down too. A shorter outage
-still counts, so that a restart does not refuse a drain.
+**Fix.** A machine that has been down for the repair delay does not count, unless the node that leaves has been down that long too.
+A shorter outage still counts, so that a restart does not refuse a drain.
+
+The first fix exempted any node that was down. An independent model-run test of it drained a node just after its restart, while the
+controller still showed it as down.
 
 **Cost.** None.
 

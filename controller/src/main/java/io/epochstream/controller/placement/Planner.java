@@ -192,8 +192,8 @@ public final class Planner {
                 other ->
                     !changedNodeIds.contains(other.info.id())
                         && other.state == NodeRecord.State.ACTIVE)
-            // A dead node can leave regardless, because that takes no replica out of service.
-            .filter(other -> !other.expired || node.down)
+            // An expired node can leave regardless, because that takes no replica out of service.
+            .filter(other -> !other.expired || node.expired)
             .map(other -> other.machine.name)
             .distinct()
             .limit(placement.replicationFactor)

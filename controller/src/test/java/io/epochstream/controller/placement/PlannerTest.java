@@ -287,6 +287,8 @@ final class PlannerTest {
     assertThat(cluster.planner.setNodeState(List.of(3), State.DRAINING))
         .contains("2 machines remain for 3 replicas");
     cluster.planner.setNodeDown(3, true);
+    assertThat(cluster.planner.setNodeState(List.of(3), State.DRAINING))
+        .contains("2 machines remain for 3 replicas");
     cluster.runForSeconds(70);
     assertThat(cluster.planner.setNodeState(List.of(5), State.REMOVING)).isNull();
   }
