@@ -18,5 +18,6 @@ The generation is not raised while the map has a lost child in the shard's range
 **Cost.** One membership entry per forced shard.
 
 **Not covered.** A replica remembers only in memory that it was forced. If it restarts first or never leads, the earlier race remains.
+`LostMembershipTest.forcedReplicaThatRestartsBeforeLeadingSupersedesALostMove` shows the generation that stays too low, as an expected failure.
 
 **Test.** `LostMembershipTest.returningMajorityOfALostMoveDiscardsItsReplicas`. The case passes on real processes too.

@@ -17,6 +17,7 @@ record NodeContext(
     PressureExchange pressure,
     IntFunction<CommittedVoters> publishedVoters,
     Map<Integer, CommittedVoters> reportedVotersByGroup,
+    Map<Integer, Long> ignoredGenerationsByGroup,
     LostLog lostLog,
     ReplicationSettings settings) {
   /** A move may remove one voter before it promotes the successor. */
@@ -28,7 +29,11 @@ record NodeContext(
   CommittedVoters getLatestVoters(int groupId) {
     CommittedVoters published = publishedVoters.apply(groupId);
     CommittedVoters reported = reportedVotersByGroup.getOrDefault(groupId, CommittedVoters.NONE);
-    return reported.generation() > published.generation() ? reported : published;
+    CommittedVoters latest = reported.generation() > published.generation() ? reported : published;
+    Long ignoredGeneration = ignoredGenerationsByGroup.get(groupId);
+    return ignoredGeneration != null && ignoredGeneration == latest.generation()
+        ? new CommittedVoters(latest.nodeIds(), 0, latest.term())
+        : latest;
   }
 
   void recordVoters(int groupId, CommittedVoters voters) {

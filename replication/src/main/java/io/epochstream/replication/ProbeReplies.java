@@ -80,14 +80,47 @@ record ProbeReplies(
     List<Integer> voterIds = localReply.membership().voters();
     return isSuperseded(localReply)
         && voterIds.size() >= replicationFactor
-        && !Recovery.isForcedSince(
-            localReply.last().term(), Math.max(getHighestTerm(), latestVoters.term()))
+        && !isReplacedByForcedRecovery()
         && voterIds.stream()
             .map(this::getReply)
             .allMatch(
                 reply ->
                     reply.hasState()
                         && reply.latest().generation() <= localReply.latest().generation());
+  }
+
+  /**
+   * Returns whether a forced recovery explains that all the local log's voters lack a change. It
+   * does not if they are a majority of {@code latestVoters}, because one of them then had it.
+   */
+  private boolean isReplacedByForcedRecovery() {
+    long term = Math.max(getHighestTerm(), latestVoters.term());
+    long commonVoterCount =
+        latestVoters.nodeIds().stream().filter(localReply.membership().voters()::contains).count();
+    boolean provesRestore =
+        latestVoters.supersedes(localReply.latest().generation(), term)
+            && commonVoterCount > latestVoters.nodeIds().size() / 2;
+    return Recovery.isForcedSince(localReply.last().term(), term) && !provesRestore;
+  }
+
+  /**
+   * Returns whether all voters were restored from before a forced recovery, which raised the
+   * generation of a group that has not moved.
+   */
+  boolean isOnlyForcedGenerationLost() {
+    long term = latestVoters.term();
+    return latestVoters.generation() == term - term % Recovery.FORCED_TERM_INCREMENT
+        && latestVoters.supersedes(localReply.latest().generation(), getHighestTerm())
+        && latestVoters.nodeIds().contains(localId)
+        && latestVoters.nodeIds().stream().allMatch(this::hasAnswered)
+        && latestVoters.nodeIds().stream()
+            .map(this::getReply)
+            .allMatch(
+                reply ->
+                    reply.hasState()
+                        && reply.latest().generation() < latestVoters.generation()
+                        && Set.copyOf(reply.membership().voters())
+                            .equals(Set.copyOf(latestVoters.nodeIds())));
   }
 
   long getHighestCommittedGeneration() {

@@ -66,6 +66,9 @@ final class Recovery {
   private boolean lossReported;
   private long nonce;
 
+  /** The node that has refused this group's forced recovery, or 0. */
+  private int conflictingNodeId;
+
   /** A generation that had committed before this round of probes began. */
   private long roundGeneration;
 
@@ -172,6 +175,10 @@ final class Recovery {
         log.getGroupId(),
         Iterables.concat(getAwaitedNodeIds(), getLostNodeIds()));
     forced = true;
+    if (conflictingNodeId != 0) {
+      conflictingNodeId = 0;
+      discardReplies();
+    }
     // Only the term of a forced recovery voids the voters that supersede this log.
     mayHaveLostState |= node.isSuperseded(log);
     if (log.getDivergedNodeId() != 0) {
@@ -197,6 +204,16 @@ final class Recovery {
     }
   }
 
+  /** Keeps the replica stopped until {@link #force}. Must precede the first probe. */
+  void recordConflict(int nodeId) {
+    conflictingNodeId = nodeId;
+    LOG.error(
+        "Shard {} stops on this node, because node {} refuses its forced recovery: none of the voters {} is a member of that node's cluster. To keep the later data, stop the forced nodes. To keep the forced data, stop and empty the later nodes, then run 'epochstream cluster recover --accept-data-loss' on each forced node",
+        log.getGroupId(),
+        nodeId,
+        log.getMembership().voters());
+  }
+
   private void logDivergence(int nodeId) {
     if (nodeId == node.nodeId()) {
       LOG.error(
@@ -216,6 +233,7 @@ final class Recovery {
   /** Returns whether the replica has diverged, or has yet to rule out that it was restored. */
   boolean mayHoldLastCopy() {
     return log.getDivergedNodeId() != 0
+        || conflictingNodeId != 0
         || (transfer == null && isRestoreSuspected(getReplies()) && !isRoundTimedOut());
   }
 
@@ -269,6 +287,8 @@ final class Recovery {
   List<Integer> getLostNodeIds() {
     if (log.getDivergedNodeId() != 0) {
       return List.of(log.getDivergedNodeId());
+    } else if (conflictingNodeId != 0) {
+      return List.of(conflictingNodeId);
     }
     List<Integer> nodeIds =
         transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
@@ -320,6 +340,15 @@ final class Recovery {
   }
 
   private void evaluateReplies() {
+    if (conflictingNodeId != 0) {
+      return;
+    }
+    if (!forced && log.getDivergedNodeId() == 0 && getReplies().isOnlyForcedGenerationLost()) {
+      if (restartOutdatedRound()) {
+        return;
+      }
+      ignoreForcedGeneration();
+    }
     if (isHeldForOperator() || !hasEnoughReplies()) {
       return;
     }
@@ -374,6 +403,18 @@ final class Recovery {
             transferTimeoutNanos,
             result -> finishTransfer(sourceId, result));
     transfer.start();
+  }
+
+  /**
+   * Lets restored voters continue, as they would without the lost forced recovery. Adopting its
+   * term keeps the terms of the lost history from counting as a later forced recovery.
+   */
+  private void ignoreForcedGeneration() {
+    CommittedVoters latest = node.getLatestVoters(log.getGroupId());
+    node.ignoredGenerationsByGroup().put(log.getGroupId(), latest.generation());
+    if (latest.term() > log.getCurrentTerm()) {
+      log.saveTerm(latest.term(), node.nodeId());
+    }
   }
 
   /** Returns whether the replica has diverged, or awaits the voters that could prove a restore. */

@@ -374,6 +374,15 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
+  /** Ignores a recovering replica, which may be copying the history of {@code peerId}. */
+  void recordConflict(int peerId) {
+    if (consensus != null) {
+      leaveConsensus();
+      recovery = new Recovery(node, log, driver, List.of(), true, this::joinConsensus);
+      recovery.recordConflict(peerId);
+    }
+  }
+
   boolean forceRecovery() {
     if (recovery != null) {
       recovery.force();
@@ -513,6 +522,8 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   private void joinConsensus() {
     membershipInDoubt = recovery != null && recovery.isMembershipInDoubt();
+    // The leader repeats the change of the generation that the restore has lost.
+    wasForced |= node.ignoredGenerationsByGroup().containsKey(log.getGroupId());
     recovery = null;
     consensus = new RaftConsensus(node, log, driver, this);
     recoveredIndex = Math.min(recoveredIndex, log.getLastIndex());

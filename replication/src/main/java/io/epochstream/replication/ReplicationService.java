@@ -110,6 +110,7 @@ public final class ReplicationService {
             new PressureExchange(localNodeId, loop, transport),
             groupId -> publishedVoterSource.apply(groupId),
             new HashMap<>(),
+            new HashMap<>(),
             lostLog,
             settings);
     lastTickNanos = loop.nanoTime();
@@ -431,6 +432,18 @@ public final class ReplicationService {
   /** Returns the number of forced increments in {@code term}. One recovery can add several. */
   public static long countForcedIncrements(long term) {
     return term / Recovery.FORCED_TERM_INCREMENT;
+  }
+
+  /**
+   * Stops each replica with a forced term until {@link #forceRecovery} or a restart, because node
+   * {@code peerId} continues another history.
+   */
+  public void stopForcedReplicas(int peerId) {
+    for (Replica replica : List.copyOf(replicas.values())) {
+      if (isForcedSince(0, replica.getLog().getCurrentTerm())) {
+        replica.recordConflict(peerId);
+      }
+    }
   }
 
   /** Stops a replica, whose commits {@code leaderId} has lost, until {@link #forceRecovery}. */

@@ -40,6 +40,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.Join.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
+  @JsonSubTypes.Type(ControlMessage.RecoveryRefused.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
@@ -110,6 +111,12 @@ public sealed interface ControlMessage {
    * replica.
    */
   record ConfirmLearner(int nodeId, int leaderId) implements ControlMessage {}
+
+  /**
+   * Tells a removed relay peer that the sender ignores its forced recovery, because no forced voter
+   * is a member. The peer stops its forced replicas, so that only one history accepts writes.
+   */
+  record RecoveryRefused() implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ public final class MetadataRelay {
   private @Nullable Upstream attempt;
   private @Nullable RelayLink mergingLink;
   private @Nullable RelayLink removedNodeLink;
+  private IntConsumer recoveryRefusalListener = peerId -> {};
   private long nextFlushNanos;
   private int tickCount;
   private boolean flushScheduled;
@@ -106,17 +108,29 @@ public final class MetadataRelay {
         && node.version().isAfter(peer.removalVersion());
   }
 
-  /**
-   * Returns whether {@code record} shows that a forced recovery has returned a group to voters that
-   * include both {@code peerId} and this node. That recovery has lost the peer's removal.
-   */
-  boolean provesLostRemoval(int peerId, MetadataRecord record) {
-    ShardDescriptor known = map.findShard(record.id());
-    return record instanceof ShardDescriptor group
-        && known != null
+  /** Returns whether a forced recovery has returned {@code group} to the voter {@code peerId}. */
+  boolean isForcedToVoter(int peerId, ShardDescriptor group) {
+    ShardDescriptor known = map.findShard(group.id());
+    return known != null
         && group.isAfter(known)
         && ReplicationService.isForcedSince(known.version().term(), group.version().term())
-        && group.membership().voters().containsAll(List.of(peerId, localNode.id()));
+        && group.membership().voters().contains(peerId);
+  }
+
+  /** Returns whether this node or a member in its map, running or not, votes in {@code group}. */
+  boolean hasCommonVoter(ShardDescriptor group) {
+    List<Integer> voterIds = group.membership().voters();
+    return voterIds.contains(localNode.id())
+        || map.streamMembers().anyMatch(member -> voterIds.contains(member.id()));
+  }
+
+  /** Sets the receiver of the id of each peer that sends {@link ControlMessage.RecoveryRefused}. */
+  public void setRecoveryRefusalListener(IntConsumer listener) {
+    recoveryRefusalListener = listener;
+  }
+
+  void onRecoveryRefused(int peerId) {
+    recoveryRefusalListener.accept(peerId);
   }
 
   void mergeDelta(RelayLink source, List<MetadataRecord> records) {
@@ -191,8 +205,7 @@ public final class MetadataRelay {
       removedNodeLink.onClose();
       removedNodeLink = null;
     }
-    if (findLiveAddress(localNode.id()) == null
-        || map.streamMembers().anyMatch(node -> node.id() < localNode.id() && !node.down())) {
+    if (findLiveAddress(localNode.id()) == null || !isRoot()) {
       return;
     }
     List<NodeRecord> removedNodes =
@@ -205,6 +218,13 @@ public final class MetadataRelay {
       links.add(link);
       link.start(network.connect(node.info().address(), Service.CONTROL, link));
     }
+  }
+
+  /** Without a controller, the map can show a dead member with a lower id as up. */
+  private boolean isRoot() {
+    NodeRecord parent = upstream == null ? null : map.findNodeAt(upstream.address());
+    return (tickCount > 0 && (parent == null || parent.id() > localNode.id()))
+        || map.streamMembers().noneMatch(node -> node.id() < localNode.id() && !node.down());
   }
 
   /** Tries the candidates that are better than the current upstream, which stays open meanwhile. */

@@ -3,6 +3,7 @@ package io.epochstream.controller.network;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage.Envelope;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -19,6 +20,9 @@ final class RelayLink implements ConnectionHandler {
   private static final int MAX_SILENT_TICKS = 4;
   private static final int MAX_HANDSHAKE_TICKS = 2;
 
+  /** Delays a refusal until all the peer's descriptors, of which any may prevent it, can arrive. */
+  private static final int REFUSAL_DELAY_TICKS = 2;
+
   /**
    * A link this far behind is closed. Its replacement sends only the latest version of each key.
    */
@@ -31,6 +35,8 @@ final class RelayLink implements ConnectionHandler {
   private boolean established;
   private boolean ignoredRecords;
   private boolean isRemovalLost;
+  private boolean isPeerForced;
+  private int conflictTicks;
   private boolean sentSinceTick;
   private int silentTicks;
 
@@ -64,6 +70,8 @@ final class RelayLink implements ConnectionHandler {
     } else if (ignoredRecords && !isPeerRemoved()) {
       // The peer has rejoined. The next link compares the maps again.
       onClose();
+    } else if (isPeerForced && isPeerRemoved() && ++conflictTicks >= REFUSAL_DELAY_TICKS) {
+      sendMessage(new ControlMessage.RecoveryRefused());
     } else if (established && !sentSinceTick) {
       sendKeepalive();
     }
@@ -100,6 +108,8 @@ final class RelayLink implements ConnectionHandler {
       } else {
         relay.mergeDelta(this, delta.records());
       }
+    } else if (established && message instanceof ControlMessage.RecoveryRefused) {
+      relay.onRecoveryRefused(requireNonNull(peer).nodeId());
     } else {
       onClose();
     }
@@ -121,12 +131,18 @@ final class RelayLink implements ConnectionHandler {
   /** Accepts a removed peer if {@code records} prove that a forced recovery lost its removal. */
   private void detectLostRemoval(List<MetadataRecord> records) {
     int peerId = requireNonNull(peer).nodeId();
-    if (isPeerRemoved()
-        && records.stream().anyMatch(record -> relay.provesLostRemoval(peerId, record))) {
-      isRemovalLost = true;
-      ignoredRecords = false;
-      // The peer answers with the records that this link has ignored.
-      sendMessage(new ControlMessage.Digest(relay.map.getDigest()));
+    for (MetadataRecord record : records) {
+      if (isPeerRemoved()
+          && record instanceof ShardDescriptor group
+          && relay.isForcedToVoter(peerId, group)) {
+        isPeerForced = true;
+        if (relay.hasCommonVoter(group)) {
+          isRemovalLost = true;
+          ignoredRecords = false;
+          // The peer answers with the records that this link has ignored.
+          sendMessage(new ControlMessage.Digest(relay.map.getDigest()));
+        }
+      }
     }
   }
 

@@ -77,6 +77,7 @@ public final class ControlPlane {
             identity.node(),
             requireNonNullElse(identity.removalVersion(), Version.INITIAL),
             context.settings().seeds());
+    relay.setRecoveryRefusalListener(context.replication()::stopForcedReplicas);
     mapFile =
         new ClusterMapFile(
             clusterId,

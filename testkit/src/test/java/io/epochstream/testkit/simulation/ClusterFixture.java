@@ -66,9 +66,10 @@ final class ClusterFixture {
   /** Publishes a plan with {@code voterIds}, as the controller would, and waits for the move. */
   static void moveGroup(SimulatedCluster cluster, int groupId, List<Integer> voterIds) {
     ShardDescriptor group = cluster.placement.map.findShard(groupId);
+    ShardPlan previous = cluster.placement.map.findPlan(groupId);
     ShardPlan plan =
         new ShardPlan(
-            new Version(1, 1000),
+            new Version(previous == null ? 1 : Math.max(1, previous.version().term()), 1000),
             groupId,
             group.startHash(),
             group.endHash(),
@@ -79,6 +80,14 @@ final class ClusterFixture {
     cluster.awaitCondition(
         "the move to " + voterIds,
         () -> cluster.placement.map.findShard(groupId).membership().voters().equals(voterIds));
+  }
+
+  static void forceRecovery(SimulatedNode node) {
+    node.runOnReplication(
+        replication ->
+            replication
+                .getGroupStatuses()
+                .forEach(status -> replication.forceRecovery(status.shardId())));
   }
 
   static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {

@@ -3,14 +3,20 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.server.node.NodeIdentity;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes 1 and 3 are restored from before some joins and removals, and forced to recover. Node 2
@@ -139,6 +145,74 @@ class LostMembershipTest {
       assertThat(node.getGroupStatuses())
           .noneMatch(status -> ReplicationService.isForcedSince(0, status.term()));
     }
+    assertThat(restoredNodes)
+        .as(cluster.describeReplicas())
+        .noneMatch(node -> node.isReady() || node.hasRole(GroupStatus.Role.LEADER));
+
+    laterNodes.forEach(SimulatedNode::kill);
+    restoredNodes.forEach(ClusterFixture::forceRecovery);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(client.readTailOffset()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterNodesAcceptALostRemovalWithoutTheCommonMember(boolean isSuspended) {
+    replaceRestoredNodes();
+    if (isSuspended) {
+      staleNode.kill();
+      cluster.runFor(Duration.ofSeconds(15));
+    }
+    restoreBackups();
+    forceRestoredNodes();
+
+    cluster.nodes.subList(3, 5).forEach(SimulatedNode::start);
+
+    assertRunningNodesAreMembers();
+  }
+
+  @Test
+  void secondForcedRecoveryFromOneBackupReplacesTheFirst() throws Exception {
+    List<NodeStorage> copies = backups.stream().map(NodeStorage::copy).toList();
+    restoreBackups();
+    forceRestoredNodes();
+    staleNode.start();
+    assertRunningNodesAreMembers();
+    cluster.runFor(Duration.ofSeconds(3));
+    backups = copies;
+    restoreBackups();
+    forceRestoredNodes();
+
+    staleNode.start();
+
+    KnownIssues.expectFailure(
+        "A second forced recovery from one backup reuses the terms of the first",
+        this::assertRunningNodesAreMembers);
+  }
+
+  @Test
+  void forcedReplicaThatRestartsBeforeLeadingSupersedesALostMove() throws Exception {
+    replaceRestoredNodes();
+    List<ShardDescriptor> lostGroups = List.copyOf(requireNonNull(staleNode.findMap()).getShards());
+    restoreBackups();
+    SimulatedNode forcedNode = restoredNodes.get(0);
+    ClusterFixture.forceRecovery(forcedNode);
+    cluster.runFor(Duration.ofSeconds(5));
+    forcedNode.kill();
+    forcedNode.start();
+    restartWithEmptyDisk(staleNode);
+    client.commitRecord(2);
+    assertThat(forcedNode.getGroupStatuses())
+        .allMatch(status -> ReplicationService.isForcedSince(0, status.term()));
+    ClusterMap map = requireNonNull(forcedNode.findMap());
+
+    // A lost generation that is higher replaces the forced log if its voters elect a leader first.
+    KnownIssues.expectFailure(
+        "A lost move can replace a forced log if no forced replica has led",
+        () ->
+            assertThat(lostGroups)
+                .filteredOn(group -> map.findShard(group.id()) != null)
+                .allMatch(group -> group.generation() < map.findShard(group.id()).generation()));
   }
 
   private SimulatedNode addNode() {
@@ -159,9 +233,13 @@ class LostMembershipTest {
     restoredNodes.forEach(node -> removeNode(node.getId()));
   }
 
-  private void removeNode(int nodeId) {
+  private void requestRemoval(int nodeId) {
     staleNode.runOnControlPlane(
         control -> control.setNodeState(nodeId, NodeRecord.State.REMOVING, reply -> {}));
+  }
+
+  private void removeNode(int nodeId) {
+    requestRemoval(nodeId);
     cluster.pollCondition(
         "the removal",
         () -> cluster.placement.map.findNode(nodeId).state() == NodeRecord.State.REMOVED);
@@ -179,13 +257,7 @@ class LostMembershipTest {
 
   /** Also commits a second record, which only the forced history has. */
   private void forceRestoredNodes() {
-    for (SimulatedNode node : restoredNodes) {
-      node.runOnReplication(
-          replication ->
-              replication
-                  .getGroupStatuses()
-                  .forEach(status -> replication.forceRecovery(status.shardId())));
-    }
+    restoredNodes.forEach(ClusterFixture::forceRecovery);
     cluster.runFor(Duration.ofSeconds(10));
     client.commitRecord(2);
   }

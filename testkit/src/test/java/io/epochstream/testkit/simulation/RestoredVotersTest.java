@@ -6,6 +6,7 @@ import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All founding nodes return with a backup from before a move, and later nodes keep their disks. */
 class RestoredVotersTest {
@@ -118,6 +120,50 @@ class RestoredVotersTest {
 
       assertThat(cluster.nodes).allMatch(SimulatedNode::isReady);
       assertThat(client.readTailOffset()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreFromBeforeAForcedRecoveryStopsOnlyMovedShards(boolean movesShard) {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
+      List<NodeStorage> backups = takeBackup(cluster);
+      restoredNodes.forEach(SimulatedNode::kill);
+      restoredNodes.subList(0, 2).forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(3));
+      restoredNodes.subList(0, 2).forEach(ClusterFixture::forceRecovery);
+      cluster.runFor(Duration.ofSeconds(5));
+      restoredNodes.get(2).start();
+      cluster.runFor(Duration.ofSeconds(5));
+      SimulatedNode laterNode = addNodes(cluster, 1).get(0);
+      if (movesShard) {
+        int nodeId = NodeIdentity.readFrom(laterNode.getStorage().disk()).nodeId();
+        ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(2, 3, nodeId));
+      }
+      client.commitRecord(2);
+      shutDownNodes(cluster, cluster.nodes);
+      restoreBackup(cluster, backups);
+
+      laterNode.start();
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(client.readTailOffset())
+          .as(cluster.describeReplicas())
+          .isEqualTo(movesShard ? -1 : 1);
+      assertThat(cluster.fetchStatus().controller()).isNotNull();
+      if (movesShard) {
+        restoredNodes.forEach(ClusterFixture::forceRecovery);
+      } else {
+        client.commitRecord(2);
+        restoredNodes.forEach(SimulatedNode::cutPower);
+        restoredNodes.forEach(SimulatedNode::start);
+      }
+      cluster.runFor(Duration.ofSeconds(15));
+      assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+      client.commitRecord(3);
     }
   }
 
