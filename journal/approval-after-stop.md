@@ -5,10 +5,9 @@ An independent model-run test of the chat transport stopped one tool and then ap
 **Cause.** The transport ends a stopped answer as `interrupted` ([stopped-answer-continues](stopped-answer-continues.md)). The SDK then sends
 nothing automatically for that message, but the page still offered the approval.
 
-**Fix.** The transport denies the open requests just before it reports `interrupted`, with the stop as the reason. Doing so in `writeAnswer`
-would miss the stops that the activity does not see. An error result would be invalid, because the SDK allows it only after a granted approval.
-Version 6 has no chunk for a response and does send the later approval, so its requests stay open.
+**Fix.** If the stream leaves an approval request open, the transport ends the answer with an `AbortError`, as it does for version 6. The SDK
+then continues nothing by itself, but sends a later response. The first fix denied the requests, and [was removed](stop-denies-completed-call.md).
 
-**Cost.** A response that the user gives while the answer still streams is replaced by the denial if the answer is then stopped.
+**Cost.** `onFinish` gets `isAbort` instead of `interrupted` for such an answer.
 
-**Test.** `stopped-answers.test.js`, "denies an unanswered approval request".
+**Test.** `stopped-answers.test.js`, "leaves an approval request open, and its response is sent".

@@ -9,6 +9,6 @@ The client resent it for 30 s after the proxy's 404, without the abort signal or
 meanwhile, and its next event cancels the second. The second read has the same signal, retries and `onRetry`, so its failure releases no call.
 The same reload took 265 ms. `caught-up` on the first read would not suffice, because a large attempt that commits later also takes several events.
 
-**Cost.** The last call of an open answer waits for as long as the page cannot open another connection.
+**Cost.** The second read needs a connection. [replay-connection-limit](replay-connection-limit.md) removed most of its uses.
 
-**Test.** `stopped-answers.test.js`, the two tests with `startOpenAnswer`.
+**Test.** `stopped-answers.test.js`, the tests with `commitLiveCall`.

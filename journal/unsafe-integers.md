@@ -16,4 +16,5 @@ readers in other languages would get a fraction where they now get an integer.
 **A regression in chats.** An independent model-run test of the chat transport approved a call with the input 1e18. The transport had
 made it a string, so `streamText` refused the call that the page sent back. The transport now keeps a `number` that prints as the same text, as
 0.2.0 did. Requiring an equal value would still break 2^60, which `JSON.stringify` writes as 1152921504606847000. The cost is that a page
-must convert a 64-bit id with `BigInt(String(value))`. The test is "the tool input stays a number" in `stopped-answers.test.js`.
+must convert a 64-bit id with `BigInt(String(value))`. The manual also promised that for 1e21, which prints with an exponent and needs
+`BigInt(value)`. The test is "the tool input stays a number" in `stopped-answers.test.js`.

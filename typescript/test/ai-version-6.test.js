@@ -5,6 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { beforeAll, expect, inject, test, vi } from "vitest";
+import { closeInterruptedToolCalls } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
 import { createPlainChat } from "./support/chat.js";
 import { expectFailure } from "./support/known-issues.js";
@@ -83,6 +84,21 @@ test.each([
 ])("with ai 6, a reload keeps the input and the result of %s", async (_, fields, chunks, expectedResult) => {
   const messages = await replayAnswer([...chunks, { type: "finish" }], createToolMessage(fields));
   await expectModelCall(messages, expectedResult);
+});
+
+test("with ai 6, the next question's prompt has a result for a stopped approval request", async () => {
+  const request = { type: "tool-approval-request", toolCallId: "call", approvalId: "approval" };
+  const [answer] = await replayAnswer([CALL, request, { type: "abort" }]);
+  const question = { id: "question", role: "user", parts: [{ type: "text", text: "?" }] };
+  const messages = await sdk.validateUIMessages({ messages: closeInterruptedToolCalls([answer, question]) });
+  expect((await sdk.convertToModelMessages(messages)).flatMap(({ content }) => content)).toContainEqual(
+    expect.objectContaining({ type: "tool-result", toolCallId: "call" }),
+  );
+});
+
+test("with ai 6, a stop before the activity's start ends an approved call", async () => {
+  const messages = await replayAnswer([{ type: "abort" }], createToolMessage(APPROVED));
+  await expectModelCall(messages, expect.stringContaining("stopped"));
 });
 
 test("with ai 6, a reload keeps an approval response", async () => {

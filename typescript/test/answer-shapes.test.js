@@ -86,6 +86,7 @@ async function runScenario(seed) {
   const getMessage = () => setImmediate().then(() => chat.lastMessage);
 
   async function* readEvents() {
+    yield { type: "caught-up", offset: 0 };
     for (let task = 1; task <= 3; task++) {
       const producers = random(4) === 0 ? ["a", "b"] : ["a"];
       const startAttempt = (producer, attempt) => ({

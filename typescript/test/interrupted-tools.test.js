@@ -52,6 +52,7 @@ test("a stop gives a result to a running tool that was approved in an earlier an
 test.each([
   ["approved", APPROVED, "output-error"],
   ["denied", DENIED, "output-denied"],
+  ["awaiting approval", { state: "approval-requested", approval: { id: "approval" } }, "output-denied"],
   ["requested", { state: "input-available" }, "output-error"],
 ])("a chat continues after a tool call that was %s and has no result", async (_, fields, expectedState) => {
   const messages = closeInterruptedToolCalls([QUESTION, createToolMessage(fields), QUESTION]);

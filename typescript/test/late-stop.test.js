@@ -18,7 +18,10 @@ const CALL = { type: "tool-input-available", toolCallId: "call", toolName: "pay"
 const OUTPUT = { type: "tool-output-available", toolCallId: "call", output: "paid" };
 const FINISH = { type: "finish" };
 
-test("a stop that the activity does not learn of before it completes starts no other answer", async (context) => {
+test.for([
+  ["a stop", (handle) => handle.signal("stop")],
+  ["a cancellation", (handle) => handle.cancel()],
+])("%s that the activity does not learn of starts no other answer", async ([, stopWorkflow], context) => {
   const server = await startTemporalServer(requireProgram(context, "temporal"));
   context.onTestFinished(server.stop);
   // Inside the package, so that the manual's imports resolve.
@@ -42,7 +45,7 @@ test("a stop that the activity does not learn of before it completes starts no o
       await write({ type: "data-continued", data: true });
     } else {
       hasStopped = true;
-      await temporalClient.workflow.getHandle(workflowIds[0]).signal("stop");
+      await stopWorkflow(temporalClient.workflow.getHandle(workflowIds[0]));
       await write(CALL);
     }
     await write({ type: "finish" });

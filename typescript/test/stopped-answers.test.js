@@ -11,6 +11,7 @@ import { z } from "zod";
 import { writeAnswer } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
 import { createPlainChat } from "./support/chat.js";
+import { expectFailure } from "./support/known-issues.js";
 import { commitRecords } from "./support/streams.js";
 
 const client = new EpochStreamClient({ urls: inject("nodeUrls") });
@@ -18,6 +19,7 @@ const START_STEP = { type: "start-step" };
 const CALL = { type: "tool-input-available", toolCallId: "call", toolName: "pay", input: {} };
 const OUTPUT = { type: "tool-output-available", toolCallId: "call", output: "paid" };
 const APPROVAL_REQUEST = { type: "tool-approval-request", toolCallId: "call", approvalId: "approval" };
+const FINISH_STEP = { type: "finish-step" };
 const FINISH = { type: "finish" };
 const FINAL_ANSWER = [START_STEP, { type: "text-start", id: "0" }, { type: "text-end", id: "0" }, FINISH];
 
@@ -101,6 +103,19 @@ test("a stop before the activity writes does not resend the approval", async () 
   await chat.addToolApprovalResponse({ id: "approval", approved: true });
   await expect.poll(() => streams.length >= 2 && chat.status).toBe("ready");
   expect(streams).toHaveLength(2);
+  expect(getToolStates(chat)).toEqual(["output-error"]);
+  await validateUIMessages({ messages: chat.messages });
+});
+
+test("a stop keeps the result of an approved call", async () => {
+  const { chat, streams } = createAutomaticChat([
+    [START_STEP, CALL, APPROVAL_REQUEST, FINISH],
+    [OUTPUT, { type: "abort" }],
+  ]);
+  await chat.sendMessage({ text: "?" });
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await expect.poll(() => streams.length >= 2 && chat.status).toBe("ready");
+  expect(getToolStates(chat)).toEqual(["output-available"]);
 });
 
 test("a stop before a step's first token starts no other answer", async () => {
@@ -112,16 +127,58 @@ test("a stop before a step's first token starts no other answer", async () => {
 test("a stop starts no other answer after the page has answered a call", async () => {
   const workerCall = { ...CALL, toolCallId: "worker" };
   const stoppedResult = { type: "tool-output-error", toolCallId: "worker", errorText: "stopped" };
-  const { chat, streams } = createAutomaticChat(
-    [[START_STEP, CALL, workerCall, stoppedResult, { type: "abort" }]],
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [START_STEP, CALL]);
+  const startAnswer = vi.fn(() => ({ stream }));
+  const chat = createPlainChat(
+    { client, startAnswer },
     {
+      sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls,
       onToolCall: ({ toolCall: { toolCallId } }) =>
         void (toolCallId === "call" && chat.addToolOutput({ tool: "pay", toolCallId, output: "paid" })),
     },
   );
+  const answered = chat.sendMessage({ text: "?" });
+  await expect.poll(() => getToolStates(chat)).toEqual(["output-available"]);
+  await commitRecords(client, stream, [0, 2, 1], [workerCall, stoppedResult, { type: "abort" }], {
+    close: true,
+  });
+  await answered;
+  expect(getToolStates(chat)).toEqual(["output-available", "output-error"]);
+  expect(startAnswer).toHaveBeenCalledOnce();
+});
+
+test("a stop during onToolCall ends the step's remaining calls", async () => {
+  const onToolCall = vi.fn(async ({ toolCall: { toolCallId } }) => {
+    await new Promise((resolve) => setTimeout(resolve));
+    chat.transport.markAnswerStopped(chat.id);
+    void chat.addToolOutput({ tool: "pay", toolCallId, output: "paid" });
+  });
+  const { chat, streams } = createAutomaticChat(
+    [[START_STEP, CALL, { ...CALL, toolCallId: "next" }, FINISH]],
+    { onToolCall },
+  );
   await chat.sendMessage({ text: "?" });
+  expect(onToolCall).toHaveBeenCalledOnce();
   expect(getToolStates(chat)).toEqual(["output-available", "output-error"]);
   expect(streams).toHaveLength(1);
+});
+
+test.each([
+  ["no finish chunk", [], ["output-error"]],
+  ["a data part after its finish chunk", [FINISH, { type: "data-a", data: 1 }], ["output-error"]],
+  ["an approval request", [APPROVAL_REQUEST, FINISH_STEP, FINISH], ["approval-requested"]],
+  ["a reset step", [{ type: "reset-step" }], []],
+])("a replay applies the workflow's abort chunk to an attempt with %s", async (_, chunks, expectedStates) => {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [START_STEP, CALL, ...chunks]);
+  await commitRecords(client, stream, [0, 2, 1], [{ type: "abort" }], { close: true });
+  const onToolCall = vi.fn();
+  const chat = createPlainChat({ client, findAnswer: () => ({ stream }) }, { onToolCall });
+  await chat.resumeStream();
+  expect(chat.error).toBeUndefined();
+  expect(getToolStates(chat)).toEqual(expectedStates);
+  expect(onToolCall).not.toHaveBeenCalled();
 });
 
 test("the page does not run a call that a stop has ended", async () => {
@@ -163,12 +220,18 @@ test("a page's tool output continues an answer that has no finish chunk", async 
 test.each([
   ["during the attempt", [{ type: "abort" }]],
   ["after the attempt", [FINISH, { type: "abort" }]],
-])("a stop %s denies an unanswered approval request", async (_, lastChunks) => {
-  const { chat, streams } = createAutomaticChat([[START_STEP, CALL, APPROVAL_REQUEST, ...lastChunks]]);
+])("a stop %s leaves an approval request open, and its response is sent", async (_, lastChunks) => {
+  const onToolCall = vi.fn();
+  const { chat, streams } = createAutomaticChat([[START_STEP, CALL, APPROVAL_REQUEST, ...lastChunks]], {
+    onToolCall,
+  });
   await chat.sendMessage({ text: "?" });
-  expect(getToolStates(chat)).toEqual(["output-denied"]);
+  expect(getToolStates(chat)).toEqual(["approval-requested"]);
+  expect(onToolCall).not.toHaveBeenCalled();
   expect(streams).toHaveLength(1);
   await validateUIMessages({ messages: chat.messages });
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await expect.poll(() => streams.length).toBe(2);
 });
 
 test.each([
@@ -180,7 +243,7 @@ test.each([
   [
     "has a response",
     [{ type: "tool-approval-response", approvalId: "approval", approved: true }],
-    ["approval-responded"],
+    ["output-error"],
   ],
   ["was removed", [{ type: "reset-step" }], []],
 ])("a stop does not deny an approval request that %s", async (_, chunks, expectedStates) => {
@@ -200,10 +263,10 @@ test("a stop does not affect an earlier step's call with the same id", async () 
   expect(onToolCall.mock.calls).toEqual([[{ toolCall: firstCall }]]);
 });
 
-/** Starts an answer that ends with an unanswered call and stays open. `fetchResponse` replaces `fetch` in the page. */
-async function startOpenAnswer(fetchResponse) {
+/** Starts an answer that has `chunks` and stays open. `fetchResponse` replaces `fetch` in the page. */
+async function startOpenAnswer(chunks, fetchResponse = (_, forwardRequest) => forwardRequest()) {
   const stream = `stopped/${crypto.randomUUID()}`;
-  await commitRecords(client, stream, [0, 1, 1], [START_STEP, CALL]);
+  await commitRecords(client, stream, [0, 1, 1], [START_STEP, ...chunks]);
   const originalFetch = fetch;
   const [nodeUrl] = inject("nodeUrls");
   const pageUrl = `${nodeUrl}/page`;
@@ -222,9 +285,111 @@ async function startOpenAnswer(fetchResponse) {
   return { stream, chat, onToolCall, answered: chat.sendMessage({ text: "?" }) };
 }
 
+/** Like `startOpenAnswer`, but commits a call without `finish-step` after the read has caught up. */
+async function commitLiveCall(fetchResponse) {
+  const answer = await startOpenAnswer([{ type: "data-a", data: 1 }], fetchResponse);
+  await expect.poll(() => answer.chat.lastMessage.parts.at(-1).type).toBe("data-a");
+  await commitRecords(client, answer.stream, [0, 2, 1], [CALL]);
+  return answer;
+}
+
+/** Blocks the read of the tail offset, as a browser without a free connection does. */
+function blockTailRead(url, forwardRequest) {
+  return url.searchParams.get("offset") === "now" ? new Promise(() => {}) : forwardRequest();
+}
+
+async function stopOpenAnswer({ stream, chat, answered }) {
+  chat.transport.markAnswerStopped(chat.id);
+  await commitRecords(client, stream, [0, 3, 1], [{ type: "abort" }], { close: true });
+  await answered;
+  expect(chat.error).toBeUndefined();
+}
+
+test.each([true, false])(
+  "a stop keeps the page's result after an approval request, isApproved %s",
+  async (isApproved) => {
+    const answer = await startOpenAnswer([CALL, APPROVAL_REQUEST, FINISH_STEP]);
+    const { chat } = answer;
+    await expect.poll(() => getToolStates(chat)).toEqual(["approval-requested"]);
+    if (isApproved) {
+      await chat.addToolApprovalResponse({ id: "approval", approved: true });
+    }
+    await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
+    await stopOpenAnswer(answer);
+    expect(getToolStates(chat)).toEqual(["output-available"]);
+  },
+);
+
+test("a stop ends a call that was approved while the answer streamed", async () => {
+  const answer = await startOpenAnswer([CALL, APPROVAL_REQUEST, FINISH_STEP]);
+  await expect.poll(() => getToolStates(answer.chat)).toEqual(["approval-requested"]);
+  await answer.chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await stopOpenAnswer(answer);
+  await expectFailure("A Stop does not end a call that was approved while the answer streamed", () =>
+    expect(getToolStates(answer.chat)).toEqual(["output-error"]),
+  );
+});
+
+test("a tool's result after a stop and the stream's end starts no other answer", async () => {
+  const { chat } = createAutomaticChat([[START_STEP, CALL, FINISH]]);
+  await chat.sendMessage({ text: "?" });
+  const sendMessages = vi.spyOn(chat.transport, "sendMessages");
+  chat.transport.markAnswerStopped(chat.id);
+  await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
+  await expectFailure("A page's tool that returns after the stream's end continues a stopped answer", () =>
+    expect(sendMessages).not.toHaveBeenCalled(),
+  );
+  await chat.stop();
+});
+
+test("one connection suffices for a replayed call and for a live call with finish-step", async () => {
+  const { stream, chat, onToolCall } = await startOpenAnswer([CALL], blockTailRead);
+  await expect.poll(() => onToolCall.mock.calls.length).toBe(1);
+  await commitRecords(client, stream, [0, 2, 1], [{ ...CALL, toolCallId: "next" }, FINISH_STEP]);
+  await expect.poll(() => onToolCall.mock.calls.length).toBe(2);
+  await chat.stop();
+});
+
+test("one connection suffices for a live call without finish-step", async () => {
+  const offsets = [];
+  const { chat, onToolCall } = await commitLiveCall((url, forwardRequest) => {
+    offsets.push(url.searchParams.get("offset"));
+    return forwardRequest();
+  });
+  await expect.poll(() => onToolCall.mock.calls.length).toBe(1);
+  await chat.stop();
+  await expectFailure(
+    "In a chat's `committed` view, a live call without `finish-step` needs a second connection",
+    () => expect(offsets).not.toContain("now"),
+  );
+});
+
+test("a second page that reads live runs no call after a late stop", async () => {
+  const answer = await startOpenAnswer([{ type: "data-a", data: 1 }]);
+  const { stream, chat } = answer;
+  const onToolCall = vi.fn();
+  const secondChat = createPlainChat({ client, findAnswer: () => ({ stream }) }, { onToolCall });
+  const resumed = secondChat.resumeStream();
+  await expect.poll(() => secondChat.lastMessage.parts.at(-1).type).toBe("data-a");
+  chat.transport.markAnswerStopped(chat.id);
+  await commitRecords(
+    client,
+    stream,
+    [0, 2, 1],
+    [CALL, FINISH_STEP, { ...FINISH, messageMetadata: { isCommitted: true } }],
+  );
+  await expect.poll(() => secondChat.lastMessage.metadata).toEqual({ isCommitted: true });
+  await stopOpenAnswer(answer);
+  await resumed;
+  expect(answer.onToolCall).not.toHaveBeenCalled();
+  await expectFailure("A second page that reads live runs tool calls after a late Stop", () =>
+    expect(onToolCall).not.toHaveBeenCalled(),
+  );
+});
+
 test("the page runs the last call of an open answer with requests to /v1/events only", async () => {
   const paths = new Set();
-  const { chat, onToolCall } = await startOpenAnswer((url, forwardRequest) => {
+  const { chat, onToolCall } = await commitLiveCall((url, forwardRequest) => {
     paths.add(url.pathname);
     return forwardRequest();
   });
@@ -235,12 +400,12 @@ test("the page runs the last call of an open answer with requests to /v1/events 
 
 test("the page reads on and runs no stopped call while its further requests fail", async () => {
   let requestCount = 0;
-  const { stream, chat, onToolCall, answered } = await startOpenAnswer((_, forwardRequest) =>
+  const { stream, chat, onToolCall, answered } = await commitLiveCall((_, forwardRequest) =>
     requestCount++ === 0 ? forwardRequest() : Promise.resolve(new Response("", { status: 503 })),
   );
   await expect.poll(() => requestCount).toBeGreaterThan(2);
   chat.transport.markAnswerStopped(chat.id);
-  await commitRecords(client, stream, [0, 2, 1], [{ type: "abort" }], { close: true });
+  await commitRecords(client, stream, [0, 3, 1], [{ type: "abort" }], { close: true });
   await answered;
   expect(onToolCall).not.toHaveBeenCalled();
   expect(getToolStates(chat)).toEqual(["output-error"]);

@@ -1,4 +1,5 @@
 import type { TextStreamPart, ToolSet, UIMessage, UIMessageChunk, UIMessageStreamOptions } from "ai";
+import { applyStepResets } from "./chunks.js";
 
 /** The result of `streamText`, or of an agent's `stream`. */
 export interface ModelResult<Message extends UIMessage> {
@@ -70,7 +71,7 @@ function throwIfFailed(part: TextStreamPart<ToolSet>, isStopRequested?: () => bo
 }
 
 /** Returns the chunks that would end the approved and denied calls of `message`. No chunk announces those. */
-function createApprovalClosingChunks(message: UIMessage | undefined): Map<string, UIMessageChunk> {
+export function createApprovalClosingChunks(message: UIMessage | undefined): Map<string, UIMessageChunk> {
   const closingChunks = new Map<string, UIMessageChunk>();
   for (const part of message?.parts ?? []) {
     if ("toolCallId" in part && part.state === "approval-responded") {
@@ -87,7 +88,7 @@ function createApprovalClosingChunks(message: UIMessage | undefined): Map<string
 export function createStoppedResults(chunks: UIMessageChunk[]): UIMessageChunk[] {
   const closingChunks = new Map<string, UIMessageChunk>();
   const callIdsByApproval = new Map<string, string>();
-  chunks.forEach((chunk) => trackOpenParts(chunk, closingChunks, callIdsByApproval));
+  applyStepResets(chunks).forEach((chunk) => trackOpenParts(chunk, closingChunks, callIdsByApproval));
   return [...closingChunks.values()].filter(({ type }) => type.startsWith("tool-output-"));
 }
 

@@ -173,7 +173,7 @@ export class EpochStreamChatTransport<
     const view = await selectView(this.#options.view);
     const adapter = (await isVersion6()) ? new Version6Adapter() : undefined;
     const adaptChunk = (chunk: Chunk) => adapter?.convertChunk(chunk) ?? chunk;
-    const sequencer = new ChunkSequencer(continuedMessage ? convertMessage(continuedMessage) : []);
+    const sequencer = new ChunkSequencer(continuedMessage ?? undefined);
     yield { type: "start", messageId: continuedMessage?.id ?? messageId ?? stream };
     // The SDK starts a replay with an empty message.
     if (isReplay && continuedMessage) {
@@ -188,7 +188,7 @@ export class EpochStreamChatTransport<
         if ("offset" in event && (firstOffset ??= event.offset) > 0) {
           throw new Error(`the answer in ${stream} is incomplete: it is trimmed to offset ${firstOffset}`);
         }
-        for (const chunk of mergeDeltas(sequencer.convertEvent(event, state.isStopRequested))) {
+        for (const chunk of mergeDeltas(sequencer.convertEvent(event, () => state.isStopRequested))) {
           isFinished = chunk.type === "finish" || chunk.type === "abort";
           yield adaptChunk(chunk);
         }
@@ -202,7 +202,8 @@ export class EpochStreamChatTransport<
             errorText: `the answer in ${stream} is incomplete: the stream's end reason is ${event.reason}`,
           };
         } else if (event.type === "end" && sequencer.isStoppedAfterCalls) {
-          yield* await interruptAnswer(sequencer.createDenialChunks());
+          yield* sequencer.getApprovalResults().map(adaptChunk);
+          yield await interruptAnswer(sequencer.hasOpenApprovalRequest);
         }
       }
     } catch (error) {

@@ -1,7 +1,15 @@
+import type { UIMessage } from "ai";
 import { getAttemptKey, type StreamEvent } from "../events.js";
 import { StreamState } from "../stream-state.js";
-import { createStoppedResults, STOPPED_TOOL_TEXT } from "./answer-writer.js";
-import { type Chunk, convertSettledCall, isContentChunk, isDataChunk } from "./chunks.js";
+import { createApprovalClosingChunks, createStoppedResults } from "./answer-writer.js";
+import {
+  type Chunk,
+  convertMessage,
+  convertSettledCall,
+  getPartKey,
+  isContentChunk,
+  isDataChunk,
+} from "./chunks.js";
 import { CommittedMessage } from "./committed-message.js";
 import { Preview } from "./preview.js";
 
@@ -16,23 +24,31 @@ export class ChunkSequencer {
   #preview: Preview | undefined;
   /** Whether a preview has started a step. No chunk removes it, so the next committed step reuses it. */
   #hasUnusedStep = false;
+  /** By part key, the results for the continued message's answered approvals that no chunk has updated. */
+  readonly #approvalResults: Map<string, Chunk>;
 
-  /** `initialChunks` describe the message that the answer continues. */
-  constructor(initialChunks: Chunk[]) {
-    initialChunks.forEach((chunk) => this.#message.addChunk(chunk));
+  constructor(continuedMessage?: UIMessage) {
+    for (const chunk of continuedMessage ? convertMessage(continuedMessage) : []) {
+      this.#message.addChunk(chunk);
+    }
+    this.#approvalResults = createApprovalClosingChunks(continuedMessage);
   }
 
   get isStoppedAfterCalls(): boolean {
     return this.#message.isStoppedAfterCalls;
   }
 
-  /** Returns the chunks that deny the open approval requests of a stopped answer. */
-  createDenialChunks(): Chunk[] {
-    return this.#message.createDenialChunks(STOPPED_TOOL_TEXT);
+  get hasOpenApprovalRequest(): boolean {
+    return this.#message.hasOpenApprovalRequest;
   }
 
-  /** With `isStopRequested`, the calls that `event` commits are ended, as if the worker had seen the stop. */
-  *convertEvent(event: StreamEvent<Chunk>, isStopRequested = false): Generator<Chunk> {
+  /** Returns the chunks that end the continued message's approved and denied calls after a stop. */
+  getApprovalResults(): Chunk[] {
+    return [...this.#approvalResults.values()];
+  }
+
+  /** Once `isStopRequested()` is true, the remaining calls of `event` are ended, as if the worker had seen the stop. */
+  *convertEvent(event: StreamEvent<Chunk>, isStopRequested = () => false): Generator<Chunk> {
     const committedCount = this.#state.committed.length;
     this.#state.applyEvent(event);
     let completedPreview: Preview | undefined;
@@ -45,14 +61,15 @@ export class ChunkSequencer {
       this.#preview = undefined;
     }
     const newChunks = this.#state.committed.slice(committedCount);
-    const abortIndex = newChunks.findLastIndex(({ type }) => type === "abort");
-    const isLateStop = isStopRequested || newChunks[abortIndex - 1]?.type === "finish";
-    if (isLateStop) {
-      const endIndex = newChunks.findLastIndex(({ type }) => type !== "finish" && type !== "abort") + 1;
-      newChunks.splice(endIndex, 0, ...createStoppedResults(newChunks));
-    }
+    insertStoppedResults(newChunks, 0, newChunks.findLastIndex(({ type }) => type === "abort") + 1);
     const stoppedCalls = findStoppedCalls(newChunks);
-    for (const chunk of newChunks) {
+    let isLateStop = false;
+    for (const [index, chunk] of newChunks.entries()) {
+      if (!isLateStop && isStopRequested()) {
+        isLateStop = true;
+        // The page may have answered the calls before `index`.
+        insertStoppedResults(newChunks, index, newChunks.length);
+      }
       const converted = [...this.#convertCommittedChunk(chunk)].flatMap((call) =>
         call.type === "tool-input-available" && (isLateStop || stoppedCalls.has(call))
           ? convertSettledCall(call)
@@ -60,7 +77,7 @@ export class ChunkSequencer {
       );
       yield* completedPreview?.hasAppended(chunk) ? [] : converted;
     }
-    if (isStopRequested) {
+    if (isStopRequested()) {
       this.#message.addChunk({ type: "abort" });
     }
     for (const chunks of this.#state.provisional.values()) {
@@ -102,13 +119,21 @@ export class ChunkSequencer {
       // Data parts and the results of earlier calls are no model output, so they leave the step unused.
       this.#hasUnusedStep &&= !isContentChunk(chunk) || /^(data|tool-output)-/.test(chunk.type);
       this.#message.addChunk(chunk);
+      this.#approvalResults.delete(getPartKey(chunk) ?? "");
       // The SDK keeps a data chunk as the part, and modifies it.
       yield isDataChunk(chunk) ? { ...chunk } : chunk;
     }
   }
 }
 
-/** Returns the calls that a stopped attempt has ended. `onToolCall` must not run them. */
+/** Ends the open calls from `startIndex` to before `endIndex`, ahead of that range's final `finish` and `abort` chunks. */
+function insertStoppedResults(chunks: Chunk[], startIndex: number, endIndex: number): void {
+  const range = chunks.slice(startIndex, endIndex);
+  const contentLength = range.findLastIndex(({ type }) => type !== "finish" && type !== "abort") + 1;
+  chunks.splice(startIndex + contentLength, 0, ...createStoppedResults(range));
+}
+
+/** Returns the calls that have no final output before an `abort`. `onToolCall` must not run them. */
 function findStoppedCalls(chunks: Chunk[]): Set<Chunk> {
   const stoppedChunks = chunks.slice(0, chunks.findLastIndex(({ type }) => type === "abort") + 1);
   const stoppedCalls = new Set<Chunk>();
@@ -117,8 +142,9 @@ function findStoppedCalls(chunks: Chunk[]): Set<Chunk> {
   for (const chunk of stoppedChunks) {
     if (chunk.type === "tool-input-available") {
       latestCalls.set(chunk.toolCallId, chunk);
-    } else if (chunk.type === "tool-output-error" && latestCalls.has(chunk.toolCallId)) {
-      stoppedCalls.add(latestCalls.get(chunk.toolCallId)!);
+      stoppedCalls.add(chunk);
+    } else if (chunk.type === "tool-output-available" && !chunk.preliminary) {
+      stoppedCalls.delete(latestCalls.get(chunk.toolCallId)!);
     }
   }
   return stoppedCalls;

@@ -132,16 +132,33 @@ function* convertToolPart(part: ToolPart): Generator<Chunk> {
   }
 }
 
-/** Joins consecutive deltas of one part, because the SDK copies and renders the message after each chunk. */
-export function mergeDeltas(chunks: Iterable<Chunk>): Chunk[] {
-  const merged: Chunk[] = [];
+/** Returns `chunks` without their `reset-step` chunks and what those remove. */
+export function applyStepResets(chunks: Chunk[]): Chunk[] {
+  const remaining: Chunk[] = [];
   for (const chunk of chunks) {
-    const previous = merged.at(-1);
-    if (previous && "delta" in previous && "delta" in chunk && getPartKey(previous) === getPartKey(chunk)) {
-      merged[merged.length - 1] = { ...previous, ...chunk, delta: previous.delta + chunk.delta };
+    if (chunk.type === "reset-step") {
+      remaining.length = remaining.findLastIndex(({ type }) => type === "start-step") + 1;
     } else {
-      merged.push(chunk);
+      remaining.push(chunk);
     }
   }
-  return merged;
+  return remaining;
+}
+
+/**
+ * Joins consecutive deltas of one part, because the SDK copies and renders the message after each chunk.
+ * It reads ahead in `chunks` only after a delta, so a stop during `onToolCall` affects the next call.
+ */
+export function* mergeDeltas(chunks: Iterable<Chunk>): Generator<Chunk> {
+  let pending: Extract<Chunk, { delta: string }> | undefined;
+  for (const chunk of chunks) {
+    if (pending && "delta" in chunk && getPartKey(pending) === getPartKey(chunk)) {
+      pending = { ...pending, ...chunk, delta: pending.delta + chunk.delta };
+    } else {
+      yield* pending ? [pending] : [];
+      pending = "delta" in chunk ? chunk : undefined;
+      yield* pending ? [] : [chunk];
+    }
+  }
+  yield* pending ? [pending] : [];
 }

@@ -19,8 +19,8 @@ export class CommittedMessage {
   /** For each data or tool part, the chunks that undo a later update, or null if none can. */
   readonly #undoChunks = new Map<string, Chunk[] | null>();
   readonly #callIdsByApproval = new Map<string, string>();
-  /** By part key, the approval requests that have neither a response nor a result. */
-  readonly #openApprovalRequests = new Map<string, Chunk<"tool-approval-request">>();
+  /** The keys of the calls whose approval request has neither a response nor a result in the stream. */
+  readonly #openApprovalRequests = new Set<string>();
   #hasOpenPartInEarlierStep = false;
   /** The last chunk that ended the message after its last tool chunk. Undefined if it has no tool chunk. */
   #endAfterCalls: "finish" | "abort" | "none" | undefined;
@@ -50,12 +50,8 @@ export class CommittedMessage {
     );
   }
 
-  /** Returns the chunks that deny each open approval request with `reason`. */
-  createDenialChunks(reason: string): Chunk[] {
-    return [...this.#openApprovalRequests.values()].flatMap(({ approvalId, toolCallId }): Chunk[] => [
-      { type: "tool-approval-response", approvalId, approved: false, reason },
-      { type: "tool-output-denied", toolCallId },
-    ]);
+  get hasOpenApprovalRequest(): boolean {
+    return this.#openApprovalRequests.size > 0;
   }
 
   /** Returns undefined if the message has no data or tool part with `partKey`. */
@@ -111,11 +107,7 @@ export class CommittedMessage {
         );
       }
       this.#undoChunks.set(partKey, null);
-      if (chunk.type === "tool-approval-request") {
-        this.#openApprovalRequests.set(partKey, chunk);
-      } else {
-        this.#openApprovalRequests.delete(partKey);
-      }
+      setMembership(this.#openApprovalRequests, partKey, chunk.type === "tool-approval-request");
       setMembership(this.#unansweredCalls, partKey, /(input-available|approval-request)$/.test(chunk.type));
     }
   }

@@ -3,6 +3,7 @@ import type { UIMessage } from "ai";
 type Part = UIMessage["parts"][number];
 
 const INTERRUPTED_TOOL_TEXT = "This tool call has no recorded result. It may or may not have run.";
+const UNANSWERED_APPROVAL_TEXT = "The user did not respond to the approval request.";
 
 /**
  * Returns `messages` with a result for each unfinished tool call before the last message. An answer
@@ -15,6 +16,10 @@ export function closeInterruptedToolCalls<Message extends UIMessage>(messages: M
 }
 
 function closeToolCall(part: Part): Part {
+  if ("toolCallId" in part && part.state === "approval-requested") {
+    const approval = { ...part.approval, approved: false, reason: UNANSWERED_APPROVAL_TEXT };
+    return { ...part, state: "output-denied", approval } as Part;
+  }
   if (!("toolCallId" in part) || (part.state !== "input-available" && part.state !== "approval-responded")) {
     return part;
   }

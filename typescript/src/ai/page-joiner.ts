@@ -1,22 +1,30 @@
 import type { EpochStreamClient } from "../client.js";
 import { getAttemptKey, type StreamEvent } from "../events.js";
 import type { ReadOptions } from "../reader.js";
-import { createStoppedResults } from "./answer-writer.js";
 import type { Chunk } from "./chunks.js";
 
 type RecordsEvent = Extract<StreamEvent<Chunk>, { type: "records" }>;
 
 /**
  * Joins the `records` events of a large attempt from a tool call to the end of its step. Only the
- * step's end shows whether the page may run the call, or whether a stop has ended it. An `abort`
- * that the workflow wrote after the attempt is moved into the attempt's event for the same reason.
+ * step's end shows whether the page may run the call, or whether a stop has ended it. While the
+ * read catches up, it also joins the rest of that attempt and an `abort` that the workflow wrote after it.
  */
 export async function* joinToolCallPages(
   client: EpochStreamClient,
   stream: string,
   options: ReadOptions,
 ): AsyncGenerator<StreamEvent<Chunk>, void> {
-  const reader = openEventReader(client, stream, options);
+  // While false, another event is certain: each connection sends `caught-up` or `end`.
+  let isCaughtUp = false;
+  const reader = openEventReader(client, stream, {
+    ...options,
+    caughtUp: true,
+    onRetry(error) {
+      isCaughtUp = false;
+      options.onRetry?.(error);
+    },
+  });
   let held: RecordsEvent | undefined;
   let nextEvent: Promise<StreamEvent<Chunk> | undefined> | undefined;
   try {
@@ -33,10 +41,13 @@ export async function* joinToolCallPages(
         }
         held = undefined;
       }
-      if (
-        event.type === "records" &&
-        (endsInStepWithCall(event.records) || createStoppedResults(event.records).length > 0)
-      ) {
+      if (event.type === "caught-up") {
+        isCaughtUp = true;
+        continue;
+      }
+      if (event.type === "records" && !isCaughtUp) {
+        held = event.records.some(({ type }) => type === "tool-input-available") ? event : undefined;
+      } else if (event.type === "records" && endsInStepWithCall(event.records)) {
         nextEvent = reader.readEvent();
         held = (await hasLaterEvent(client, event, nextEvent, options)) ? event : undefined;
       }

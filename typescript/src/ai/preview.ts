@@ -1,4 +1,11 @@
-import { type Chunk, convertForDisplay, getPartKey, isContentChunk, isDataChunk } from "./chunks.js";
+import {
+  applyStepResets,
+  type Chunk,
+  convertForDisplay,
+  getPartKey,
+  isContentChunk,
+  isDataChunk,
+} from "./chunks.js";
 import type { CommittedMessage } from "./committed-message.js";
 
 /**
@@ -50,7 +57,9 @@ export class Preview {
     const newChunks = chunks.slice(this.#chunkCounts.get(attemptKey));
     this.#chunkCounts.set(attemptKey, chunks.length);
     const isFirstAttempt = this.getAttemptKeys()[0] === attemptKey;
-    for (const chunk of this.#applyStepResets(newChunks)) {
+    // The caller starts a new preview for each of an attempt's own `reset-step` chunks.
+    this.#isPrefix &&= newChunks.every(({ type }) => type !== "reset-step");
+    for (const chunk of applyStepResets(newChunks)) {
       if (chunk.type === "start-step") {
         this.#isPrefix &&= this.#isAtStepStart;
         this.#isAtStepStart = false;
@@ -61,20 +70,6 @@ export class Preview {
         yield* this.#addContent(needsPrefix ? { ...chunk, id: `${attemptKey}/${chunk.id}` } : chunk);
       }
     }
-  }
-
-  /** Drops what an attempt's own `reset-step` chunks remove. The caller starts a new preview for each. */
-  #applyStepResets(chunks: Chunk[]): Chunk[] {
-    const remaining: Chunk[] = [];
-    for (const chunk of chunks) {
-      if (chunk.type === "reset-step") {
-        remaining.length = remaining.findLastIndex(({ type }) => type === "start-step") + 1;
-        this.#isPrefix = false;
-      } else {
-        remaining.push(chunk);
-      }
-    }
-    return remaining;
   }
 
   #addContent(chunk: Chunk): Chunk[] {

@@ -24,15 +24,13 @@ export async function isVersion6(): Promise<boolean> {
   return !(await supportsResetStep());
 }
 
-/**
- * Returns the last chunks of an answer that the SDK must not continue by itself. Version 7 then sends no
- * later approval of that message either, so it gets `denialChunks`, which end the open requests.
- */
-export async function interruptAnswer(denialChunks: UIMessageChunk[]): Promise<UIMessageChunk[]> {
-  if (await supportsResetStep()) {
-    return [...denialChunks, { type: "finish", finishReason: "interrupted" }];
+/** Returns the last chunk of an answer that the SDK must not continue by itself. */
+export async function interruptAnswer(hasOpenApprovalRequest: boolean): Promise<UIMessageChunk> {
+  if (!hasOpenApprovalRequest && (await supportsResetStep())) {
+    return { type: "finish", finishReason: "interrupted" };
   }
-  // Version 6 ignores that finish reason. It takes this error for its own `stop()`.
+  // Version 6 ignores that finish reason, and version 7 sends no approval response after it.
+  // Both take this error for their own `stop()`.
   throw Object.assign(new Error("the answer was stopped"), { name: "AbortError" });
 }
 
