@@ -6,6 +6,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.RequestSize;
@@ -155,6 +156,10 @@ final class AttemptEndpoint {
     private void sendCommand(Step step) {
       try {
         if (step.command() instanceof Command.Append append) {
+          if (step.cachedKind() == null && isDescribedAsNotOpen(append.attempt())) {
+            refuseAppend(step, append);
+            return;
+          }
           ContentKind kind =
               step.cachedKind() != null
                   ? step.cachedKind().getKind()
@@ -168,6 +173,28 @@ final class AttemptEndpoint {
       } catch (RefusalException e) {
         setResult(step, null, e.getRefusal());
       }
+    }
+
+    private boolean isDescribedAsNotOpen(AttemptId attempt) {
+      return !openedKinds.containsKey(attempt)
+          && descriptions.get(attempt.stream()) instanceof Response.Described described
+          && described.stream().undecidedAttemptCount() == 0;
+    }
+
+    /**
+     * Gets the leader's refusal without sending the records. Their kind is unknown, because an open
+     * that follows the description may set another content type.
+     */
+    private void refuseAppend(Step step, Command.Append append) {
+      Response notOpen =
+          new Response.Refused(
+              ErrorCode.NOT_OPEN,
+              "attempt %s on stream '%s' had not been opened when the append arrived"
+                  .formatted(append.attempt().epoch(), append.stream()));
+      exchange.forwardRequest(
+          new Command.Append(append.attempt(), append.sequence(), RecordBatch.EMPTY),
+          response ->
+              setResult(step, null, response instanceof Response.Refused ? response : notOpen));
     }
 
     private ContentKind getDescribedKind(AttemptId attempt) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A reader starts on a stream that an abort has created, before an open sets its content type. */
+/** A request starts on a stream that an abort has created, before an open sets its content type. */
 class ContentTypeChangeTest extends HttpConnectionFixture {
   private static final String SSE_REQUEST = "GET /v1/stream/s?offset=now&live=sse HTTP/1.1\r\n\r\n";
 
@@ -52,6 +54,39 @@ class ContentTypeChangeTest extends HttpConnectionFixture {
         .contains("\"streamNextOffset\":\"" + TextValues.formatOffset(1, 0))
         .doesNotContain("event: data")
         .endsWith("0\r\n\r\n");
+  }
+
+  @Test
+  void appendThatRacesItsOpenStoresNothingUntilItIsResent() {
+    sendAppend(STREAM);
+    assertThat(getSentRecords().getRecordCount()).isZero();
+    cluster.sendResponse(new Response.Appended(0));
+    assertThat(readText()).startsWith("HTTP/1.1 409").contains("NOT_OPEN");
+
+    sendAppend(new StreamInfo("s", 1, "text/plain", 0, 0, false, null, Expiry.NEVER, "", 1, 0));
+    assertThat(getSentRecords()).isEqualTo(RecordBatch.ofStrings("a"));
+  }
+
+  @Test
+  void appendWithoutUndecidedAttemptGetsTheLeadersRefusal() {
+    sendAppend(STREAM);
+    cluster.sendResponse(new Response.Refused(ErrorCode.FENCED, "aborted"));
+
+    assertThat(readText()).contains("FENCED");
+  }
+
+  private void sendAppend(StreamInfo description) {
+    String body =
+        "{\"stream\":\"s\",\"epoch\":[0,1,2],\"writer\":\"w\",\"sequence\":0,\"records\":[\"a\"]}";
+    sendText(
+        "POST /v1/attempts/append HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(body.length(), body));
+    cluster.sendResponse(new Response.Described(description));
+    cluster.runUntilIdle();
+  }
+
+  private RecordBatch getSentRecords() {
+    return ((Command.Append) cluster.requests.get(cluster.requests.size() - 1)).records();
   }
 
   private String configureAndCommit(String contentType, boolean descriptionArrivesFirst) {
