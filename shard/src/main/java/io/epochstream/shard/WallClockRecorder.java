@@ -13,6 +13,9 @@ final class WallClockRecorder {
   /** A smaller change of the offset between the two clocks is measurement noise. */
   private static final long TOLERANCE_MS = 10;
 
+  /** Bounds the drift of a correct wall clock from shard time between two confirmations. */
+  private static final long MAX_DRIFT_MS = 2_000;
+
   private final ShardClock clock;
   private final ReplicaGroup group;
   private final Proposer proposer;
@@ -30,7 +33,7 @@ final class WallClockRecorder {
 
   /** Must run before the leader's first operation, and on every tick. */
   void recordIfDue() {
-    long wallClockMs = Math.max(1, group.getMajorityWallClockMs());
+    long wallClockMs = Math.max(1, readWallClockMs());
     if (speculativeShard.getTimeMs() == 0) {
       // A shard without entries has no deadline yet, so its time may start at any positive value.
       clock.setTimeMs(wallClockMs);
@@ -46,6 +49,34 @@ final class WallClockRecorder {
     if (!estimate.hasReading()) {
       recordEarliestClock(wallClockMs);
     }
+  }
+
+  /**
+   * Returns the majority's wall clock. {@link ReplicaGroup#getMajorityWallClockMs} counts an
+   * unknown clock as the earliest, so a single clock that is behind can decide it. Shard time never
+   * runs fast, so a clock below {@code minClockMs} is behind. The unknown clocks then count as
+   * later ones, as far as that yields a known clock of at least {@code minClockMs}.
+   */
+  private long readWallClockMs() {
+    long majorityClockMs = group.getMajorityWallClockMs();
+    WallClockEstimate estimate = speculativeShard.getWallClock();
+    long minClockMs =
+        clock.getTimeMs()
+            + estimate.confirmedOffsetMs()
+            - MAX_DRIFT_MS
+            - speculativeShard.getSettings().clockSkewMarginMs();
+    if (!estimate.hasReading() || majorityClockMs >= minClockMs) {
+      return majorityClockMs;
+    }
+    long[] clocksMs = group.getVoterWallClocksMs();
+    long[] plausibleClocksMs =
+        Arrays.stream(clocksMs).filter(clockMs -> clockMs == 0 || clockMs >= minClockMs).toArray();
+    return plausibleClocksMs.length > clocksMs.length / 2
+        ? Arrays.stream(plausibleClocksMs)
+            .filter(clockMs -> clockMs != 0)
+            .min()
+            .orElse(majorityClockMs)
+        : majorityClockMs;
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.List;
 
 /** One process with one replica. Its group only records proposals and confirmation requests. */
 final class TestReplica implements ReplicaGroup {
+  static final long UNKNOWN_CLOCK = Long.MIN_VALUE;
+
   final MemoryKeyValueStore store;
   final ShuffledLoop loop;
   final ShardContext context;
@@ -28,7 +30,7 @@ final class TestReplica implements ReplicaGroup {
   /** The wall clock of the majority minus this node's. */
   long majorityClockOffsetMs;
 
-  /** The wall clock of each voter minus that of the majority. */
+  /** The wall clock of each voter minus that of the majority, or {@link #UNKNOWN_CLOCK}. */
   long[] voterClockOffsetsMs = {0};
 
   boolean receivesEntries = true;
@@ -90,7 +92,7 @@ final class TestReplica implements ReplicaGroup {
   @Override
   public long[] getVoterWallClocksMs() {
     return Arrays.stream(voterClockOffsetsMs)
-        .map(offsetMs -> getMajorityWallClockMs() + offsetMs)
+        .map(offsetMs -> offsetMs == UNKNOWN_CLOCK ? 0 : getMajorityWallClockMs() + offsetMs)
         .toArray();
   }
 

@@ -1,0 +1,68 @@
+package io.epochstream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.testsupport.KnownIssues;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Of three voters, one has a correct clock, one a wrong clock, and one an unknown clock. */
+class UnknownVoterClockTest {
+  private static final long HOUR_MS = TimeUnit.HOURS.toMillis(1);
+
+  private final TestShard shard = new TestShard(1, ReplicaSettings.DEFAULT, 1);
+  private final TestAttempt attempt = new TestAttempt("chat", 1, 1);
+
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 60_000})
+  void deleteFencesOnlyEarlierStarts(long errorMs) {
+    shard.stepWallClocks(10_000);
+    setClockError(errorMs);
+
+    assertThat(deleteAndOpenZombie()).isEqualTo(ErrorCode.FENCED);
+    shard.execute(attempt.open(shard.nowMs, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-2, 2})
+  void wrongClockIsNotConfirmed(long errorHours) {
+    setClockError(errorHours * HOUR_MS);
+    shard.runFor(2 * HOUR_MS);
+    shard.runFor(2 * HOUR_MS);
+
+    assertThat(deleteAndOpenZombie()).isEqualTo(ErrorCode.FENCED);
+    shard.execute(attempt.open(shard.nowMs, 0));
+  }
+
+  /** The readings equal those after 60 s of downtime, with the other clock 60 s ahead. */
+  @Test
+  void clockThatIsBehindByLessThanTheDowntimeAdmitsNoZombie() throws Exception {
+    setClockError(-60_000);
+    shard.stepWallClocks(120_000);
+    ErrorCode code = deleteAndOpenZombie();
+
+    KnownIssues.expectFailure(
+        "A slow clock beside a dead voter admits a zombie after downtime",
+        () -> assertThat(code).isNotNull());
+  }
+
+  private void setClockError(long errorMs) {
+    shard.getLeader().majorityClockOffsetMs = Math.min(0, errorMs);
+    shard.getLeader().voterClockOffsetsMs =
+        new long[] {Math.abs(errorMs), 0, TestReplica.UNKNOWN_CLOCK};
+    shard.runFor(ShardContext.TICK_MS);
+  }
+
+  private ErrorCode deleteAndOpenZombie() {
+    shard.execute(attempt.open(shard.nowMs, 0));
+    shard.runFor(1_000);
+    Command zombieOpen = new TestAttempt("chat", 2, 1).open(shard.nowMs - 100, 0);
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(59_000);
+    return shard.getErrorCode(zombieOpen);
+  }
+}
