@@ -123,7 +123,7 @@ final class EventsResponse {
           tails.openCursor(
               exchange,
               stream,
-              new StreamListener(index, cursors.size()),
+              new StreamListener(index, cursors.size(), entry.position()),
               (hub, listener) ->
                   lastEventId == null
                       ? hub.openCursor(stream, view, entry.position(), listener)
@@ -185,12 +185,14 @@ final class EventsResponse {
   private final class StreamListener implements TailListener {
     private final int streamIndex;
     private final int cursorIndex;
+    private final TailPosition startPosition;
     private final byte[] quotedName;
     private final TextEventAligner textAligner = new TextEventAligner();
     private ContentKind kind = ContentKind.JSON;
     private int chargedBlockCount;
 
-    StreamListener(int streamIndex, int cursorIndex) {
+    StreamListener(int streamIndex, int cursorIndex, TailPosition startPosition) {
+      this.startPosition = startPosition;
       this.streamIndex = streamIndex;
       this.cursorIndex = cursorIndex;
       this.quotedName = JsonReplies.serialize(streams.get(streamIndex));
@@ -210,7 +212,11 @@ final class EventsResponse {
               textAligner
                   .getCommittedAligner()
                   .seekToOffset(
-                      exchange, stream, position.offset(), EventsResponse.this::onStreamReady));
+                      exchange,
+                      stream,
+                      startPosition,
+                      position.offset(),
+                      EventsResponse.this::onStreamReady));
     }
 
     @Override
@@ -236,6 +242,11 @@ final class EventsResponse {
       }
       if (!tryChargeAttempts()) {
         sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
+        return;
+      }
+      if (event instanceof TailEvent.Records committed
+          && textAligner.getCommittedAligner().isCharacterTrimmed(committed.records())) {
+        sendFailure(streams.get(streamIndex), Utf8Aligner.CHARACTER_TRIMMED);
         return;
       }
       encoder.writeEvent(

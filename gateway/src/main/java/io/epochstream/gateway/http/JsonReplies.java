@@ -48,6 +48,9 @@ final class JsonReplies {
     if (stream != null) {
       problem.put("stream", stream.name());
       putOffsets(problem, stream);
+    } else if (refusal.equals(Utf8Aligner.CHARACTER_TRIMMED)) {
+      // The token of firstOffset would be refused again.
+      problem.put("earliestOffset", "-1");
     }
     return problem;
   }

@@ -29,6 +29,7 @@ final class StreamSseResponse implements TailListener {
   private final Utf8Aligner aligner = new Utf8Aligner();
   private @Nullable TailCursor cursor;
   private ContentKind kind = ContentKind.JSON;
+  private TailPosition startPosition = TailPosition.START;
   private boolean upToDateSent;
 
   StreamSseResponse(HttpExchange exchange, SseContext sseContext) {
@@ -42,6 +43,7 @@ final class StreamSseResponse implements TailListener {
     exchange.checkAccess(new Access(Access.Action.READ, name));
     exchange.admitAsTail();
     tails.checkCapacity();
+    startPosition = start;
     cursor =
         tails.openCursor(
             exchange,
@@ -62,7 +64,11 @@ final class StreamSseResponse implements TailListener {
     exchange.runHandler(
         () ->
             aligner.seekToOffset(
-                exchange, stream, getCursor().getPosition().offset(), this::sendHeaders));
+                exchange,
+                stream,
+                startPosition,
+                getCursor().getPosition().offset(),
+                this::sendHeaders));
   }
 
   @Override
@@ -87,6 +93,10 @@ final class StreamSseResponse implements TailListener {
   @Override
   public void onEvent(TailEvent event) {
     if (event instanceof TailEvent.Records records) {
+      if (aligner.isCharacterTrimmed(records.records())) {
+        exchange.abort(Utf8Aligner.CHARACTER_TRIMMED);
+        return;
+      }
       writeData(records.records());
     } else if (event instanceof TailEvent.CaughtUp && upToDateSent) {
       return;

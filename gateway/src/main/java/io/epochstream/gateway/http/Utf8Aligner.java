@@ -1,6 +1,8 @@
 package io.epochstream.gateway.http;
 
 import com.google.common.primitives.Bytes;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
@@ -16,15 +18,36 @@ import java.util.List;
  * event stream can carry only whole characters. The record count never changes.
  */
 final class Utf8Aligner {
+  static final Response.Refused CHARACTER_TRIMMED =
+      new Response.Refused(
+          ErrorCode.OFFSET_TRIMMED,
+          "the offset is inside a UTF-8 character whose first byte is trimmed; read from offset -1");
+
   private static final int MAX_INCOMPLETE_BYTES = 3;
   private static final int MAX_PAGE_BYTES = 16 << 10;
 
   private byte[] incomplete = {};
   private boolean splitFound;
 
+  /** Whether the next byte may continue a character whose first byte is trimmed. */
+  private boolean atTrimPoint;
+
+  /** Whether the reader named its offset, so that a skipped character would be a gap. */
+  private boolean hasExplicitOffset;
+
+  /** Returns whether the reader must get {@link #CHARACTER_TRIMMED} instead of {@code records}. */
+  boolean isCharacterTrimmed(RecordBatch records) {
+    return atTrimPoint
+        && hasExplicitOffset
+        && records.toList().stream()
+            .filter(record -> record.length > 0)
+            .limit(1)
+            .anyMatch(record -> isContinuation(record[0]));
+  }
+
   /** Returns {@code records} itself unless it starts or ends a record inside a character. */
   RecordBatch alignRecords(RecordBatch records) {
-    splitFound = incomplete.length > 0;
+    splitFound = atTrimPoint || incomplete.length > 0;
     records.forEachRecord(
         (array, offset, length) -> splitFound |= countIncompleteBytes(array, offset, length) > 0);
     if (!splitFound) {
@@ -32,17 +55,30 @@ final class Utf8Aligner {
     }
     RecordBatch.Builder aligned = new RecordBatch.Builder();
     for (byte[] record : records.toList()) {
-      byte[] text = Bytes.concat(incomplete, record);
+      byte[] text = atTrimPoint ? skipTrimmedCharacter(record) : Bytes.concat(incomplete, record);
       keepIncompleteSuffix(text);
       aligned.addRecord(text, 0, text.length - incomplete.length);
     }
     return aligned.build();
   }
 
+  private byte[] skipTrimmedCharacter(byte[] record) {
+    int index = 0;
+    while (index < record.length && isContinuation(record[index])) {
+      index++;
+    }
+    atTrimPoint = index == record.length;
+    return Arrays.copyOfRange(record, index, record.length);
+  }
+
   /**
    * Reads the start of a character that is split at {@code offset}, and then runs {@code onReady}.
+   *
+   * @param start the requested position, which resolved to {@code offset}
    */
-  void seekToOffset(HttpExchange exchange, StreamInfo stream, long offset, Runnable onReady) {
+  void seekToOffset(
+      HttpExchange exchange, StreamInfo stream, TailPosition start, long offset, Runnable onReady) {
+    hasExplicitOffset = start.offset() > 0;
     readPrecedingRecords(exchange, stream, offset, offset, 1, onReady);
   }
 
@@ -55,11 +91,17 @@ final class Utf8Aligner {
       int recordCount,
       Runnable onReady) {
     if (ContentKind.of(stream.contentType()) != ContentKind.TEXT
-        || offset <= stream.firstOffset()
         || incomplete.length >= MAX_INCOMPLETE_BYTES
         || (incomplete.length > 0 && !isContinuation(incomplete[0]))) {
       keepIncompleteSuffix(incomplete);
       onReady.run();
+      return;
+    }
+    if (offset <= stream.firstOffset()) {
+      atTrimPoint =
+          offset > 0 && Bytes.asList(incomplete).stream().allMatch(Utf8Aligner::isContinuation);
+      keepIncompleteSuffix(incomplete);
+      checkNextByte(exchange, stream, readerOffset, onReady);
       return;
     }
     int count = (int) Math.min(recordCount, offset - stream.firstOffset());
@@ -98,6 +140,33 @@ final class Utf8Aligner {
               offset - count,
               Math.min(2 * count, MAX_PAGE_BYTES / 2),
               onReady);
+        });
+  }
+
+  /** Applies {@link #isCharacterTrimmed} to the stored records, before the status is sent. */
+  private void checkNextByte(
+      HttpExchange exchange, StreamInfo stream, long offset, Runnable onReady) {
+    if (!atTrimPoint || !hasExplicitOffset || offset >= stream.nextOffset()) {
+      onReady.run();
+      return;
+    }
+    exchange.forwardRequest(
+        new Query.Read(stream.name(), stream.incarnation(), offset, MAX_PAGE_BYTES),
+        response -> {
+          if (response instanceof Response.Refused refusal) {
+            exchange.abort(refusal);
+            return;
+          }
+          long nextOffset = offset;
+          for (CommittedRecords range : ((Response.Records) response).ranges()) {
+            if (isCharacterTrimmed(range.records())) {
+              exchange.abort(CHARACTER_TRIMMED);
+              return;
+            }
+            atTrimPoint &= range.records().toList().stream().allMatch(record -> record.length == 0);
+            nextOffset += range.records().getRecordCount();
+          }
+          checkNextByte(exchange, stream, nextOffset, onReady);
         });
   }
 

@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
@@ -14,12 +15,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader of a text stream starts at an offset, where a character may be split. */
 class TextResumeTest extends HttpConnectionFixture {
   private static final String EVENTS_TARGET = "/v1/events?stream=s";
   private static final String SSE_TARGET = "/v1/stream/s?live=sse";
   private static final int OFFSET = 1000;
+
+  /** The last two bytes of U+20AC, and a whole character. */
+  private static final RecordBatch CONTINUATION =
+      RecordBatch.of(List.of(new byte[] {(byte) 0x82}, new byte[] {(byte) 0xAC, 'x'}));
 
   @ParameterizedTest
   @CsvSource({
@@ -40,6 +46,44 @@ class TextResumeTest extends HttpConnectionFixture {
             null));
 
     assertThat(readText()).startsWith("HTTP/1.1 " + status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    EVENTS_TARGET + ", true, 410",
+    EVENTS_TARGET + ", false, 200",
+    SSE_TARGET + ", true, 410",
+    SSE_TARGET + ", false, 200"
+  })
+  void resumeAtTrimPointIsRefusedOnlyInsideACharacter(String target, boolean isSplit, int status) {
+    StreamInfo info = createInfo(OFFSET, OFFSET + 3);
+    startReader(target, TextValues.formatOffset(1, OFFSET), info);
+
+    sendPage(info, OFFSET, RecordBatch.ofStrings(""));
+    sendPage(info, OFFSET + 1, isSplit ? CONTINUATION : RecordBatch.ofStrings("\u20ac", "x"));
+
+    String response = readText();
+    assertThat(response).startsWith("HTTP/1.1 " + status);
+    assertThat(response.contains("\"earliestOffset\":\"-1\"")).isEqualTo(isSplit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {EVENTS_TARGET, SSE_TARGET})
+  void resumeAtTrimmedTailEndsBeforeAContinuation(String target) {
+    startReader(target, TextValues.formatOffset(1, OFFSET), createInfo(OFFSET, OFFSET));
+    assertThat(readText()).startsWith("HTTP/1.1 200");
+
+    assertThat(commitRecords(OFFSET, CONTINUATION))
+        .doesNotContain("event: records", "event: data", TextValues.formatOffset(1, OFFSET + 2))
+        .endsWith("0\r\n\r\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {EVENTS_TARGET, SSE_TARGET})
+  void newReaderSkipsTheRestOfATrimmedCharacter(String target) {
+    startReader(target, "-1", createInfo(OFFSET, OFFSET));
+
+    assertThat(commitRecords(OFFSET, CONTINUATION)).containsAnyOf("[\"\",\"x\"]", "data:x\n");
   }
 
   @Test
@@ -76,11 +120,21 @@ class TextResumeTest extends HttpConnectionFixture {
         () -> assertThat(response).doesNotContain("[\"caf\"]"));
   }
 
+  private void sendPage(StreamInfo info, long offset, RecordBatch records) {
+    cluster.sendResponse(
+        new Response.Records(
+            info,
+            List.of(new CommittedRecords(offset, AttemptId.DEFAULT_PRODUCER, EPOCH, records))));
+    cluster.runUntilIdle();
+  }
+
   private void startReader(String target, long offset) {
+    startReader(target, TextValues.formatOffset(1, offset), createInfo(0, offset));
+  }
+
+  private void startReader(String target, String offset, StreamInfo info) {
     sendText(
-        "GET %s&offset=%s HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n"
-            .formatted(target, TextValues.formatOffset(1, offset)));
-    StreamInfo info = createInfo(0, offset);
+        "GET %s&offset=%s HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n".formatted(target, offset));
     cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(info, List.of()));
     cluster.sendResponse(new Response.Described(info));
     cluster.runUntilIdle();
