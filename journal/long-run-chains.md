@@ -15,10 +15,10 @@ The other one fences earlier runs, so either the close is refused or the writer 
 | Loop | Runs read for a workflow that was never reset |
 | --- | --- |
 | `continueStream`, for writes and lookups | At most 32. Formerly all |
-| `followsResetAfterLastRun`, `findEndBeforeOwner`, `findEmptyStream` | At most 64 each, unchanged |
+| `followsResetAfterLastRun`, `findEndBeforeRun` | At most 64 each, unchanged |
 | `wasClosedAfterReset`, `findResetRun` | None |
 | `followRuns` (Java), for a close after a reuse of the workflow id | 16, then a binary search in one page of Temporal's list. Formerly all. It still follows the runs that the list lacks, and all of them if the request fails or 1,000 later runs fill the page. A child's write no longer uses it |
-| `findEndWithoutOutput`, for a lookup of an ended execution after a delete | None if a tombstone names the run or a later one, because that check now comes first. Otherwise all, up to the first output |
+| `findEndWithoutOutput`, for a lookup of an ended execution after a delete | All, up to the first output |
 
 ## What remains
 
@@ -30,4 +30,4 @@ The other one fences earlier runs, so either the close is refused or the writer 
 ## Tests
 
 `LongRunChainTest` counts the requests to a real server, and has expected failures for the first two items. `temporal-long-chain.test.js` uses a mock with 3,000 runs.
-Three request counts in each failed before the fix. The TypeScript case for two lookups fails if the close does not store the ended run.
+Three request counts in each failed before the fix. The count for a deleted stream is an expected failure since the removal of [tombstone owners](tombstone-owner.md). The TypeScript case for two lookups fails if the close does not store the ended run.

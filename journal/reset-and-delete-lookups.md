@@ -17,8 +17,10 @@ reads the histories of the execution and its descendants up to the first stamp.
 
 ## What remains
 
-- [tombstone-owner](tombstone-owner.md) tells a deleted stream without records from one that never existed.
-  [output-in-other-histories](output-in-other-histories.md) says when an execution counts as having output.
+- An execution without output whose empty stream was deleted, and one that never had a stream while another's was deleted, leave the same
+  histories and tombstones. One of the two answers must be wrong unless tombstones store an owner, which [was tried and removed](tombstone-owner.md). An empty stream with the right end marker
+  loses nothing, so that one returns. [output-in-other-histories](output-in-other-histories.md) says when an execution counts as
+  having output.
 - [ends-between-resets](ends-between-resets.md) has the later corrections for resets, and the exemptions in `RandomOwnershipTest`.
 
 `StreamOwnershipTest` has a case for each symptom, and `temporal-ownership.test.js` for each of the plugin's.

@@ -1,21 +1,21 @@
-# A deleted stream without records
+# A deleted stream without records: a failed attempt
 
 An independent model-run test of the Temporal plugins saw a deleted stream without records return, and `getStreamName` throw for an execution
-that never had a stream.
+that never had a stream. The bug is open.
 
-**Cause.** Both cases left the same histories and tombstones, because a tombstone had no owner.
+**Cause.** Both cases leave the same histories and tombstones, because a tombstone has no owner.
 
-**Fix.** The tombstone of a closed stream keeps its reference, and so does the name's next incarnation. After a refused claim for an execution
-without output, both plugins read it. Their own reference confirms the refusal, and an earlier execution's lifts it. No command reads the field, so
-logged entries apply as before.
+**Attempt.** The tombstone of a closed stream kept its reference, and a new query and HTTP endpoint returned it. After a refused claim for an execution
+without output, both plugins read it. Their own reference confirmed the refusal, and an earlier execution's lifted it.
 
-An open stream leaves no reference. If it had no records and was deleted during its run, a reader must still get the end marker.
+**Why it was removed.** It only narrowed the bug: a tombstone has only the last owner, and only for the grace period. An exact answer would need state
+for every deleted stream, without a bound. Another independent model-run test also found two regressions against 0.2.0:
 
-**Cost.** A tombstone and the row of a reused name grow by the reference, which is about 130 bytes and the workflow id for Temporal. Row version 6 and
-client protocol 2 changed, and the HTTP API has one more request. `getStreamName` waits up to the clock skew margin after the other stream's delete.
+| Regression | Cause |
+| --- | --- |
+| A reader got no end marker after an empty stream expired during its run | An expiry closes a stream before it deletes it, so the tombstone looked like that of a delete after the workflow's end |
+| A reset run's deleted empty stream returned under the base name | The lookup stopped before the run's own tombstone, so an earlier execution's lifted the refusal |
 
-**What remains.** A tombstone has only the last owner, for the grace period, and none if release 0.2.0 wrote it. Without an owner, or with a later execution's,
-the former rule applies: only a delete of the name to claim after the end refuses it. An exact answer would need state for every
-deleted stream, without a bound. The resolver still counts a child's output as its parent's with `separateChildStreams`, because it does not know that option.
+No release had the row field, the query or the endpoint.
 
-**Test.** `StreamOwnershipTest` and `temporal-ownership.test.js`. The first has an expected failure for a later execution's tombstone.
+**Test.** `StreamOwnershipTest` has two expected failures for the bug. It and `temporal-ownership.test.js` have a case for each regression.

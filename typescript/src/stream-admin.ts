@@ -72,14 +72,6 @@ export class StreamAdmin {
     return ignoreRefusals(this.#pool.getJson<StreamDescription>(path), DELETED_CODES);
   }
 
-  /** Resolves to the reference of the name's last deleted stream if that was closed, or else to an empty string. */
-  async getDeletedReference(stream: string): Promise<string> {
-    const reply = this.#pool.getJson<{ reference: string }>(
-      `/v1/streams/deleted?stream=${encodeURIComponent(stream)}`,
-    );
-    return (await reply).reference;
-  }
-
   /** Closes the described incarnation, unless it has been deleted. */
   async closeStream({ stream, incarnation }: StreamDescription, reason: string): Promise<void> {
     const reply = this.#pool.postJson("/v1/streams/close", JSON.stringify({ stream, incarnation, reason }));

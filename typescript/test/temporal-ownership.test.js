@@ -419,23 +419,109 @@ test.concurrent("an abandoned child does not write to the stream of a later rese
   await fixture.expectTranscript(await plugin.getStreamName(temporalClient, child), "child", "end:completed");
 });
 
-test.concurrent("a run that ended without a stream gets an empty one after a reset", async (context) => {
-  const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, expectTranscript } =
-    await createOwnershipFixture(context);
-  const firstRunId = await startExecution([["waitForSignal"], "record"]);
-  await expect.poll(async () => (await getHandle().describe()).historyLength).toBeGreaterThanOrEqual(4);
-  await getHandle().terminate();
-  await resetRun(firstRunId);
-  await getHandle().signal("resume");
-  await expectTranscript(baseName, "record", "end:completed");
+// The second reset replaces the first run's `reset_run_id`.
+test.concurrent(
+  "a run with records keeps its stream after a lookup of its second reset run",
+  async (context) => {
+    const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+      await createOwnershipFixture(context);
+    const firstRunId = await startExecution(["record", ["waitForSignal"]]);
+    await expect
+      .poll(
+        async () => (await getHandle().fetchHistory()).events.at(-4)?.activityTaskCompletedEventAttributes,
+      )
+      .toBeTruthy();
+    await resetRun(firstRunId, "findLast");
+    await getHandle().signal("resume");
+    await waitForStream(baseName, { endReason: "completed" });
+    const thirdRunId = await resetRun(firstRunId, "findLast");
+    await getHandle().terminate();
+    await getStreamName(await resetRun(thirdRunId, "findLast"));
 
-  const name = await getStreamName(firstRunId);
+    await getStreamName(thirdRunId);
 
-  expect(name).not.toBe(baseName);
-  await expectTranscript(name, "end:terminated");
-  await deleteStream(baseName);
-  expect(await getStreamName(firstRunId)).toBe(name);
-});
+    expect(await getStreamName(firstRunId)).toBe(baseName);
+  },
+);
+
+test.concurrent.for(["lookup", "write"])(
+  "a child of an ended root without a stream uses one stream after a reset, starting with a %s",
+  async (firstOperation, context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName, scripts, resetRun, getHandle, createLatch, temporalClient } = fixture;
+    const [opened, resumed] = [createLatch(), createLatch()];
+    scripts.first = async () => {
+      await write("child").finally(opened.release);
+      await resumed;
+    };
+    scripts.second = async () => {
+      await opened;
+      await write("child").finally(resumed.release);
+    };
+    const runId = await fixture.startExecution([
+      ["abandonedChild", [["waitForSignal"], ["parallel", ["first"], ["second"]]]],
+      ["waitForSignal"],
+    ]);
+    await expect
+      .poll(
+        async () =>
+          (await getHandle().fetchHistory()).events.at(-4)?.childWorkflowExecutionStartedEventAttributes,
+      )
+      .toBeTruthy();
+    await getHandle().terminate();
+    await resetRun(runId, "findLast");
+    const child = temporalClient.workflow.getHandle(`${fixture.testId}#1`);
+    const childName = STREAM_PREFIX + child.workflowId;
+    if (firstOperation === "lookup") {
+      expect(await plugin.getStreamName(temporalClient, child)).toBe(childName);
+    }
+
+    await child.signal("resume");
+    await child.result();
+
+    expect(await admin.describeStream(baseName)).toBeUndefined();
+    expect(await plugin.getStreamName(temporalClient, child)).toBe(childName);
+    await fixture.waitForStream(childName, { nextOffset: 2, endReason: "completed" });
+  },
+);
+
+// An expiry also closes a stream before it deletes it.
+test.concurrent(
+  "an empty stream that was closed and deleted during its run gets an end marker",
+  async (context) => {
+    const { baseName, startExecution, getHandle, getStreamName, expectTranscript } =
+      await createOwnershipFixture(context);
+    const runId = await startExecution([["waitForSignal"]]);
+    await admin.closeStream(await admin.describeStream(await getStreamName(runId)), "closed");
+    await deleteStream(baseName);
+    await waitForDelay(FENCE_DURATION_MS);
+    await getHandle().signal("resume");
+    await getHandle().result();
+
+    await expectTranscript(await getStreamName(runId), "end:completed");
+  },
+);
+
+test.concurrent(
+  "the deleted empty stream of a reset run does not return as the first name",
+  async (context) => {
+    const { expect, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+      await createOwnershipFixture(context);
+    const names = [];
+    let runId;
+    for (let index = 0; index < 3; index++) {
+      runId = await (index < 2 ? startExecution([["waitForSignal"]]) : resetRun(runId));
+      names.push(await getStreamName(runId));
+      await getHandle().signal("resume");
+      await getHandle().result();
+      await waitForStream(await getStreamName(runId), { closed: true });
+    }
+    await Promise.all(names.map(deleteStream));
+    await waitForDelay(FENCE_DURATION_MS);
+
+    await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
+  },
+);
 
 // If both resets start from the first run, no history links to the second run.
 test.concurrent.for(["first", "second"])(
@@ -469,34 +555,5 @@ test.concurrent.for(["first", "second"])(
     await admin.closeStream(await admin.describeStream(baseName), "terminated");
 
     expect(await getStreamName(thirdRunId)).toBe(name);
-  },
-);
-
-test.concurrent(
-  "a deleted stream without records does not return after its id is reused",
-  async (context) => {
-    const { expect, baseName, startExecution, getHandle, getStreamName } =
-      await createOwnershipFixture(context);
-    const runId = await startExecution([]);
-    await getHandle().result();
-    await deleteStream(await getStreamName(runId));
-    expect(await getStreamName(await startExecution([["waitForSignal"]]))).toBe(baseName);
-
-    await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
-  },
-);
-
-test.concurrent(
-  "an execution without output gets a stream if an earlier one is deleted after its end",
-  async (context) => {
-    const { baseName, startExecution, getHandle, getStreamName, waitForStream, expectTranscript } =
-      await createOwnershipFixture(context);
-    await startExecution(["first"]);
-    await waitForStream(baseName, { closed: true });
-    const runId = await startExecution([]);
-    await getHandle().result();
-    await deleteStream(baseName);
-
-    await expectTranscript(await getStreamName(runId), "end:completed");
   },
 );

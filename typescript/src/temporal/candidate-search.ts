@@ -7,7 +7,7 @@ import {
   type RunEnd,
   type RunInfo,
 } from "./history-reader.js";
-import { getClaimState, parseReference, type Reference, type Run } from "./reference.js";
+import { getClaimState, parseReference, type Run } from "./reference.js";
 
 /** A search ends after this many unclaimed names in a row, because fewer may have been deleted. */
 const FIRST_RUN_LOOKAHEAD = 2;
@@ -16,7 +16,7 @@ export const LATER_RUN_LOOKAHEAD = 8;
 /** Starts the reference of an index stream. The highest claimed index follows. */
 export const INDEX_REFERENCE_PREFIX = "temporal2-index/";
 /** Bounds the histories that one search reads to find a reset. */
-export const MAX_PREVIOUS_RUNS = 64;
+const MAX_PREVIOUS_RUNS = 64;
 const MAX_NAME_BYTES = 1024;
 const MAX_SUFFIX_BYTES = 48;
 
@@ -85,25 +85,9 @@ export class CandidateSearch {
     return `${addSuffix(this.#streamPrefix + run.workflowId, firstRunId)}~index`;
   }
 
-  /** Names the stream of the runs that reached `end` without one, and were then reset. */
-  getEmptyStreamName(run: Run, end: RunEnd): string {
-    return `${addSuffix(this.#streamPrefix + run.workflowId, end.runId)}~empty`;
-  }
-
   async getCandidateName(run: Run, index: number): Promise<string> {
     const { firstRunId } = await this.#history.getRunInfo(run);
     return formatName(this.#streamPrefix + run.workflowId, firstRunId, index);
-  }
-
-  /** Resolves to the owner of the last deleted stream of a candidate, if that was closed. */
-  async findDeletedOwner(run: Run, index: number): Promise<Reference | undefined> {
-    const reference = await this.#client.admin.getDeletedReference(await this.getCandidateName(run, index));
-    const owner = getClaimState(reference) === "revoked" ? undefined : parseReference(reference);
-    return owner?.firstRunId &&
-      owner.run.namespace === run.namespace &&
-      owner.run.workflowId === run.workflowId
-      ? owner
-      : undefined;
   }
 
   async #readStoredIndex(run: Run): Promise<number> {
@@ -175,9 +159,14 @@ export class CandidateSearch {
   /** Resolves to the end of `run` and its successors, if `stream` names a later reset. */
   async findEndBeforeOwner(stream: StreamDescription, run: Run): Promise<RunEnd | undefined> {
     const owner = parseReference(stream.reference)?.run;
+    return owner && this.findEndBeforeRun(run, owner);
+  }
+
+  /** Resolves to the end of `run` and its successors, if `otherRun` started after it. */
+  async findEndBeforeRun(run: Run, otherRun: Run): Promise<RunEnd | undefined> {
     const { runNumber } = await this.#history.getRunInfo(run);
-    return owner && ((await this.#history.findRunInfo(owner))?.runNumber ?? 0) > runNumber
-      ? this.#history.findEndBeforeReset(run, owner, MAX_PREVIOUS_RUNS).catch(ignoreNotFound)
+    return ((await this.#history.findRunInfo(otherRun))?.runNumber ?? 0) > runNumber
+      ? this.#history.findEndBeforeReset(run, otherRun, MAX_PREVIOUS_RUNS).catch(ignoreNotFound)
       : undefined;
   }
 

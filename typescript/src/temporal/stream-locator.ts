@@ -7,7 +7,6 @@ import {
   CandidateSearch,
   INDEX_REFERENCE_PREFIX,
   LATER_RUN_LOOKAHEAD,
-  MAX_PREVIOUS_RUNS,
   type SearchResult,
 } from "./candidate-search.js";
 import { type HistoryReader, ignoreNotFound, type RunEnd } from "./history-reader.js";
@@ -66,148 +65,76 @@ export class StreamLocator {
   }
 
   /**
-   * Like `locateStream`, but a chain that ended without output gets a stream after the deletion of what may
-   * have been another chain's.
+   * Like `locateStream`, but for a chain that ended without output, only a later deletion of the name to claim
+   * refuses the claim. Any other deletion may have been that of another chain's stream, because a tombstone
+   * has no owner.
    */
   async locateStreamForReader(run: Run, startedAtMs: number): Promise<string> {
     try {
       return await this.locateStream(run, startedAtMs);
     } catch (error) {
-      const claimTimeMs = hasCode(error, "FENCED")
-        ? await this.#findClaimTimeWithoutOutput(run, startedAtMs)
+      const end = hasCode(error, "FENCED")
+        ? await this.#history.findEndWithoutOutput(run).catch(ignoreNotFound)
         : undefined;
-      if (claimTimeMs === undefined) {
+      if (end === undefined) {
         throw error;
       }
-      return this.#claimStream(run, claimTimeMs, undefined, false);
+      return this.#claimStream(run, end.endedAtMs, undefined, false);
     }
   }
 
-  /** Resolves to whether a later `startedAtMs` may let `locateStreamForReader` succeed. */
-  async canClaimLater(run: Run): Promise<boolean> {
-    return (
-      (await this.#history.findCurrentRun(run).catch(ignoreNotFound)) !== undefined ||
-      (await this.#findClaimTimeWithoutOutput(run, Infinity)) === Infinity
-    );
-  }
-
-  /**
-   * Resolves to the time after which a deletion of the name to claim must refuse the claim. Resolves to
-   * `undefined` unless the chain ended without output, and no tombstone shows that it had a stream.
-   */
-  async #findClaimTimeWithoutOutput(run: Run, startedAtMs: number): Promise<number | undefined> {
-    let followsEarlierChain = false;
-    const { firstRunId, runNumber } = await this.#history.getRunInfo(run);
-    const { index: freeIndex } = await this.#search.findClaims(run);
-    for (let index = 0; index <= freeIndex + 1; index++) {
-      const owner = await this.#search.findDeletedOwner(run, index);
-      if (owner === undefined) {
-        continue;
-      }
-      const isOwnChain = owner.firstRunId === firstRunId;
-      const isEarlier = ((await this.#history.findRunInfo(owner.run))?.runNumber ?? 0) < runNumber;
-      if (isOwnChain && !isEarlier) {
-        return undefined;
-      }
-      followsEarlierChain ||= index === freeIndex && !isOwnChain && isEarlier;
-    }
-    // This reads every history of the chain up to its first output, so it is the last check.
-    const end = await this.#history.findEndWithoutOutput(run).catch(ignoreNotFound);
-    return end && (followsEarlierChain ? startedAtMs : end.endedAtMs);
-  }
-
-  /** Resolves to whether `stream`, which a search for `run` found, is that of a reset after the run's end. */
+  /** Resolves to whether `stream` names a reset after the end of `run`. */
   async isStreamOfLaterReset(stream: StreamDescription, run: Run): Promise<boolean> {
-    try {
-      return !namesRun(stream.reference, run) && (await this.#findEndBeforeStream(run)) !== undefined;
-    } catch (error) {
-      if (!hasCode(error, "FENCED")) {
-        throw error;
-      }
-      return true;
-    }
+    return (await this.#search.findEndBeforeOwner(stream, run)) !== undefined;
   }
 
-  /**
-   * Resolves to an empty, ended stream for `run`, if it ended without a stream and a search finds that of a
-   * later reset. Rejects with `FENCED` if the search finds that stream because the run's own was deleted.
-   */
-  async replaceStreamOfLaterReset(run: Run): Promise<string | undefined> {
-    const end = await this.#findEndBeforeStream(run);
-    if (end === undefined) {
-      return undefined;
-    }
-    const name = this.#search.getEmptyStreamName(run, end);
-    // With a reference, a resolver would close it with the reason of a later run.
-    await this.#raiseReference(name, CLAIM_EPOCH, end.endedAtMs, "");
-    const stream = await this.#client.admin.describeStream(name);
-    if (stream === undefined) {
-      throw createDeletedFailure(run);
-    }
-    await this.#client.admin.closeStream(stream, end.reason);
-    return name;
+  /** Resolves to whether `run` and its successors ended, even if a reset followed that end. */
+  async hasReachedEnd(run: Run): Promise<boolean> {
+    const currentRun = await this.#history.findCurrentRun(run).catch(ignoreNotFound);
+    return currentRun === undefined || (await this.#search.findEndBeforeRun(run, currentRun)) !== undefined;
   }
 
-  /** Resolves to the result of an earlier `replaceStreamOfLaterReset`, if that still exists. */
-  async findEmptyStream(run: Run): Promise<string | undefined> {
-    const end = await this.#history.findEndBefore(run, Infinity, MAX_PREVIOUS_RUNS).catch(ignoreNotFound);
-    const stream =
-      end && (await this.#client.admin.describeStream(this.#search.getEmptyStreamName(run, end)));
-    return stream?.closed ? stream.stream : undefined;
-  }
-
-  /** Resolves to the end of `run`, if the stream that its search finds started after that. */
-  async #findEndBeforeStream(run: Run): Promise<RunEnd | undefined> {
+  /** Rejects with `FENCED` if the stream of `run` was deleted, and a search finds that of a reset after its end. */
+  async checkStreamNotReplacedByReset(run: Run): Promise<void> {
     const {
       claims: [stream],
       index: claimIndex,
     } = await this.#search.findClaims(run);
     // A resolver may close the stream of an ended chain before its claim is confirmed.
     if (stream === undefined || (!stream.closed && getClaimState(stream.reference) !== "confirmed")) {
-      return undefined;
+      return;
     }
     const end = await this.#search.findEndBeforeOwner(stream, run);
-    if (
-      end === undefined ||
-      (await this.#client.admin.describeStream(this.#search.getEmptyStreamName(run, end)))
-    ) {
-      return end;
+    if (end === undefined || (await this.#startsBefore(stream, end))) {
+      return;
     }
-    const firstRunNumber = await this.#findFirstRunNumber(stream);
-    if (firstRunNumber !== undefined && firstRunNumber < end.taskId) {
-      return undefined;
-    }
-    // Otherwise, and without a deletion, both runs may share it: the reset preceded its close.
-    const startsAfterEnd =
-      stream.nextOffset === 0 ? !stream.closed : stream.firstOffset === 0 && firstRunNumber !== undefined;
-    // An empty stream must not replace one that was deleted while the run was running.
-    const sinceMs = startsAfterEnd ? await this.#getEarliestClaimTimeMs(run, claimIndex) : end.endedAtMs;
+    // Without a deletion, both runs share the stream, because the reset preceded its close.
     for (let index = Math.max(0, claimIndex - 1); index <= claimIndex; index++) {
       const name = await this.#search.getCandidateName(run, index);
       if ((await this.#client.admin.describeStream(name)) === undefined) {
-        throw createDeletedFailure(run);
+        const detail = `the stream of run ${run.runId} was deleted`;
+        throw new EpochStreamError({ status: 409, code: "FENCED", detail });
       }
-      await this.#checkNotDeletedSince(name, sinceMs);
+      await this.#checkNotDeletedSince(name, end.endedAtMs);
     }
-    return startsAfterEnd ? end : undefined;
   }
 
-  /** Resolves to the number of the run that wrote the first retained record of `stream`. */
-  async #findFirstRunNumber({ stream }: StreamDescription): Promise<number | undefined> {
+  /** Resolves to whether the first record of `stream` is from a run before `end`. */
+  async #startsBefore({ stream }: StreamDescription, end: RunEnd): Promise<boolean> {
     const onRetry = (error: EpochStreamError) => {
       throw error;
     };
     try {
       for await (const event of this.#client.readEvents(stream, { caughtUp: true, onRetry })) {
         // The run number of a child is not comparable with that of its root.
-        return event.type === "records" && event.producer === DEFAULT_PRODUCER ? event.epoch[0] : undefined;
+        return event.type === "records" && event.producer === DEFAULT_PRODUCER && event.epoch[0] < end.taskId;
       }
     } catch (error) {
       if (!hasCode(error, "FORBIDDEN", "STREAM_NOT_FOUND", "STREAM_REPLACED")) {
         throw error;
       }
     }
-    return undefined;
+    return false;
   }
 
   /**
@@ -392,11 +319,6 @@ export class StreamLocator {
 /** Does not wait: the owner's next attempt, the resolver or a timeout repeats a lost abort. */
 function abortAttempt(writer: AttemptWriter): void {
   writer.abort().catch(() => {});
-}
-
-function createDeletedFailure(run: Run): EpochStreamError {
-  const detail = `the stream of run ${run.runId} was deleted`;
-  return new EpochStreamError({ status: 409, code: "FENCED", detail });
 }
 
 function namesRun(reference: string, run: Run): boolean {

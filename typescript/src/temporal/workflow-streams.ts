@@ -76,15 +76,11 @@ export class WorkflowStreams {
 
   /** Returns the name of the stream that `execution` writes to, and creates that stream. */
   async getStreamName(execution: Run): Promise<string> {
-    const { runId, isRunning } = await this.#history.describeRun(execution);
+    const { runId } = await this.#history.describeRun(execution);
     const run = { ...execution, runId };
     const owner = await this.#getOwner(run);
-    const emptyStream = isRunning ? undefined : await this.#locator.findEmptyStream(owner);
-    if (emptyStream !== undefined) {
-      return emptyStream;
-    }
-    const claimedName = await this.#locateStreamWithRetries(owner);
-    const name = (await this.#locator.replaceStreamOfLaterReset(owner)) ?? claimedName;
+    const name = await this.#locateStreamWithRetries(owner);
+    await this.#locator.checkStreamNotReplacedByReset(owner);
     // The workflow may have ended before its stream existed.
     await this.closeIfChainEnded(owner);
     return name;
@@ -116,7 +112,7 @@ export class WorkflowStreams {
         if (
           !hasCode(error, "FENCED") ||
           retryCount === MAX_CLAIM_RETRIES ||
-          !(await this.#locator.canClaimLater(owner))
+          (await this.#hasChainEnded(owner))
         ) {
           throw error;
         }
@@ -143,7 +139,7 @@ export class WorkflowStreams {
     const rootStream = await rootRequest;
     const hasRootEnded = rootStream
       ? rootStream.closed || (await this.#locator.isStreamOfLaterReset(rootStream, root))
-      : await this.#hasChainEnded(root);
+      : await this.#locator.hasReachedEnd(root);
     return hasRootEnded && (await this.#history.describeRun(run)).isRunning ? run : root;
   }
 

@@ -7,8 +7,6 @@ import com.google.common.base.Suppliers;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.protocol.Limits;
-import io.epochstream.protocol.Query;
-import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -48,7 +46,7 @@ record CandidateSearch(
   static final String INDEX_REFERENCE_PREFIX = "temporal2-index/";
 
   /** Bounds the histories that one search reads to find a reset. */
-  static final int MAX_PREVIOUS_RUNS = 64;
+  private static final int MAX_PREVIOUS_RUNS = 64;
 
   private static final int MAX_SUFFIX_BYTES = 48;
   private static final Set<String> WORKFLOW_END_REASONS =
@@ -105,11 +103,6 @@ record CandidateSearch(
   String getIndexStreamName(RunReference run) {
     return addSuffix(streamNamer.apply(run.workflowId()), history.getRunInfo(run).firstRunId())
         + "~index";
-  }
-
-  /** Names the stream of the runs that reached {@code end} without one, and were then reset. */
-  String getEmptyStreamName(RunReference run, RunEnd end) {
-    return addSuffix(streamNamer.apply(run.workflowId()), end.runId()) + "~empty";
   }
 
   private int readStoredIndex(RunReference run) {
@@ -198,16 +191,18 @@ record CandidateSearch(
 
   /** Returns the end of {@code run} and its successors, if {@code stream} names a later reset. */
   Optional<RunEnd> findEndBeforeOwner(StreamInfo stream, RunReference run) {
-    long runNumber = history.getRunInfo(run).runNumber();
     return StoredReference.fromText(stream.reference())
-        .map(StoredReference::run)
-        .filter(
-            owner ->
-                history.findRunInfo(owner).filter(info -> info.runNumber() > runNumber).isPresent())
-        .flatMap(
-            owner ->
-                HistoryReader.findRetained(
-                    () -> history.findEndBeforeReset(run, owner, MAX_PREVIOUS_RUNS)))
+        .flatMap(owner -> findEndBeforeRun(run, owner.run()));
+  }
+
+  /** Returns the end of {@code run} and its successors, if {@code otherRun} started after it. */
+  Optional<RunEnd> findEndBeforeRun(RunReference run, RunReference otherRun) {
+    long runNumber = history.getRunInfo(run).runNumber();
+    if (history.findRunInfo(otherRun).filter(info -> info.runNumber() > runNumber).isEmpty()) {
+      return Optional.empty();
+    }
+    return HistoryReader.findRetained(
+            () -> history.findEndBeforeReset(run, otherRun, MAX_PREVIOUS_RUNS))
         .flatMap(end -> end);
   }
 
@@ -222,19 +217,6 @@ record CandidateSearch(
                     found
                         .filter(stream -> stream.closed() || !stream.reference().isEmpty())
                         .orElse(null)));
-  }
-
-  /** Returns the owner of the last deleted stream of a candidate, if that was closed. */
-  Optional<StoredReference> findDeletedOwner(RunReference run, int index) {
-    var query = new Query.DescribeDeleted(getCandidateName(run, index));
-    return Optional.of(
-            awaitLookup(client.getAdmin().sendRequest(query, Response.DeletedReference.class))
-                .reference())
-        .filter(reference -> ClaimState.fromReference(reference) != ClaimState.REVOKED)
-        .flatMap(StoredReference::fromText)
-        .filter(
-            owner ->
-                owner.run().withRunId(run.runId()).equals(run) && !owner.firstRunId().isEmpty());
   }
 
   Optional<StreamInfo> findStream(String name) {

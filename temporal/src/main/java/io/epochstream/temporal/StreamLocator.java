@@ -101,8 +101,9 @@ final class StreamLocator {
   }
 
   /**
-   * Like {@link #locateStream}, but a chain that ended without output gets a stream after the
-   * deletion of what may have been another chain's.
+   * Like {@link #locateStream}, but for a chain that ended without output, only a later deletion of
+   * the name to claim refuses the claim. Any other deletion may have been that of another chain's
+   * stream, because a tombstone has no owner.
    *
    * @param skipsExpiredRuns whether an expired history counts as one without output
    */
@@ -110,136 +111,57 @@ final class StreamLocator {
     try {
       return locateStream(run, startedAtMs);
     } catch (FencedException e) {
-      long claimTimeMs =
-          findClaimTimeWithoutOutput(run, startedAtMs, skipsExpiredRuns).orElseThrow(() -> e);
-      return claimStream(run, claimTimeMs, search.findClaims(run), /* probesFirstName= */ false);
+      RunEnd end =
+          HistoryReader.findRetained(() -> history.findEndWithoutOutput(run, skipsExpiredRuns))
+              .flatMap(found -> found)
+              .orElseThrow(() -> e);
+      return claimStream(
+          run, end.endedAtMs(), search.findClaims(run), /* probesFirstName= */ false);
     }
   }
 
-  /** Returns whether a later {@code startedAtMs} may let {@link #locateStreamForReader} succeed. */
-  boolean canClaimLater(RunReference run) {
-    return history.findCurrentRun(run).isPresent()
-        || findClaimTimeWithoutOutput(run, Long.MAX_VALUE, /* skipsExpiredRuns= */ false)
-            .equals(Optional.of(Long.MAX_VALUE));
+  /** Returns whether {@code stream} names a reset after the end of {@code run}. */
+  boolean isStreamOfLaterReset(StreamInfo stream, RunReference run) {
+    return search.findEndBeforeOwner(stream, run).isPresent();
+  }
+
+  /** Returns whether {@code run} and its successors ended, even if a reset followed that end. */
+  boolean hasReachedEnd(RunReference run) {
+    RunReference currentRun = history.findCurrentRun(run).orElse(null);
+    return currentRun == null || search.findEndBeforeRun(run, currentRun).isPresent();
   }
 
   /**
-   * Returns the time after which a deletion of the name to claim must refuse the claim. Returns
-   * empty unless the chain ended without output, and no tombstone shows that it had a stream.
+   * Throws {@link FencedException} if the stream of {@code run} was deleted, and a search therefore
+   * finds that of a reset after its end.
    */
-  private Optional<Long> findClaimTimeWithoutOutput(
-      RunReference run, long startedAtMs, boolean skipsExpiredRuns) {
-    boolean followsEarlierChain = false;
-    HistoryReader.RunInfo info = history.getRunInfo(run);
-    int freeIndex = search.findClaims(run).index();
-    for (int index = 0; index <= freeIndex + 1; index++) {
-      StoredReference owner = search.findDeletedOwner(run, index).orElse(null);
-      if (owner == null) {
-        continue;
-      }
-      boolean isOwnChain = owner.firstRunId().equals(info.firstRunId());
-      boolean isEarlier =
-          history.findRunInfo(owner.run()).map(HistoryReader.RunInfo::runNumber).orElse(0L)
-              < info.runNumber();
-      if (isOwnChain && !isEarlier) {
-        return Optional.empty();
-      }
-      followsEarlierChain |= index == freeIndex && !isOwnChain && isEarlier;
-    }
-    // This reads every history of the chain up to its first output, so it is the last check.
-    Optional<Long> endedAtMs =
-        HistoryReader.findRetained(() -> history.findEndWithoutOutput(run, skipsExpiredRuns))
-            .flatMap(end -> end.map(RunEnd::endedAtMs));
-    return followsEarlierChain ? endedAtMs.map(unused -> startedAtMs) : endedAtMs;
-  }
-
-  /** Returns whether a search for {@code run} finds the stream of a reset after its end. */
-  boolean findsStreamOfLaterReset(RunReference run) {
-    try {
-      return findEndBeforeStream(run).isPresent();
-    } catch (FencedException e) {
-      return true;
-    }
-  }
-
-  /**
-   * Returns an empty, ended stream for {@code run}, if it ended without a stream and a search finds
-   * that of a later reset.
-   *
-   * @throws FencedException if the search finds that stream because the run's own was deleted
-   */
-  Optional<String> replaceStreamOfLaterReset(RunReference run) {
-    return findEndBeforeStream(run).map(end -> createEmptyStream(run, end));
-  }
-
-  /** Returns the result of an earlier {@link #replaceStreamOfLaterReset}, if that still exists. */
-  Optional<String> findEmptyStream(RunReference run) {
-    return HistoryReader.findRetained(
-            () -> history.findEndBefore(run, Long.MAX_VALUE, CandidateSearch.MAX_PREVIOUS_RUNS))
-        .flatMap(found -> found)
-        .flatMap(end -> search.findStream(search.getEmptyStreamName(run, end)))
-        .filter(StreamInfo::closed)
-        .map(StreamInfo::name);
-  }
-
-  /** Stores no reference, with which a resolver would close it with the reason of a later run. */
-  private String createEmptyStream(RunReference run, RunEnd end) {
-    String name = search.getEmptyStreamName(run, end);
-    try {
-      storeReference(name, CLAIM_EPOCH, end.endedAtMs(), "");
-    } catch (FencedException | StreamClosedException e) {
-      // The stream exists already, or was deleted.
-    }
-    closeStream(search.findStream(name).orElseThrow(() -> createDeletedFailure(run)), end.reason());
-    return name;
-  }
-
-  /** Returns the end of {@code run}, if the stream that its search finds started after that. */
-  private Optional<RunEnd> findEndBeforeStream(RunReference run) {
+  void checkStreamNotReplacedByReset(RunReference run) {
     CandidateSearch.Result result = search.findClaims(run);
     StreamInfo stream = result.claims().stream().findFirst().orElse(null);
     // A resolver may close the stream of an ended chain before its claim is confirmed.
     if (stream == null
         || (!stream.closed()
             && ClaimState.fromReference(stream.reference()) != ClaimState.CONFIRMED)) {
-      return Optional.empty();
+      return;
     }
     RunEnd end = search.findEndBeforeOwner(stream, run).orElse(null);
-    if (end == null) {
-      return Optional.empty();
+    if (end == null || startsBefore(stream, end)) {
+      return;
     }
-    if (search.findStream(search.getEmptyStreamName(run, end)).isPresent()) {
-      return Optional.of(end);
-    }
-    Optional<Long> firstRunNumber = findFirstRunNumber(stream);
-    if (firstRunNumber.filter(runNumber -> runNumber < end.taskId()).isPresent()) {
-      return Optional.empty();
-    }
-    // Otherwise, and without a deletion, both runs may share it: the reset preceded its close.
-    boolean startsAfterEnd =
-        stream.nextOffset() == 0
-            ? !stream.closed()
-            : stream.firstOffset() == 0 && firstRunNumber.isPresent();
-    // An empty stream must not replace one that was deleted while the run was running.
-    long sinceMs = startsAfterEnd ? getEarliestClaimTimeMs(run, result.index()) : end.endedAtMs();
+    // Without a deletion, both runs share the stream, because the reset preceded its close.
     for (int index = Math.max(0, result.index() - 1); index <= result.index(); index++) {
       String name = search.getCandidateName(run, index);
       if (search.findStream(name).isEmpty()) {
-        throw createDeletedFailure(run);
+        throw EpochStreamException.fromRefusal(
+            new Response.Refused(
+                ErrorCode.FENCED, "the stream of run " + run.runId() + " was deleted"));
       }
-      checkNotDeletedSince(name, sinceMs);
+      checkNotDeletedSince(name, end.endedAtMs());
     }
-    return startsAfterEnd ? Optional.of(end) : Optional.empty();
   }
 
-  private static EpochStreamException createDeletedFailure(RunReference run) {
-    return EpochStreamException.fromRefusal(
-        new Response.Refused(
-            ErrorCode.FENCED, "the stream of run " + run.runId() + " was deleted"));
-  }
-
-  /** Returns the number of the run that wrote the first retained record of {@code stream}. */
-  private Optional<Long> findFirstRunNumber(StreamInfo stream) {
+  /** Returns whether the first record of {@code stream} is from a run before {@code end}. */
+  private boolean startsBefore(StreamInfo stream, RunEnd end) {
     var read = new Query.Read(stream.name(), stream.incarnation(), stream.firstOffset(), 1);
     try {
       return CandidateSearch.awaitResult(
@@ -248,14 +170,17 @@ final class StreamLocator {
           .stream()
           .findFirst()
           // The run number of a child is not comparable with that of its root.
-          .filter(range -> range.producer().equals(AttemptId.DEFAULT_PRODUCER))
-          .map(range -> range.epoch().run());
+          .filter(
+              range ->
+                  range.producer().equals(AttemptId.DEFAULT_PRODUCER)
+                      && range.epoch().run() < end.taskId())
+          .isPresent();
     } catch (EpochStreamException e) {
       if (e.getCode().isRetryable()) {
         throw e;
       }
       // The token may lack read access, or the stream has just been trimmed or deleted.
-      return Optional.empty();
+      return false;
     }
   }
 
@@ -416,7 +341,7 @@ final class StreamLocator {
         && search.findStream(name).filter(stream -> namesRun(stream, lastRun)).isPresent();
   }
 
-  static boolean namesRun(StreamInfo stream, RunReference run) {
+  private static boolean namesRun(StreamInfo stream, RunReference run) {
     return StoredReference.fromText(stream.reference())
         .filter(owner -> owner.run().equals(run))
         .isPresent();

@@ -19,7 +19,6 @@ import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -85,16 +84,12 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Returns the name of the stream that {@code execution} writes to, and creates that stream. */
   String getStreamName(RunReference execution) {
-    var info = history.describeRun(execution).getWorkflowExecutionInfo();
-    RunReference run = execution.withRunId(info.getExecution().getRunId());
+    RunReference run =
+        execution.withRunId(
+            history.describeRun(execution).getWorkflowExecutionInfo().getExecution().getRunId());
     RunReference owner = getOwner(locator, run);
-    Optional<String> emptyStream =
-        info.hasCloseTime() ? locator.findEmptyStream(owner) : Optional.empty();
-    if (emptyStream.isPresent()) {
-      return emptyStream.get();
-    }
-    String claimedName = locateStreamWithRetries(owner);
-    String name = locator.replaceStreamOfLaterReset(owner).orElse(claimedName);
+    String name = locateStreamWithRetries(owner);
+    locator.checkStreamNotReplacedByReset(owner);
     // The workflow may have ended before its stream existed.
     closeIfChainEnded(owner);
     return name;
@@ -107,7 +102,7 @@ final class WorkflowStreams implements AutoCloseable {
         return locator.locateStreamForReader(
             owner, System.currentTimeMillis(), /* skipsExpiredRuns= */ false);
       } catch (FencedException e) {
-        if (retryCount == MAX_CLAIM_RETRIES || !locator.canClaimLater(owner)) {
+        if (retryCount == MAX_CLAIM_RETRIES || history.findCurrentRun(owner).isEmpty()) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(CLAIM_RETRY_INTERVAL);
@@ -183,12 +178,8 @@ final class WorkflowStreams implements AutoCloseable {
     boolean hasRootEnded =
         locator
             .findStream(root)
-            .map(
-                stream ->
-                    stream.closed()
-                        || (!StreamLocator.namesRun(stream, root)
-                            && locator.findsStreamOfLaterReset(root)))
-            .or(() -> HistoryReader.findRetained(() -> history.findCurrentRun(root).isEmpty()))
+            .map(stream -> stream.closed() || locator.isStreamOfLaterReset(stream, root))
+            .or(() -> HistoryReader.findRetained(() -> locator.hasReachedEnd(root)))
             .orElseGet(
                 () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
     return hasRootEnded && history.isRunning(run) ? run : root;

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.client.FencedException;
-import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Expiry;
-import io.epochstream.protocol.Query;
-import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -49,9 +46,6 @@ class RandomOwnershipTest extends OwnershipTestBase {
 
     /** The size of {@link #runs} at each end. */
     final List<Integer> endedRunCounts = new ArrayList<>();
-
-    /** The reason of each end. */
-    final List<String> endReasons = new ArrayList<>();
 
     boolean hasDeletedStream;
     boolean hasOutput;
@@ -174,7 +168,6 @@ class RandomOwnershipTest extends OwnershipTestBase {
     operations.add(reason);
     endRun(reason);
     getExecution().endReason = reason;
-    getExecution().endReasons.add(reason);
     getExecution().endedRunCounts.add(getExecution().runs.size());
     // Only a deletion shortly before the end leaves a stream that was created in advance unclaimed.
     poll()
@@ -282,22 +275,13 @@ class RandomOwnershipTest extends OwnershipTestBase {
     }
     StreamInfo stream = findStream(name).orElseThrow();
     int endIndex = execution.countEndsBefore(run.getRunId());
-    if (name.endsWith("~empty")) {
-      assertThat(readStream(name)).containsExactly("end:" + execution.endReasons.get(endIndex));
-      assertThat(known)
-          .as("the stream that an empty one replaces")
-          .isIn(null, new Incarnation(stream));
-      checkAnswer(run, new Incarnation(stream));
-      return;
-    }
     assertThat(getOwner(stream)).isSameAs(execution);
     String ownerRunId = StoredReference.fromText(stream.reference()).orElseThrow().run().runId();
     if (execution.countEndsBefore(ownerRunId) == endIndex || (known != null && exists(known))) {
       checkAnswer(run, new Incarnation(stream));
     } else {
-      // Known issue: a run without a stream gets a later one whose first run is unknown.
+      // Known issue: a run without a stream gets a later stream of its execution.
       assertThat(execution.countEndsBefore(ownerRunId)).isGreaterThan(endIndex);
-      assertThat(hasUnknownFirstRun(stream)).as("%s may have started earlier", name).isTrue();
       assertThat(endReasons.containsKey(known))
           .as("%s replaces the ended %s", name, known)
           .isFalse();
@@ -307,15 +291,6 @@ class RandomOwnershipTest extends OwnershipTestBase {
       }
     }
     checkStreams();
-  }
-
-  private boolean hasUnknownFirstRun(StreamInfo stream) {
-    if (stream.nextOffset() == 0) {
-      return !getOwner(stream).endReason.isEmpty() || stream.closed();
-    }
-    var read = new Query.Read(stream.name(), stream.incarnation(), 0, 1);
-    var ranges = client.getAdmin().sendRequest(read, Response.Records.class).join().ranges();
-    return !ranges.get(0).producer().equals(AttemptId.DEFAULT_PRODUCER);
   }
 
   private void checkAnswer(WorkflowExecution run, Incarnation stream) {
