@@ -91,13 +91,17 @@ public final class TextValidator {
 
   /**
    * Returns the {@link Utf8Suffix} that the next record of {@code attempt}, at {@code sequence},
-   * continues. Another undecided attempt may or may not commit before the first record.
+   * continues. Another undecided attempt may or may not commit before the first record. An
+   * incomplete committed character is ignored, because it would block every later attempt.
    */
   static int getPrecedingSuffix(StreamState stream, Attempt attempt, long sequence) {
     if (sequence > 0) {
       return attempt.textSuffix;
     }
-    return stream.getUndecidedAttemptCount() == 1 ? stream.header.textSuffix : Utf8Suffix.UNKNOWN;
+    int committedSuffix = stream.header.textSuffix;
+    return stream.getUndecidedAttemptCount() == 1 && !Utf8Suffix.isIncomplete(committedSuffix)
+        ? committedSuffix
+        : Utf8Suffix.UNKNOWN;
   }
 
   /** Checks the characters that are split between records. */

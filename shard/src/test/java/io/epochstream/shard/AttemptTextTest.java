@@ -10,6 +10,7 @@ import io.epochstream.testsupport.KnownIssues;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,11 +67,29 @@ class AttemptTextTest {
   }
 
   @Test
-  void nextAttemptMustContinueTheCharacter() {
+  void nextAttemptMayContinueTheCharacter() {
     shard.execute(attempt.prepare(1), attempt.commit(), next.open());
 
-    assertThat(shard.getErrorCode(next.append(0, "b"))).isEqualTo(ErrorCode.INVALID_REQUEST);
     shard.execute(createContinuation(), next.append(1, "b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", ""})
+  void incompleteCharacterBlocksNoLaterAppend(String firstRecord) {
+    shard.execute(attempt.prepare(1), attempt.commit(), next.open());
+
+    shard.execute(next.append(0, firstRecord), next.append(1, "c"), next.prepare(2), next.commit());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void incompleteCharacterBlocksNoLaterClose(int emptyRecordCount) {
+    shard.execute(attempt.prepare(1), attempt.commit(), next.open());
+    if (emptyRecordCount > 0) {
+      shard.execute(next.append(0, ""));
+    }
+
+    shard.execute(new Command.Prepare(next.id(), emptyRecordCount, true), next.commit());
   }
 
   @Test
@@ -102,6 +121,23 @@ class AttemptTextTest {
 
     KnownIssues.expectFailure(
         ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
+  }
+
+  @Test
+  void attemptsCannotCloseTheStreamInsideACharacter() throws Exception {
+    List<Response> responses =
+        Stream.of(
+                attempt.prepare(1),
+                attempt.commit(),
+                next.open(),
+                new Command.Prepare(next.id(), 0, true),
+                next.commit())
+            .map(shard::call)
+            .toList();
+
+    KnownIssues.expectFailure(
+        ISSUE_TITLE,
+        () -> assertThat(responses).hasAtLeastOneElementOfType(Response.Refused.class));
   }
 
   private Command createContinuation() {
