@@ -158,8 +158,10 @@ final class StreamLifecycle {
       StreamHeader header =
           new StreamHeader(shard.allocateIncarnation(), getStartThreshold(stream));
       header.replacesTombstone = stream.header.startThreshold.isSet();
-      header.deletedIncarnation = stream.header.deletedIncarnation;
-      header.deletedReference = stream.header.deletedReference;
+      if (!shard.isLegacyEntry()) {
+        header.deletedIncarnation = stream.header.deletedIncarnation;
+        header.deletedReference = stream.header.deletedReference;
+      }
       stream.header = header;
       stream.producers.reset(header.incarnation, 0, 0);
     }
@@ -227,7 +229,8 @@ final class StreamLifecycle {
     StartThreshold threshold = deleted.startThreshold.mergeWith(computeDeleteThreshold(deleted));
     stream.header = new StreamHeader(0, threshold);
     stream.header.deletedIncarnation = deleted.incarnation;
-    stream.header.deletedReference = deleted.closure == null ? "" : deleted.reference;
+    stream.header.deletedReference =
+        deleted.closure == null || shard.isLegacyEntry() ? "" : deleted.reference;
     stream.header.retentionDeadlineMs =
         LongMath.saturatedAdd(
             toEarliestShardTimeMs(threshold.toWallClockMs(shard.getWallClock())),

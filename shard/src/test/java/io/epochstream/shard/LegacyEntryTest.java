@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,35 @@ class LegacyEntryTest {
 
     shard.execute(undecided.append(1, " noir"));
     shard.execute(new TestAttempt("chat", 2, 1).writeAll(" noir"));
+  }
+
+  /** A tombstone row of 0.2.0 has no reference. */
+  @Test
+  void replayedDeleteKeepsNoReference() {
+    TestAttempt attempt = new TestAttempt("chat", 1, 1);
+    Command.Open open = (Command.Open) attempt.open();
+    shard.execute(
+        new Command.Open(
+            attempt.id(), open.startedAtMs(), open.concurrentTasks(), 0, "text/plain", "owner"),
+        new Command.Prepare(attempt.id(), 0, true),
+        attempt.commit(),
+        new Command.Delete("chat", 0));
+    replayAsVersion6();
+
+    assertThat(shard.call(new Query.DescribeDeleted("chat")))
+        .isEqualTo(new Response.DeletedReference(""));
+  }
+
+  /** A live stream's row of 0.2.0 has no deleted incarnation. */
+  @Test
+  void replayedCreateKeepsNoDeletedIncarnation() {
+    Command create =
+        new Command.Create("chat", "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false);
+    shard.execute(create, new Command.Delete("chat", 0), create);
+    replayAsVersion6();
+
+    assertThat(shard.call(new Query.DescribeAwaited("chat", 0)))
+        .isInstanceOf(Response.Described.class);
   }
 
   private void replayAsVersion6() {
