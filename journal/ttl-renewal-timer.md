@@ -18,7 +18,21 @@ A reader now marks its subscription and acknowledges each such snapshot. Until t
 | The leader renews every subscribed stream | Resolvers subscribe to leases to see them expire, so a dead holder would keep its lease |
 | The node renews for the whole subscription | A paused or unreachable reader would keep the stream until its connection closes |
 
-**Cost.** One message per snapshot with a TTL, and renewals if it takes over 100 ms. A reader that is paused or unreachable when the snapshot is sent
-postpones the expiry by up to an hour, which is also the longest backlog covered. Clients of earlier releases do not mark their subscriptions.
+**Cost.** One message per snapshot with a TTL, and renewals if it takes over 100 ms. The longest backlog covered is an hour.
+Clients of earlier releases do not mark their subscriptions.
+
+**Third fix.** An independent model-run test of the second fix found three gaps.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A paused reader kept a stream that was created later | The node renewed without any sign of the reader | A subscribed client sends `HEARTBEAT`, and the node suspends its renewals after 5 s without a frame |
+| 8 of 24 streams expired after two nodes paused | The renewals stopped with the subscription, whose end waited behind the backlog | They continue until the reader answers the end with `UNSUBSCRIBE`. The node queries the TTL, because the stream may be created meanwhile |
+| 6 to 10 of 24 streams expired after a node stopped | The connection's close waited behind the backlog too | The heartbeat draws a reset, and the reader subscribes at a follower |
+
+**Cost.** One frame per 1.5 s on a busy subscribed connection. One query per second for each ended subscription whose end is delayed by over a second, or
+three per TTL if that is more. Neither was measured under load. A reader that pauses before it has the snapshot postpones the expiry by up to 5 s.
+
+**Open.** A connection whose responses wait behind a backlog of small frames counts as stalled, so the reader does not use that follower after the leader
+has stopped. The same rule detects a lost outbound direction, and was not changed. `TtlRenewalTest` has the expected failure.
 
 **Tests.** `ReadTtlTest.tailRenewsWhileEarlierRenewalsAreUnanswered` and `TtlRenewalTest`.

@@ -29,6 +29,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** The token in an older hello may have expired while the node was paused or unreachable. */
   private static final long MAX_HELLO_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Exceeds the ping interval, so that an idle connection needs no heartbeat. */
+  private static final int HEARTBEAT_AFTER_TICKS = 30;
+
   private final EventLoop loop;
   private final long helloNanos;
   private final Topology topology;
@@ -51,6 +54,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private int largestInFlightBytes;
   private int largestPayloadBytes;
   private boolean windowFull;
+  private int ticksSinceHeartbeat;
 
   private boolean skipsBackoff;
   private boolean handshakeComplete;
@@ -251,6 +255,13 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         awaitsPushes || inFlightCount > 0,
         largestInFlightBytes,
         subscriptions.isEmpty() ? maxPingDelayNanos : subscriptionTimeoutNanos / 4);
+    // The node renews TTLs only for a live client. Unlike a ping, a heartbeat has no response that
+    // a backlog could delay. It also draws a TCP reset from a node that has stopped.
+    if (!subscriptions.isEmpty() && isReady() && ++ticksSinceHeartbeat >= HEARTBEAT_AFTER_TICKS) {
+      ticksSinceHeartbeat = 0;
+      encoder.writeHeartbeat();
+      flushTimer.scheduleImmediateFlush();
+    }
   }
 
   void requestRoutes(int region) {
@@ -263,6 +274,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   void sendPing() {
+    ticksSinceHeartbeat = 0;
     encoder.writePing();
     liveness.expectReply();
     flushTimer.scheduleImmediateFlush();
@@ -395,6 +407,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onSubscriptionEnd(long subscriptionId, Response cause) {
     Subscription subscription = subscriptions.remove(subscriptionId);
     if (subscription != null) {
+      if (cause instanceof Response.NotLeader && subscription.renewsTtl()) {
+        encoder.writeUnsubscribe(subscriptionId);
+        flushTimer.scheduleImmediateFlush();
+      }
       subscription.onEnd(cause);
     }
   }

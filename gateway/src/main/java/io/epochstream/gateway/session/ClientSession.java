@@ -47,6 +47,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
   private static final long HELLO_TIMEOUT_MS = 30_000;
+  private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
 
   /** The estimated size of a handle's objects and array elements, without the text of its names. */
@@ -245,7 +246,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       endSubscription(subscriptionId, refusal);
       return;
     }
-    SnapshotTtlRenewer ttlRenewer = renewsTtl ? new SnapshotTtlRenewer(group, stream) : null;
+    SnapshotTtlRenewer ttlRenewer =
+        renewsTtl ? new SnapshotTtlRenewer(group, stream, this::isClientSilent) : null;
     ReplicaSubscription subscription =
         new ReplicaSubscription(group) {
           @Override
@@ -258,8 +260,14 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
           @Override
           void onReplicaLost() {
-            cancel();
-            endSubscription(subscriptionId, NOT_LEADER);
+            super.cancel();
+            if (ttlRenewer == null) {
+              endSubscription(subscriptionId, NOT_LEADER);
+            } else {
+              // The entry stays until the client's UNSUBSCRIBE, which stops the renewals.
+              ttlRenewer.onEndSent();
+              output.getUrgentEncoder().writeSubscriptionEnd(subscriptionId, NOT_LEADER);
+            }
           }
 
           @Override
@@ -272,6 +280,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
         };
     subscriptions.put(subscriptionId, new ChargedSubscription(subscription, ttlRenewer, sizeBytes));
     subscription.start(stream, provisional);
+  }
+
+  private boolean isClientSilent() {
+    return group.ioLoop.nanoTime() - frameReceivedNanos > HEARTBEAT_TIMEOUT_NANOS;
   }
 
   @Override

@@ -2,15 +2,20 @@ package io.epochstream.gateway.session;
 
 import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Renews a stream's TTL for a remote reader until it acknowledges the snapshot with that TTL, which
- * can wait behind a backlog. Owned by the I/O loop.
+ * can wait behind a backlog. So can the subscription's end, after which the renewals continue until
+ * the reader unsubscribes. Owned by the I/O loop.
  */
 final class SnapshotTtlRenewer {
   /** The delay before the first renewal and before a retry. Most acknowledgements arrive sooner. */
@@ -18,23 +23,33 @@ final class SnapshotTtlRenewer {
 
   private static final long MIN_DELAY_MS = 10;
 
-  /** Bounds the time for which a paused or unreachable reader postpones the expiry. */
+  /**
+   * The interval of the checks for a new stream after the end, and for a silent client's return.
+   */
+  private static final long POLL_INTERVAL_MS = 1_000;
+
+  /** Bounds the time for which a client that never acknowledges postpones the expiry. */
   private static final long MAX_DURATION_MS = TimeUnit.HOURS.toMillis(1);
 
   private final SessionGroup group;
   private final String stream;
+  private final BooleanSupplier isClientSilent;
   private Cancellable timer = () -> {};
 
-  /** {@link Expiry#UNSET} while no renewal is needed. */
+  /** {@link Expiry#UNSET} while no renewal is known to be needed. */
   private long ttlMs = Expiry.UNSET;
 
   private long deadlineNanos;
   private int unacknowledgedCount;
   private boolean renewalInFlight;
 
-  SnapshotTtlRenewer(SessionGroup group, String stream) {
+  /** No snapshot follows the end, so each renewal must query the current TTL. */
+  private boolean endInTransit;
+
+  SnapshotTtlRenewer(SessionGroup group, String stream, BooleanSupplier isClientSilent) {
     this.group = group;
     this.stream = stream;
+    this.isClientSilent = isClientSilent;
   }
 
   void onSnapshotSent(long snapshotTtlMs) {
@@ -42,25 +57,39 @@ final class SnapshotTtlRenewer {
     if (snapshotTtlMs != Expiry.UNSET) {
       ttlMs = snapshotTtlMs;
       unacknowledgedCount++;
-      deadlineNanos = group.ioLoop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_DURATION_MS);
-      scheduleRenewal(INITIAL_DELAY_MS);
+      startRenewals(INITIAL_DELAY_MS);
     }
   }
 
+  void onEndSent() {
+    endInTransit = true;
+    timer.cancel();
+    startRenewals(POLL_INTERVAL_MS);
+  }
+
+  private void startRenewals(long maxDelayMs) {
+    deadlineNanos = group.ioLoop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_DURATION_MS);
+    scheduleRenewal(maxDelayMs);
+  }
+
   void onSnapshotAck() {
-    if (unacknowledgedCount > 0 && --unacknowledgedCount == 0) {
+    if (unacknowledgedCount > 0 && --unacknowledgedCount == 0 && !endInTransit) {
       stopRenewals();
     }
   }
 
   void stopRenewals() {
+    endInTransit = false;
     ttlMs = Expiry.UNSET;
     timer.cancel();
   }
 
   private void scheduleRenewal(long maxDelayMs) {
-    if (ttlMs != Expiry.UNSET && !renewalInFlight) {
-      long delayMs = Longs.constrainToRange(ttlMs / 3, MIN_DELAY_MS, maxDelayMs);
+    if ((ttlMs != Expiry.UNSET || endInTransit) && !renewalInFlight) {
+      long delayMs =
+          ttlMs == Expiry.UNSET
+              ? maxDelayMs
+              : Longs.constrainToRange(ttlMs / 3, MIN_DELAY_MS, maxDelayMs);
       timer = group.ioLoop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), this::renewTtl);
     }
   }
@@ -70,18 +99,39 @@ final class SnapshotTtlRenewer {
     if (channel == null || group.ioLoop.nanoTime() - deadlineNanos >= 0) {
       return;
     }
+    if (isClientSilent.getAsBoolean()) {
+      scheduleRenewal(POLL_INTERVAL_MS);
+      return;
+    }
     int sizeBytes = ReplicaSubscription.estimateBytes(stream);
     if (group.budget.isFull() || !group.budget.tryAcquireBytes(sizeBytes)) {
       scheduleRenewal(INITIAL_DELAY_MS);
       return;
     }
     renewalInFlight = true;
-    channel.send(
-        new Command.RenewTtl(stream),
+    Consumer<Response> callback =
         response -> {
           group.budget.releaseBytes(sizeBytes);
           renewalInFlight = false;
-          scheduleRenewal(response instanceof Response.Done ? MAX_DURATION_MS : INITIAL_DELAY_MS);
-        });
+          handleResponse(response);
+        };
+    if (endInTransit) {
+      channel.send(
+          new Query.Describe(stream),
+          response -> TtlRenewer.deliverAfterRenewal(channel::send, response, callback));
+    } else {
+      channel.send(new Command.RenewTtl(stream), callback);
+    }
+  }
+
+  private void handleResponse(Response response) {
+    if (!endInTransit) {
+      scheduleRenewal(response instanceof Response.Done ? MAX_DURATION_MS : INITIAL_DELAY_MS);
+      return;
+    }
+    if (response instanceof Response.Described described) {
+      ttlMs = described.stream().expiry().ttlMs();
+    }
+    scheduleRenewal(POLL_INTERVAL_MS);
   }
 }

@@ -87,6 +87,7 @@ public final class ClientMessageDecoder {
         case WireProtocol.SUBSCRIBE -> decodeSubscribe(frame);
         case WireProtocol.SNAPSHOT_ACK -> handler.onSnapshotAck(readVarLong(frame));
         case WireProtocol.UNSUBSCRIBE -> handler.onUnsubscribe(readVarLong(frame));
+        case WireProtocol.HEARTBEAT -> {} // Only the arrival of its frame matters.
         case WireProtocol.PING -> handler.onPing();
         case WireProtocol.ROUTE_REQUEST -> decodeRouteRequest(frame);
         case WireProtocol.HELLO -> decodeHello(frame);

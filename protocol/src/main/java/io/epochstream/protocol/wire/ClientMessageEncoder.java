@@ -105,6 +105,10 @@ public final class ClientMessageEncoder {
     writeVarLong(frames.startMessage(WireProtocol.SNAPSHOT_ACK), subscriptionId);
   }
 
+  public void writeHeartbeat() {
+    frames.startMessage(WireProtocol.HEARTBEAT);
+  }
+
   public void writeUnsubscribe(long subscriptionId) {
     writeVarLong(frames.startMessage(WireProtocol.UNSUBSCRIBE), subscriptionId);
   }

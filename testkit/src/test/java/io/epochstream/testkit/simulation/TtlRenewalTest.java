@@ -7,6 +7,7 @@ import io.epochstream.client.OutcomeSource;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.PageRead;
+import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
@@ -17,7 +18,10 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -97,6 +101,95 @@ class TtlRenewalTest {
   }
 
   @Test
+  void nodeStopsRenewingForASilentReaderWithoutTheSnapshot() {
+    startReader(cluster.addClient("reader"));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
+
+    client.createStream(EXPIRING, 1_000);
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeRenewsWhileTheSubscriptionEndIsInTransit(boolean createsBeforeEnd) {
+    startBackloggedReader(/* hasSmallFrames= */ false);
+    if (createsBeforeEnd) {
+      client.createStream(EXPIRING, 4_000);
+    }
+    disconnectPeers(cluster.nodes);
+    if (!createsBeforeEnd) {
+      client.createStream(EXPIRING, 4_000);
+    }
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamOutlivesItsLeaderUnderABacklog(boolean hasSnapshot) {
+    createStreamUnderBacklog(hasSnapshot);
+
+    getLeader().kill();
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamOutlivesAnElectionUnderABacklog(boolean hasSnapshot) {
+    createStreamUnderBacklog(hasSnapshot);
+
+    disconnectPeers(List.of(getLeader()));
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+  }
+
+  /** Unanswered renewals make the followers look stalled, so the reader no longer uses them. */
+  @Test
+  void streamOutlivesItsLeaderUnderABacklogOfSmallFrames() throws Exception {
+    client.createStream(EXPIRING, 8_000);
+    startBackloggedReader(/* hasSmallFrames= */ true);
+
+    getLeader().kill();
+    cluster.runFor(Duration.ofSeconds(40));
+    Response response = client.sendRequest(new Query.Describe(EXPIRING));
+
+    KnownIssues.expectFailure(
+        "A stream can expire under a reader with a backlog",
+        () -> assertThat(response).isInstanceOf(Response.Described.class));
+  }
+
+  @Test
+  void nodeStopsRenewingOnceTheReaderHasTheSubscriptionEnd() {
+    client.createStream(EXPIRING, 8_000);
+    SimulatedClient host = cluster.addClient("reader");
+    ClusterChannel channel = host.openChannel(ChannelOptions.DEFAULT);
+    Flow.Subscription subscription = startReader(host, channel, EXPIRING);
+    startReader(host, channel, "other");
+    cluster.runFor(Duration.ofSeconds(2));
+    disconnectPeers(cluster.nodes);
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+
+    subscription.cancel();
+    cluster.runFor(Duration.ofSeconds(12));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
   void failedRenewalIsRetriedBeforeTheStreamExpires() {
     client.createStream(EXPIRING, 20_000);
     StreamInfo stream =
@@ -152,15 +245,63 @@ class TtlRenewalTest {
         .isInstanceOf(Response.Refused.class);
   }
 
+  private SimulatedNode getLeader() {
+    return cluster.nodes.stream()
+        .filter(node -> node.hasRole(GroupStatus.Role.LEADER))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Disconnects each of {@code nodes} from the other nodes for 3 s. */
+  private void disconnectPeers(List<SimulatedNode> nodes) {
+    nodes.forEach(node -> setPeersDisconnected(node, true));
+    cluster.runFor(Duration.ofSeconds(3));
+    nodes.forEach(node -> setPeersDisconnected(node, false));
+  }
+
+  private void setPeersDisconnected(SimulatedNode node, boolean disconnected) {
+    for (SimulatedNode peer : cluster.nodes) {
+      if (peer.getId() != node.getId()) {
+        ClusterFixture.setDisconnected(cluster, node, peer.getHost(), disconnected);
+      }
+    }
+  }
+
+  private void createStreamUnderBacklog(boolean hasSnapshot) {
+    if (hasSnapshot) {
+      client.createStream(EXPIRING, 8_000);
+    }
+    startBackloggedReader(/* hasSmallFrames= */ false);
+    if (!hasSnapshot) {
+      client.createStream(EXPIRING, 8_000);
+    }
+  }
+
+  private void startBackloggedReader(boolean hasSmallFrames) {
+    SimulatedClient host = cluster.addClient("reader");
+    BackloggedNetwork network = new BackloggedNetwork(host, hasSmallFrames);
+    startReader(
+        host,
+        new RoutingChannel(host.loop, network, cluster.seeds, ChannelOptions.DEFAULT),
+        EXPIRING);
+    cluster.runFor(Duration.ofSeconds(5));
+    network.startBacklog();
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
   private Flow.Subscription startReader(SimulatedClient host) {
-    AsyncClient reader =
-        new AsyncClient(host.loop, host.openChannel(ChannelOptions.DEFAULT), OutcomeSource.NONE);
+    return startReader(host, host.openChannel(ChannelOptions.DEFAULT), EXPIRING);
+  }
+
+  private Flow.Subscription startReader(
+      SimulatedClient host, ClusterChannel channel, String stream) {
+    AsyncClient reader = new AsyncClient(host.loop, channel, OutcomeSource.NONE);
     return cluster.awaitResult(
         "the subscription",
         host.loop,
         callback ->
             reader
-                .createPublisher(EXPIRING, TailView.COMMITTED, TailPosition.NOW)
+                .createPublisher(stream, TailView.COMMITTED, TailPosition.NOW)
                 .subscribe(new IdleSubscriber(callback)));
   }
 
