@@ -61,7 +61,9 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Whether a round ended during the current write, so that the next one starts at once. */
   private boolean writeOverdue;
 
-  private long writeStartNanos;
+  /** The write executor resets it between the two fsyncs of a group commit. */
+  private volatile long writeStartNanos;
+
   private long segmentStartNanos;
   private long appendedPosition;
   private long durablePosition;
@@ -465,7 +467,11 @@ public final class WriteAheadLog implements AutoCloseable {
     writing = true;
     writeStartNanos = loop.nanoTime();
     writeExecutor.submit(
-        () -> endFile.writePosition(writer.writeBlock(block)),
+        () -> {
+          long position = writer.writeBlock(block);
+          writeStartNanos = loop.nanoTime();
+          return endFile.writePosition(position);
+        },
         endPosition -> {
           writing = false;
           durablePosition = endPosition;
