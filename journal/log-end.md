@@ -13,8 +13,18 @@ overlap: a position that became durable before its block would turn a torn tail 
 has recovered, because it reports those blocks as durable.
 
 **Cost.** A second fsync per group commit. The median of 700 sequential HTTP appends to one node rose from 3.85 and 3.76 ms to 4.46 and
-3.95 ms, in two runs on a heavily loaded shared machine. Throughput was not measured, and the figures in `docs/` predate this change.
+3.95 ms, in two runs on a heavily loaded shared machine. The figures in `docs/` predate this change.
+
+An independent model-run test measured three nodes on one shared 32-core machine. Eight HTTP writers each appended single bytes
+sequentially to their own stream for 6 s. An `LD_PRELOAD` library delayed each sync.
+
+| Added delay per sync | Runs | One sync | Two syncs |
+| --- | --- | --- | --- |
+| 10 ms | One each. The baseline is 0.2.0 | 2,115 appends, median 22 ms | 1,109 appends, median 44 ms |
+| None | 8 concurrent pairs. The baseline is the same build with the previous log classes | 35,189 appends in total | 34,038, or 3% fewer |
+
+Single runs without a delay ranged from 2,846 to 5,945 appends. Where syncs dominate, the second one doubles the latency.
 
 **Limits.** If `wal.end` is damaged or deleted together with the last block, that block still passes as a torn tail.
 
-**Test.** `LogDamageTest`, with simulated power loss.
+**Test.** `LogDamageTest`, with simulated power loss. The limit is an expected failure there.

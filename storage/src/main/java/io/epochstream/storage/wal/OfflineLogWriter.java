@@ -35,11 +35,12 @@ public final class OfflineLogWriter implements Closeable {
     addRecord(LogRecord.ofHardState(groupId, state));
   }
 
-  /** Makes all records durable. */
+  /** Makes all records durable, and records their end in the {@link LogEndFile}. */
   @Override
   public void close() {
-    writer.writeBlock(block);
+    long endPosition = writer.writeBlock(block);
     segment.closeFiles();
+    new LogEndFile(disk, segment.getOwnerStamp(), endPosition).close();
   }
 
   private void addRecord(LogRecord record) {

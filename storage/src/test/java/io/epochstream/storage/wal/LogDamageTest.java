@@ -8,6 +8,7 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,6 +108,28 @@ class LogDamageTest {
 
       assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class);
     }
+  }
+
+  @Test
+  void damagedLastBlockOfASalvagedLogIsCorruption() {
+    try (OfflineLogWriter writer = new OfflineLogWriter(disk, OWNER)) {
+      writer.appendEntry(1, new LogEntry(1, 1, (byte) 0, new byte[5 << 20]));
+      writer.appendEntry(1, createEntry(2));
+    }
+    flipBit(disk, (int) openLog(disk.copy()).getDurablePosition() - 1);
+
+    assertThatThrownBy(() -> openLog(disk)).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void damagedLastBlockWithoutTheEndFileIsCorruption() throws Exception {
+    MemoryDisk crashed = damageAcknowledgedBlock();
+    crashed.deleteFile(LogEndFile.FILE_NAME);
+
+    KnownIssues.expectFailure(
+        "Damage to both `wal.end` and the last log block passes as a torn tail",
+        () ->
+            assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class));
   }
 
   /** Returns the files as of the acknowledgement of a second block, which is damaged in them. */
