@@ -52,7 +52,11 @@ final class DataDirectory implements AutoCloseable {
     try {
       getQuarantine().completeEntries();
       DirectorySalvage.completeInstallation(path);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
+      lock.close();
+      throw new UncheckedIOException(
+          "cannot complete a quarantine or salvage in " + path + ": " + e, e);
+    } catch (RuntimeException e) {
       lock.close();
       throw e;
     }
@@ -106,15 +110,20 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Moves the log and the store into quarantine, or throws if no peer can hold another copy. */
-  void quarantineReplicas(CorruptStorageException damage) throws IOException {
+  void quarantineReplicas(CorruptStorageException damage) {
     if (ClusterMapFile.readMap(disk).getReplicationFactor() == 1) {
       throw new CorruptStorageException(
           "%s. This node holds the only copy; restore a backup, or run 'epochstream cluster salvage --data-dir %s'"
               .formatted(damage.getMessage(), path),
           damage);
     }
-    Path entry =
-        getQuarantine().addEntry(Quarantine.Kind.DAMAGED, String.valueOf(damage.getMessage()));
+    Path entry;
+    try {
+      entry =
+          getQuarantine().addEntry(Quarantine.Kind.DAMAGED, String.valueOf(damage.getMessage()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot quarantine the files of " + path + ": " + e, e);
+    }
     LOG.error(
         "Moved the log and the store to {}, to recover all replicas from peers: {}",
         entry,
@@ -122,8 +131,14 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Records a possible loss of entries if the files were copied since the last start. Blocks. */
-  void recordCopy(BlockingExecutor executor) throws IOException {
-    LogLoss.Cause cause = CopyDetector.detectCopy(path, disk);
+  void recordCopy(BlockingExecutor executor) {
+    LogLoss.Cause cause;
+    try {
+      cause = CopyDetector.detectCopy(path, disk);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot read " + path.resolve(CopyDetector.FILE_NAME) + ": " + e, e);
+    }
     if (cause != LogLoss.Cause.NONE) {
       LOG.info(
           "The files in {} {}, so they count as old until they have recovered",

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -23,9 +24,14 @@ final class DirectoryLock implements Closeable {
   private final Path realPath;
   private final FileChannel file;
 
-  private DirectoryLock(Path realPath) throws IOException {
+  private DirectoryLock(Path realPath) {
     this.realPath = realPath;
-    file = FileChannel.open(realPath.resolve("lock"), CREATE, WRITE);
+    Path path = realPath.resolve("lock");
+    try {
+      file = FileChannel.open(path, CREATE, WRITE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open " + path + ": " + e, e);
+    }
   }
 
   static synchronized DirectoryLock acquire(String option, Path directory) throws IOException {
@@ -36,7 +42,14 @@ final class DirectoryLock implements Closeable {
               .formatted(option, directory));
     }
     DirectoryLock lock = new DirectoryLock(realPath);
-    if (lock.file.tryLock() == null) {
+    boolean isAcquired;
+    try {
+      isAcquired = lock.file.tryLock() != null;
+    } catch (IOException e) {
+      lock.close();
+      throw new UncheckedIOException("cannot lock " + directory + ": " + e, e);
+    }
+    if (!isAcquired) {
       lock.close();
       throw new IOException(
           "%s %s is in use by another process; stop that node, or specify another directory"

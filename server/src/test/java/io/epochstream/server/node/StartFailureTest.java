@@ -8,21 +8,23 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class StartFailureTest {
-  @Test
-  void diskErrorHasExitCode70(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"wal.end", "lock"})
+  void diskErrorHasExitCode70(String fileName, @TempDir Path directory) throws IOException {
     int port;
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, "--io-threads=1")) {
       port = cluster.getUrls().get(0).getPort();
     }
     Path node = DirectoryFixtures.listNodeDirectories(directory, 1).get(0);
-    Files.delete(node.resolve("wal.end"));
-    Files.createDirectory(node.resolve("wal.end"));
+    Files.delete(node.resolve(fileName));
+    Files.createDirectory(node.resolve(fileName));
     StringWriter errors = new StringWriter();
 
     int exitCode =
@@ -33,7 +35,7 @@ class StartFailureTest {
                 "--port=" + port,
                 "--machine=" + NodeIdentity.readFrom(new FileDisk(node)).node().machine());
 
-    assertThat(errors.toString()).startsWith("error: cannot open").contains("wal.end");
+    assertThat(errors.toString()).startsWith("error: cannot open").contains(fileName);
     assertThat(exitCode).isEqualTo(70);
   }
 }
