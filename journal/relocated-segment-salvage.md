@@ -13,12 +13,12 @@ indexed file length, and recording only the stamps at a segment's end. The salva
 after its relocation, or truncated before the upgrade. Both cases were reproduced on real processes.
 
 The first start of such a store now finds all its stamps, and marks the list as complete. Segments are written in order, so it follows
-the block headers only of the first segment and of those in which the stamp changes. Until then, a salvage accepts any stamp in a file with
-a damaged end, if each remaining row has its indexed key, size and offset.
+the block headers only of the first segment and of those in which the stamp changes. Until then, a salvage of a
+[relocated cluster](foreign-segment-before-upgrade.md) accepts any stamp in a file with a damaged end, if each remaining row has its indexed key, size and offset.
 
 **Cost.** That one scan, not measured.
 
-**Limits.** Before that start, a foreign file with a damaged or missing end passes if all its rows match in that way, as it did in 0.2.0.
+**Limits.** Before that start of a relocated cluster, a foreign file with a damaged or missing end passes if all its rows match in that way, as it did in 0.2.0.
 The index of 0.2.0 has no former stamp and no checksum of a row, so it cannot tell that file from the store's own.
 
-**Test.** `SegmentDamageTest`.
+**Test.** `SegmentDamageTest`. The limit is an expected failure there.

@@ -8,10 +8,10 @@ the term of the entries after the gap, so the second salvage took two histories 
 
 **Fix.** The salvaged hard state has the highest term of any intact record in the node's logs. A salvage by an earlier release may
 already have reused a term. So the salvage also compares each pair of logs at their last common entry of each term. If the payloads
-differ, it ignores the older log, or the peer's, from that term on.
+differ, it ignores the log of [lower precedence](salvage-log-precedence.md) from that term on.
 
 **Cost.** Two reads per common term and pair of logs, not measured.
 
 **Limits.** A term that an earlier release reused is not detected if the two logs share no entry of it, or their last common one is equal.
 
-**Test.** `SalvageHistoryTest.secondSalvageOmitsTheEntriesThatTheFirstDiscarded`, `GroupSalvageTest`.
+**Test.** `SalvageHistoryTest.secondSalvageOmitsTheEntriesThatTheFirstDiscarded`, `GroupSalvageTest`. The limit is an expected failure there.

@@ -11,10 +11,12 @@ import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,24 +53,40 @@ public final class GroupSalvage {
   }
 
   /**
-   * Prepares to rebuild {@code groupId} from this node's {@code localLogs}, newest first.
+   * The logs of one node, each list newest first.
+   *
+   * @param currentLogs those since the node's last salvage
+   * @param replacedLogs those that a salvage has replaced, which may hold a discarded history
+   */
+  public record NodeLogs(List<ScannedLog> currentLogs, List<ScannedLog> replacedLogs) {
+    private List<ScannedGroup> listGroups(int groupId) {
+      return Stream.concat(currentLogs.stream(), replacedLogs.stream())
+          .map(log -> log.getGroup(groupId))
+          .toList();
+    }
+  }
+
+  /**
+   * Prepares to rebuild {@code groupId} from this node's {@code localLogs}.
    *
    * @param peerLogs fill the gaps
    * @param knownMembership used if the log has lost the membership, as is {@code knownGeneration}
    */
   public GroupSalvage(
       int groupId,
-      List<ScannedLog> localLogs,
-      List<ScannedLog> peerLogs,
+      NodeLogs localLogs,
+      List<NodeLogs> peerLogs,
       Membership knownMembership,
       long knownGeneration) {
     this.groupId = groupId;
-    localGroups = localLogs.stream().map(log -> log.getGroup(groupId)).toList();
-    List<ScannedGroup> groups =
-        Stream.concat(localGroups.stream(), peerLogs.stream().map(log -> log.getGroup(groupId)))
+    localGroups = localLogs.listGroups(groupId);
+    List<NodeLogs> nodes = Stream.concat(Stream.of(localLogs), peerLogs.stream()).toList();
+    sources =
+        nodes.stream()
+            .flatMap(node -> node.listGroups(groupId).stream())
+            .sorted(BY_LAST_POSITION.reversed())
             .toList();
-    sources = groups.stream().sorted(BY_LAST_POSITION.reversed()).toList();
-    recordDiscardedTerms(groups);
+    recordDiscardedTerms(rankGroups(groupId, nodes));
     knownConfiguration = new Configuration(knownMembership).withGeneration(knownGeneration);
   }
 
@@ -129,19 +147,30 @@ public final class GroupSalvage {
         });
   }
 
-  /** Writes the log to {@code output}, and its {@link AppliedHistory} to {@code store}. Blocks. */
-  public void writeGroup(Plan plan, OfflineLogWriter output, KeyValueStore store) {
+  /**
+   * Writes the log to {@code output}, and its {@link AppliedHistory} to {@code store}. Blocks.
+   *
+   * @param localStores the stores beside this node's logs, including those whose state is left out
+   */
+  public void writeGroup(
+      Plan plan, OfflineLogWriter output, KeyValueStore store, List<KeyValueReader> localStores) {
     output.startGroup(groupId, plan.start());
     readEntries(plan.start(), entry -> output.appendEntry(groupId, entry));
     HardState hardState =
         localGroups.stream()
             .map(ScannedGroup::getHardState)
             .reduce(HardState.INITIAL, (best, next) -> next.term() > best.term() ? next : best);
-    // The entries after a gap stay in quarantine, so no new leader may reuse their term.
+    // Omitted entries and states stay in quarantine, so no new leader may reuse their term.
     long term =
         localGroups.stream()
             .mapToLong(ScannedGroup::getHighestTerm)
             .reduce(plan.last().term(), Math::max);
+    for (KeyValueReader localStore : localStores) {
+      SnapshotMarker marker = AppliedHistory.readMarker(localStore, groupId, Long.MAX_VALUE);
+      if (marker != null) {
+        term = Math.max(term, marker.term());
+      }
+    }
     output.saveHardState(
         groupId, hardState.term() == term ? hardState : new HardState(term, HardState.NO_VOTE));
     store.write(
@@ -205,6 +234,32 @@ public final class GroupSalvage {
                 index,
                 metadata.split())
             .encode());
+  }
+
+  /**
+   * Orders the logs of {@code nodes}, of which the first is this node, by precedence in a conflict:
+   * this node's current logs, each log that contradicts an older one of its node and so has the
+   * later history, the peers' current logs, and the replaced logs.
+   */
+  private static List<ScannedGroup> rankGroups(int groupId, List<NodeLogs> nodes) {
+    Set<ScannedGroup> rankedGroups = new LinkedHashSet<>();
+    nodes.get(0).currentLogs().forEach(log -> rankedGroups.add(log.getGroup(groupId)));
+    for (NodeLogs node : nodes) {
+      List<ScannedGroup> groups = node.listGroups(groupId);
+      for (int i = 0; i < groups.size(); i++) {
+        ScannedGroup group = groups.get(i);
+        if (groups.stream()
+            .skip(i + 1L)
+            .anyMatch(older -> group.findConflictingTerm(older).isPresent())) {
+          rankedGroups.add(group);
+        }
+      }
+    }
+    for (NodeLogs node : nodes) {
+      node.currentLogs().forEach(log -> rankedGroups.add(log.getGroup(groupId)));
+    }
+    nodes.forEach(node -> rankedGroups.addAll(node.listGroups(groupId)));
+    return List.copyOf(rankedGroups);
   }
 
   /** If two of {@code groups} have different entries of one term, the earlier element wins. */

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.GroupSalvage.NodeLogs;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
@@ -10,6 +11,7 @@ import io.epochstream.storage.wal.OfflineLogWriter;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,7 +73,7 @@ class GroupSalvageTest {
     GroupSalvage salvage = createSalvage(damaged, List.of());
     MemoryDisk disk = new MemoryDisk();
     try (OfflineLogWriter output = new OfflineLogWriter(disk, OWNER)) {
-      salvage.writeGroup(salvage.createPlan(damaged, store, 1), output, store);
+      salvage.writeGroup(salvage.createPlan(damaged, store, 1), output, store, List.of(store));
     }
 
     assertThat(new ScannedLog(disk, OWNER).getGroup(GROUP_ID).getHardState().term()).isEqualTo(2);
@@ -87,22 +89,75 @@ class GroupSalvageTest {
             new LogEntry(3, 2, ReplicaLog.DATA_ENTRY, new byte[] {1}),
             createEntry(4, 2));
     GroupSalvage salvage =
-        new GroupSalvage(GROUP_ID, List.of(current, discarded), List.of(), INITIAL.membership(), 0);
+        new GroupSalvage(
+            GROUP_ID, createNodeLogs(current, discarded), List.of(), INITIAL.membership(), 0);
 
     assertThat(salvage.createPlan(discarded, store, 1).last()).isEqualTo(new LogPosition(2, 3));
     assertThat(createSalvage(current, List.of(discarded)).createPlan(current, store, 1).last())
         .isEqualTo(new LogPosition(2, 3));
-    List<ScannedLog> peerLogs = List.of(scanLog(1, 2, 2, 2, 2));
+    List<NodeLogs> peerLogs = List.of(createNodeLogs(scanLog(1, 2, 2, 2, 2)));
     assertThat(
             new GroupSalvage(
-                    GROUP_ID, List.of(current, discarded), peerLogs, INITIAL.membership(), 0)
+                    GROUP_ID, createNodeLogs(current, discarded), peerLogs, INITIAL.membership(), 0)
                 .createPlan(current, store, 1)
                 .last())
         .isEqualTo(new LogPosition(2, 5));
   }
 
+  @Test
+  void currentLogOfAPeerOverridesAReplacedLog() {
+    NodeLogs damaged = createNodeLogs(scanLog(1), scanDiscardedLog());
+    NodeLogs intact = createNodeLogs(scanLog(1, 2, 2, 3));
+
+    assertThat(findLastPosition(damaged, intact)).isEqualTo(new LogPosition(3, 4));
+    assertThat(findLastPosition(createNodeLogs(scanLog(1)), damaged, intact))
+        .isEqualTo(new LogPosition(3, 4));
+  }
+
+  /** The peer was salvaged first, so both of its histories are in quarantine. */
+  @Test
+  void laterHistoryOfAPeerOverridesTheEarlierOneInOtherLogs() {
+    NodeLogs peer = createNodeLogs(scanLog(1), scanLog(1, 2, 2, 3), scanDiscardedLog());
+
+    assertThat(findLastPosition(createNodeLogs(scanLog(1), scanDiscardedLog()), peer))
+        .isEqualTo(new LogPosition(3, 4));
+    assertThat(
+            findLastPosition(createNodeLogs(scanLog(1)), createNodeLogs(scanDiscardedLog()), peer))
+        .isEqualTo(new LogPosition(3, 4));
+  }
+
+  @Test
+  void discardedLogWithoutACommonEntryContinuesNoNewerLog() throws Exception {
+    LogPosition last = findLastPosition(createNodeLogs(scanLog(1, 2), scanDiscardedLog()));
+
+    KnownIssues.expectFailure(
+        "A salvage can restore entries that a salvage by 0.2.0 discarded",
+        () -> assertThat(last).isEqualTo(new LogPosition(2, 2)));
+  }
+
+  private LogPosition findLastPosition(NodeLogs local, NodeLogs... peers) {
+    return new GroupSalvage(GROUP_ID, local, List.of(peers), INITIAL.membership(), 0)
+        .createPlan(local.currentLogs().get(0), store, 1)
+        .last();
+  }
+
+  /** Returns a log with a gap at index 2, whose entry 3 differs from that of {@link #scanLog}. */
+  private static ScannedLog scanDiscardedLog() {
+    return scanEntries(
+        createEntry(1, 1), new LogEntry(3, 2, ReplicaLog.DATA_ENTRY, new byte[] {1}));
+  }
+
+  private static NodeLogs createNodeLogs(ScannedLog currentLog, ScannedLog... replacedLogs) {
+    return new NodeLogs(List.of(currentLog), List.of(replacedLogs));
+  }
+
   private static GroupSalvage createSalvage(ScannedLog local, List<ScannedLog> peerLogs) {
-    return new GroupSalvage(GROUP_ID, List.of(local), peerLogs, INITIAL.membership(), 0);
+    return new GroupSalvage(
+        GROUP_ID,
+        createNodeLogs(local),
+        peerLogs.stream().map(GroupSalvageTest::createNodeLogs).toList(),
+        INITIAL.membership(),
+        0);
   }
 
   /** Returns a log with one entry per element of {@code terms}, from index 1 on. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Moves a stopped cluster, or a backup of it, to other addresses, one data directory at a time.
@@ -26,6 +27,9 @@ import java.util.UUID;
 public final class ClusterRelocation {
   /** Holds the cluster id that a repetition of the latest relocation would derive. */
   private static final String FILE_NAME = "relocation";
+
+  private static final Pattern NAME_BASED_UUID =
+      Pattern.compile("\\w{8}-\\w{4}-3\\w{3}-\\w{4}-\\w{12}");
 
   private ClusterRelocation() {}
 
@@ -72,6 +76,13 @@ public final class ClusterRelocation {
               identity.toStorageOwner().previousStamp())
           .initializeDisk(directory.getDisk(), map.listRecords());
     }
+  }
+
+  /**
+   * A relocation derives a name-based UUID (version 3). A founding draws a random one (version 4).
+   */
+  static boolean isRelocated(String clusterId) {
+    return NAME_BASED_UUID.matcher(clusterId).matches();
   }
 
   private static String deriveClusterId(String oldId, Map<HostAndPort, HostAndPort> newAddresses) {

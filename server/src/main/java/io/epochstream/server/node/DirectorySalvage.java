@@ -78,7 +78,8 @@ public final class DirectorySalvage {
   /** Newest first. */
   private final List<SalvageSource> sources = new ArrayList<>();
 
-  private final List<ScannedLog> peerLogs = new ArrayList<>();
+  private final List<GroupSalvage.NodeLogs> peerLogs = new ArrayList<>();
+  private final GroupSalvage.NodeLogs localLogs = createNodeLogs();
   private final Map<Integer, Candidate> selections = new TreeMap<>();
 
   /** The shards that the node rebuilds from their logs by repeating splits. */
@@ -188,7 +189,12 @@ public final class DirectorySalvage {
           resources.register(
               new OfflineLogWriter(new FileDisk(outputDirectory), identity.toStorageOwner()));
       for (Candidate selection : selections.values()) {
-        createGroupSalvage(selection.groupId()).writeGroup(selection.plan(), output, base.store);
+        createGroupSalvage(selection.groupId())
+            .writeGroup(
+                selection.plan(),
+                output,
+                base.store,
+                Lists.transform(sources, source -> source.store));
       }
       base.store.flush();
       sources.stream()
@@ -209,9 +215,11 @@ public final class DirectorySalvage {
               new SalvageSource(
                   directory,
                   readOwner(identity, directory),
+                  ClusterRelocation.isRelocated(identity.clusterId()),
                   outputDirectory.resolve("store-" + sources.size()),
                   report));
       sources.add(source);
+      addLog(localLogs, request.dataDirectory(), directory, source.log);
       report.accept("Damaged or missing ranges in the log: " + source.log.getGapCount());
       if (source.log.getGapCount() > 0) {
         report.accept(
@@ -229,10 +237,31 @@ public final class DirectorySalvage {
           peerIdentity.clusterId().equals(identity.clusterId()),
           "--peer-dir %s belongs to another cluster",
           peerDirectory);
+      GroupSalvage.NodeLogs logs = createNodeLogs();
+      peerLogs.add(logs);
       for (Path directory : listSourceDirectories(peerDirectory)) {
-        peerLogs.add(resources.register(scanLog(peerIdentity, directory)));
+        addLog(
+            logs, peerDirectory, directory, resources.register(scanLog(peerIdentity, directory)));
       }
     }
+  }
+
+  private static GroupSalvage.NodeLogs createNodeLogs() {
+    return new GroupSalvage.NodeLogs(new ArrayList<>(), new ArrayList<>());
+  }
+
+  private static void addLog(
+      GroupSalvage.NodeLogs logs, Path dataDirectory, Path sourceDirectory, ScannedLog log) {
+    (isReplaced(dataDirectory, sourceDirectory) ? logs.replacedLogs() : logs.currentLogs())
+        .add(log);
+  }
+
+  /** Returns whether a salvage of {@code dataDirectory} has replaced {@code sourceDirectory}. */
+  private static boolean isReplaced(Path dataDirectory, Path sourceDirectory) {
+    return !sourceDirectory.equals(dataDirectory)
+        && !new Quarantine(dataDirectory)
+            .listEntries(Quarantine.Kind.DAMAGED)
+            .contains(sourceDirectory);
   }
 
   private static List<Path> listSourceDirectories(Path dataDirectory) {
@@ -285,10 +314,7 @@ public final class DirectorySalvage {
     return shard != null
         && !shard.membership().contains(identity.node().id())
         && shard.version().term() > candidate.plan().last().term()
-        && !directory.equals(request.dataDirectory())
-        && !new Quarantine(request.dataDirectory())
-            .listEntries(Quarantine.Kind.DAMAGED)
-            .contains(directory);
+        && isReplaced(request.dataDirectory(), directory);
   }
 
   /**
@@ -454,7 +480,7 @@ public final class DirectorySalvage {
     ShardDescriptor shard = map.findShard(groupId);
     return new GroupSalvage(
         groupId,
-        Lists.transform(sources, source -> source.log),
+        localLogs,
         peerLogs,
         shard == null ? new Membership(List.of(), List.of()) : shard.membership(),
         shard == null ? 0 : shard.generation());

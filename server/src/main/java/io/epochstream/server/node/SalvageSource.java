@@ -41,11 +41,18 @@ final class SalvageSource implements Closeable {
   private final List<String> damagedStreams;
 
   /** Changes nothing in {@code directory}. The copy of a store whose index is unusable is empty. */
-  SalvageSource(Path directory, StorageOwner owner, Path storeCopyPath, Consumer<String> report)
+  SalvageSource(
+      Path directory,
+      StorageOwner owner,
+      boolean isRelocated,
+      Path storeCopyPath,
+      Consumer<String> report)
       throws IOException {
     this.directory = directory;
     this.storeCopyPath = storeCopyPath;
-    store = copyStore(directory.resolve(DataDirectory.STORE_NAME), storeCopyPath, owner, report);
+    store =
+        copyStore(
+            directory.resolve(DataDirectory.STORE_NAME), storeCopyPath, owner, isRelocated, report);
     try {
       ShardRow.readAll(store).forEach(row -> rows.put(row.route().id(), row));
       damagedStreams =
@@ -88,7 +95,11 @@ final class SalvageSource implements Closeable {
   }
 
   private static KeyValueStore copyStore(
-      Path sourcePath, Path copyPath, StorageOwner owner, Consumer<String> report)
+      Path sourcePath,
+      Path copyPath,
+      StorageOwner owner,
+      boolean isRelocated,
+      Consumer<String> report)
       throws IOException {
     Disk sourceDisk = new FileDisk(sourcePath);
     Disk copyDisk = new FileDisk(copyPath);
@@ -98,16 +109,16 @@ final class SalvageSource implements Closeable {
       }
     }
     try {
-      return repairStore(copyPath, owner);
+      return repairStore(copyPath, owner, isRelocated);
     } catch (CorruptStorageException e) {
       report.accept(
           "The store's index is unusable, so only the log is salvaged: " + e.getMessage());
       MoreFiles.deleteRecursively(copyPath, RecursiveDeleteOption.ALLOW_INSECURE);
-      return repairStore(copyPath, owner);
+      return repairStore(copyPath, owner, isRelocated);
     }
   }
 
-  private static KeyValueStore repairStore(Path path, StorageOwner owner) {
+  private static KeyValueStore repairStore(Path path, StorageOwner owner, boolean isRelocated) {
     Disk disk = new FileDisk(path);
     KeyValueStore index = RocksDbStore.open(path, RocksDbStore.Settings.DEFAULT);
     try {
@@ -115,7 +126,7 @@ final class SalvageSource implements Closeable {
         // Reading a row verifies its checksum.
         index.scan(table, new byte[0], new byte[] {(byte) 0xFF}, (key, value) -> true);
       }
-      List<byte[]> lostKeys = SegmentRepair.repairSegments(index, disk, owner);
+      List<byte[]> lostKeys = SegmentRepair.repairSegments(index, disk, owner, isRelocated);
       KeyValueStore store = SegmentedStore.open(index, disk, owner, SegmentSettings.DEFAULT);
       RecordRows.markLostRows(store, lostKeys);
       return store;

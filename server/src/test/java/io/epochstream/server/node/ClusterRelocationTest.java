@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,13 @@ class ClusterRelocationTest {
 
     assertThat(relocatePorts(Map.of(1, 2, 2, 1), false)).isEqualTo(expected);
     assertThat(relocatePorts(Map.of(2, 5), false).node().address()).isEqualTo(createAddress(5));
+  }
+
+  @Test
+  void clusterIdShowsARelocation() throws IOException {
+    assertThat(ClusterRelocation.isRelocated(UUID.randomUUID().toString())).isFalse();
+    assertThat(ClusterRelocation.isRelocated(relocatePorts(Map.of(1, 11), false).clusterId()))
+        .isTrue();
   }
 
   private NodeIdentity relocatePorts(Map<Integer, Integer> newPorts, boolean allowsUnknownAddresses)

@@ -82,6 +82,34 @@ class SalvageHistoryTest {
     }
   }
 
+  /** Only the damaged store has the term of the discarded records. */
+  @Test
+  void secondSalvageOmitsTheStoredStateThatTheFirstDiscarded() throws IOException {
+    List<Path> nodes = writeCluster(directory.resolve("replicated"), 3, "own");
+    List<Path> copies = copyDirectories(nodes, directory.resolve("copies"));
+    appendRecords(copies, "discarded", 30);
+    for (int i = 0; i < nodes.size(); i++) {
+      Path store = nodes.get(i).resolve("store");
+      replacePath(copies.get(i).resolve("store"), store);
+      for (Path file : MoreFiles.listFiles(store)) {
+        if (file.toString().endsWith(".chunks")) {
+          Files.delete(file);
+        }
+      }
+      salvageNode(nodes.get(i), /* keepsDamagedShards= */ false);
+    }
+    appendRecords(nodes, "x", 2);
+
+    for (Path path : nodes) {
+      salvageNode(path, /* keepsDamagedShards= */ true);
+    }
+
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, "--io-threads=1")) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "GET", "/v1/stream/s0", "").body())
+          .isEqualTo("<own0>xx");
+    }
+  }
+
   @Test
   void shardThatHasMovedIsLeftOut() throws IOException {
     replacePath(earlier, node.resolve("quarantine/salvaged-0001"));
@@ -112,7 +140,12 @@ class SalvageHistoryTest {
   }
 
   private static void appendRecords(Path path, String text, int recordCount) throws IOException {
-    try (EmbeddedCluster cluster = startNode(path)) {
+    appendRecords(List.of(path), text, recordCount);
+  }
+
+  private static void appendRecords(List<Path> paths, String text, int recordCount)
+      throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(paths, "--io-threads=1")) {
       for (int i = 0; i < recordCount; i++) {
         assertThat(
                 sendRequest(cluster.getUrls().get(0), "POST", "/v1/stream/s0", text).statusCode())
@@ -126,10 +159,15 @@ class SalvageHistoryTest {
   }
 
   private List<String> salvageNode() throws IOException {
+    return salvageNode(node, /* keepsDamagedShards= */ false);
+  }
+
+  private static List<String> salvageNode(Path path, boolean keepsDamagedShards)
+      throws IOException {
     List<String> report = new ArrayList<>();
     DirectorySalvage.salvageDirectory(
         new DirectorySalvage.Request(
-            node, List.of(), /* keepsDamagedShards= */ false, /* installsResult= */ true),
+            path, List.of(), keepsDamagedShards, /* installsResult= */ true),
         report::add);
     return report;
   }

@@ -36,8 +36,12 @@ public final class SegmentRepair {
    * Replaces each damaged or missing part of a segment with padding, and returns the keys of the
    * rows that were there. Reading such a row still reports corruption, and deleting it works.
    * Blocks.
+   *
+   * @param isRelocated whether the cluster was ever relocated, so that the store can have former
+   *     owners
    */
-  public static List<byte[]> repairSegments(KeyValueStore index, Disk disk, StorageOwner owner) {
+  public static List<byte[]> repairSegments(
+      KeyValueStore index, Disk disk, StorageOwner owner, boolean isRelocated) {
     Map<Integer, NavigableSet<Integer>> blockOffsets = new HashMap<>();
     scanRows(
         index,
@@ -60,7 +64,7 @@ public final class SegmentRepair {
             damageEndOffset < contents.length
                 ? !hasAcceptedEnd(contents, owner)
                 : !offsets.isEmpty()
-                    && !((StoreRecovery.mayBeFormerOwner(index, lastStamp)
+                    && !(((isRelocated && StoreRecovery.mayBeFormerOwner(index, lastStamp))
                             || ownStamps.get().contains(lastStamp))
                         && hasIndexedRows(index, segment, contents, offsets, codec));
         if (isForeign) {

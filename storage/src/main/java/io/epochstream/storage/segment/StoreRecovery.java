@@ -113,29 +113,32 @@ final class StoreRecovery {
   }
 
   /**
-   * Adds the stamps before the first occurrence of {@code lastStamp} to {@code stamps}. Returns
-   * false if a damaged block header hides that occurrence.
+   * Adds the stamps other than {@code lastStamp} to {@code stamps}. They can follow {@code
+   * lastStamp}, because a repair pads with the owner's stamp. Returns false if a damaged block
+   * header hides every occurrence of {@code lastStamp}.
    */
   private static boolean scanStamps(
       DiskFile file, SegmentUsage segment, long lastStamp, Set<Long> stamps) {
+    boolean hasLastStamp = false;
     int offset = 0;
     while (segment.fileBytes() - offset >= BlockCodec.HEADER_BYTES) {
       ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);
       file.read(offset, header);
       int blockBytes = BlockCodec.getBlockBytes(header, 0);
       if (blockBytes < BlockCodec.HEADER_BYTES || blockBytes > segment.fileBytes() - offset) {
-        return false;
+        break;
       }
       offset += blockBytes;
       if (BlockCodec.isPadding(header)) {
         long stamp = readStampBefore(file, offset);
         if (stamp == lastStamp) {
-          return true;
+          hasLastStamp = true;
+        } else {
+          stamps.add(stamp);
         }
-        stamps.add(stamp);
       }
     }
-    return false;
+    return hasLastStamp;
   }
 
   private static long readStampBefore(DiskFile file, int endOffset) {

@@ -11,6 +11,7 @@ import io.epochstream.storage.Table;
 import io.epochstream.storage.UnreadableFileException;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -59,7 +60,7 @@ class SegmentDamageTest {
   }
 
   private List<String> repairSegments(StorageOwner owner) {
-    return SegmentRepair.repairSegments(index, disk, owner).stream()
+    return SegmentRepair.repairSegments(index, disk, owner, /* isRelocated= */ true).stream()
         .map(key -> new String(key, UTF_8))
         .toList();
   }
@@ -192,6 +193,42 @@ class SegmentDamageTest {
     disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a", "b"));
     flipBit(disk.readFile(FILE_NAME).length - 1);
     assertThat(repairSegments(OWNER)).containsExactly("a", "b");
+  }
+
+  @Test
+  void paddingOfARepairBeforeTheUpgradeHidesNoFormerStamp() {
+    writeRows(openStore(index, disk, OTHER_OWNER), "a", "b");
+    long relocationOffset = disk.openFile(FILE_NAME).getSize();
+    writeRows(openStore(index, disk, new StorageOwner(OWNER.stamp(), OTHER_OWNER.stamp())), "c");
+    deleteFormerOwners();
+    flipBit(100);
+    assertThat(repairSegments(OWNER)).containsExactly("a");
+    openStore(index, disk, OWNER);
+    disk.openFile(FILE_NAME).truncate(relocationOffset);
+    assertThat(repairSegments(OWNER)).containsExactly("a", "c");
+  }
+
+  @Test
+  void repairRejectsShorterForeignFileWithEqualKeysBeforeTheUpgrade() {
+    writeRows(openStore(index, disk, OWNER), "a", "b");
+    deleteFormerOwners();
+    disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a"));
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
+        .hasSize(2);
+  }
+
+  @Test
+  void repairOfRelocatedStoreRejectsForeignFileWithEqualKeysBeforeTheUpgrade() throws Exception {
+    StorageOwner formerOwner = StorageOwner.of("former", 1);
+    writeRows(openStore(index, disk, formerOwner), "a", "b");
+    openStore(index, disk, new StorageOwner(OWNER.stamp(), formerOwner.stamp()));
+    deleteFormerOwners();
+    disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a"));
+    List<String> lostKeys = repairSegments(OWNER);
+    assertThat(lostKeys).contains("b");
+    KnownIssues.expectFailure(
+        "A salvage can accept a foreign segment in a store that 0.2.0 relocated",
+        () -> assertThat(lostKeys).contains("a"));
   }
 
   /** Leaves the index as release 0.2.0 wrote it. */
