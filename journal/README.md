@@ -178,20 +178,25 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
 | [abort-within-skew-margin](abort-within-skew-margin.md) | An acknowledged abort just after a delete stored no fence |
 | [ai6-tool-input](ai6-tool-input.md) | With `ai` 6, a Stop or a reload erased a tool's input |
+| [append-racing-open](append-racing-open.md) | An HTTP append that raced its open was stored as raw JSON |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
 | [approval-after-stop](approval-after-stop.md) | An approval in a stopped answer was never sent |
+| [argument-locale](argument-locale.md) | Non-ASCII arguments in the POSIX locale |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
 | [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
 | [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
+| [backdated-operations](backdated-operations.md) | Operations got a time before their arrival |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
 | [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
+| [chat-workflow-cancellation](chat-workflow-cancellation.md) | The manual's chat workflow did not complete after a cancellation |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
 | [close-and-reset](close-and-reset.md) | A close that races with a reset |
 | [closed-stream-outcomes](closed-stream-outcomes.md) | A close forgot recent outcomes |
+| [compaction-heap](compaction-heap.md) | Compaction of compressible records exhausted the heap |
 | [compaction-space](compaction-space.md) | Compaction used the last free byte |
 | [completion-by-id](completion-by-id.md) | A completion by id from a TypeScript activity |
 | [connection-memory](connection-memory.md) | What a connection retained was outside every budget |
@@ -217,6 +222,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
 | [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
 | [foreign-seed-rejection](foreign-seed-rejection.md) | One node's rejection failed all of a client's work |
+| [foreign-segment-before-upgrade](foreign-segment-before-upgrade.md) | A salvage of a store of 0.2.0 accepted another cluster's segment |
 | [foreign-segment-salvage](foreign-segment-salvage.md) | A salvage adopted a foreign record file |
 | [free-space-measure](free-space-measure.md) | Free space ignored the store's volume and large batches |
 | [fsync-gaps](fsync-gaps.md) | Two gaps in durability |
@@ -230,6 +236,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [late-stop](late-stop.md) | A Stop just before an activity's end was lost |
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
+| [long-run-chains](long-run-chains.md) | A write read every run since the previous write |
 | [lost-join](lost-join.md) | Two nodes shared an id after a forced recovery |
 | [lost-move](lost-move.md) | The voters of a lost move replaced the forced history |
 | [lost-plans](lost-plans.md) | The controller gave the id of a running shard to another range |
@@ -249,7 +256,9 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [outbound-partition](outbound-partition.md) | Readers of a node that cannot send |
 | [output-in-other-histories](output-in-other-histories.md) | Output in the histories of children and reset runs |
 | [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
+| [overtaken-open](overtaken-open.md) | A pipelined open overtakes a refused one |
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
+| [partial-removal](partial-removal.md) | A refused removal removed its first node |
 | [paused-catch-up](paused-catch-up.md) | One shard's catch-up blocked every shard |
 | [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
@@ -261,27 +270,36 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
+| [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
 | [relocated-segment-salvage](relocated-segment-salvage.md) | A salvage erased an intact segment after a relocation |
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
 | [remaining-waits](remaining-waits.md) | Waits that a second review left in place |
 | [removed-keys](removed-keys.md) | A removed key kept its connections |
+| [replay-connection-limit](replay-connection-limit.md) | A replay showed nothing without a free connection |
 | [replayed-latin-1-text](replayed-latin-1-text.md) | A replayed ISO-8859-1 stream refused every append |
+| [replayed-predecessor](replayed-predecessor.md) | Replicas disagreed about a name's deleted stream after an upgrade |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
 | [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
 | [resident-limit-restart](resident-limit-restart.md) | A restart reset the limit on undecided attempts |
 | [resolver-child-attempts](resolver-child-attempts.md) | A resolver ignored a child's attempts under a namer with two prefixes |
 | [resolver-stale-membership](resolver-stale-membership.md) | Resolvers kept leases for ranges that they could not serve |
 | [resolver-unavailable-shard](resolver-unavailable-shard.md) | One unavailable shard stopped the TypeScript resolver |
+| [restore-across-forced-recovery](restore-across-forced-recovery.md) | A restore from before a forced recovery replaced moved shards and stopped the others |
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
 | [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
+| [reused-forced-term](reused-forced-term.md) | A second forced recovery from one backup reuses the terms of the first |
 | [reused-tool-call-id](reused-tool-call-id.md) | A stop suppressed `onToolCall` for an earlier call with the same id |
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
+| [salvage-discarded-state](salvage-discarded-state.md) | A second salvage replaced new writes with a discarded stored state |
+| [salvage-log-precedence](salvage-log-precedence.md) | A second salvage preferred a discarded history to a peer's log |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
+| [salvage-padding-stamp](salvage-padding-stamp.md) | A salvage's padding hid a former stamp |
 | [salvage-report-charset](salvage-report-charset.md) | The salvage report lost the names of streams |
 | [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
 | [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
+| [salvaged-log-end](salvaged-log-end.md) | Damage to a salvaged log's last block looked like a torn tail |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
 | [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
@@ -298,10 +316,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
 | [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
 | [start-exit-code](start-exit-code.md) | A disk error at the start had the exit code of a wrong setting |
+| [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
+| [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
+| [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
+| [sync-stall-timeout](sync-stall-timeout.md) | A sync above 500 ms counted as a stalled disk |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
 | [temporal-remaining-limits](temporal-remaining-limits.md) | Two limits of the Temporal plugins, and two unexplained events |
 | [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
@@ -311,18 +333,23 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [tls-upload-bursts](tls-upload-bursts.md) | With TLS, a burst of uploads was still reset |
 | [token-expiry-overflow](token-expiry-overflow.md) | A token that expired long ago was accepted |
 | [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
-| [tombstone-owner](tombstone-owner.md) | A deleted stream without records |
+| [tombstone-owner](tombstone-owner.md) | A deleted stream without records: a failed attempt |
+| [trim-inside-character](trim-inside-character.md) | A trim inside a split character corrupted a resume |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
 | [ttl-renewal-timer](ttl-renewal-timer.md) | A stream expired under a reader on a slow link |
+| [two-writable-histories](two-writable-histories.md) | Two halves of a cluster accepted writes after a lost removal |
 | [typescript-merged-appends](typescript-merged-appends.md) | The TypeScript writer merged appends past the request limit |
 | [typescript-slow-transfers](typescript-slow-transfers.md) | Large requests and pages failed on slow links |
 | [typescript-surrogate-names](typescript-surrogate-names.md) | A TypeScript reader could read another stream |
+| [unanswered-approval-request](unanswered-approval-request.md) | With `ai` 6, an unanswered approval request failed the next question |
 | [unanswered-outcome-query](unanswered-outcome-query.md) | One unanswered query stopped the TypeScript resolver |
 | [undetected-resumption](undetected-resumption.md) | Another SDK could drop records after a child's cancellation |
 | [unequal-zones](unequal-zones.md) | Unequal zones put two replicas in one zone |
+| [unknown-voter-clock](unknown-voter-clock.md) | One slow clock beside a dead voter set the shard's wall clock |
 | [unreachable-leader](unreachable-leader.md) | A client that reached only followers was not served |
+| [unread-small-responses](unread-small-responses.md) | Unread small responses |
 | [unreadable-inode-file](unreadable-inode-file.md) | An unreadable `inode` file failed every start |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped a node after every start |
 | [unsafe-integers](unsafe-integers.md) | A 64-bit integer was read as another number |
