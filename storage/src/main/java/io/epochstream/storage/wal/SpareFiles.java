@@ -19,6 +19,9 @@ final class SpareFiles {
    */
   static final int MAX_FILL_BYTES_PER_SECOND = 48 << 20;
 
+  /** A filled file only saves time, so it takes at most one part in this many of the free space. */
+  private static final int MIN_FREE_SPACE_FACTOR = 16;
+
   private static final String SUFFIX = ".spare";
   private static final int FILL_BYTES = 256 << 10;
 
@@ -26,6 +29,9 @@ final class SpareFiles {
   private final BlockingExecutor executor;
   private final ArrayDeque<String> names;
   private boolean creating;
+
+  /** Whether a creation was skipped since the latest {@link #pollFileName}. */
+  private boolean lacksSpace;
 
   /** Adopts the spare files on {@code disk}. Blocks. */
   SpareFiles(Disk disk, BlockingExecutor executor) {
@@ -40,18 +46,26 @@ final class SpareFiles {
 
   /** Hands over a spare file, or returns null if there is none. */
   @Nullable String pollFileName() {
+    lacksSpace = false;
     return names.poll();
   }
 
-  /** Starts to create a file of about {@code sizeBytes}, unless there is a spare one. */
+  /**
+   * Starts to create a file of about {@code sizeBytes}, unless there is a spare one or too little
+   * free space.
+   */
   void ensureAvailable(long sizeBytes) {
-    if (names.isEmpty() && !creating) {
+    if (names.isEmpty() && !creating && !lacksSpace) {
       creating = true;
+      String name = "empty" + SUFFIX;
       executor.submit(
-          () -> createFilledFile("empty" + SUFFIX, sizeBytes),
-          name -> {
+          () -> tryCreateFilledFile(name, sizeBytes),
+          created -> {
             creating = false;
-            names.add(name);
+            lacksSpace = !created;
+            if (created) {
+              names.add(name);
+            }
           });
     }
   }
@@ -82,7 +96,10 @@ final class SpareFiles {
         });
   }
 
-  private String createFilledFile(String name, long sizeBytes) {
+  private boolean tryCreateFilledFile(String name, long sizeBytes) {
+    if (disk.getFreeBytes() / MIN_FREE_SPACE_FACTOR < sizeBytes) {
+      return false;
+    }
     byte[] zeros =
         new byte[(int) Disk.alignUp(Math.min(FILL_BYTES, sizeBytes), disk.getBlockBytes())];
     try (DiskFile file = disk.createDirectFile(name)) {
@@ -91,6 +108,6 @@ final class SpareFiles {
       }
       file.sync();
     }
-    return name;
+    return true;
   }
 }

@@ -274,6 +274,20 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void preallocatesASegmentOnlyWithEnoughFreeSpace() {
+    for (int freeSegmentCount : List.of(1, 100)) {
+      disk = new MemoryDisk();
+      disk.setFreeBytes((long) freeSegmentCount * SEGMENT_BYTES);
+      openLog(disk);
+      while (log.getSizeBytes() < SEGMENT_BYTES * 3 / 4) {
+        appendDurably(1, 1);
+        loop.advanceTime(Duration.ofSeconds(1));
+      }
+      assertThat(SpareFiles.listFileNames(disk)).hasSize(freeSegmentCount == 1 ? 0 : 1);
+    }
+  }
+
+  @Test
   void busyLogPacesItsSyncsAndIdleLogSyncsAtOnce() {
     openLog(disk);
     log.setDelayShareSource(() -> 1);
