@@ -124,9 +124,11 @@ final class SegmentWriter implements AutoCloseable {
     do {
       rowSizes.add(BlockCodec.writeRow(rows.get(rowSizes.size()), output));
     } while (rowSizes.size() < rows.size() && output.writerIndex() - start < targetBytes);
+    int decodedBytes = output.writerIndex() - start - BlockCodec.HEADER_BYTES;
     codec.finishBlock(output, start);
     BlockAddress address =
         new BlockAddress(activeSegmentId, fileOffset + start, output.writerIndex() - start);
+    double storedShare = (double) address.sizeBytes() / decodedBytes;
     int rowOffset = 0;
     for (int i = 0; i < rowSizes.size(); i++) {
       byte[] key = rows.get(i).key();
@@ -134,7 +136,7 @@ final class SegmentWriter implements AutoCloseable {
       indexChanges.add(
           IndexSpace.LOCATIONS.createPut(
               key, new RowLocation(address, rowOffset, rowBytes).encode()));
-      SizeSample.addRow(key, rowBytes, indexChanges);
+      SizeSample.addRow(key, rowBytes, storedShare, indexChanges);
       rowOffset += rowBytes;
     }
     return rowOffset;

@@ -151,7 +151,7 @@ public final class SegmentedStore implements KeyValueStore {
       fileBytes += segment.fileBytes();
       rowBytes += (double) segment.rowBytes();
     }
-    return (long) ((double) SizeSample.estimateBytes(index, fromKey, toKey) * fileBytes / rowBytes);
+    return SizeSample.estimateBytes(index, fromKey, toKey, fileBytes / rowBytes);
   }
 
   @Override

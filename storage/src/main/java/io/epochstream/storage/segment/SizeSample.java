@@ -1,9 +1,9 @@
 package io.epochstream.storage.segment;
 
-import com.google.common.primitives.Ints;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Mutation;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,11 +17,13 @@ final class SizeSample {
 
   private SizeSample() {}
 
-  static void addRow(byte[] key, int sizeBytes, List<Mutation> mutations) {
+  /** {@code storedShare} is the size of the row's block divided by the size of its rows. */
+  static void addRow(byte[] key, int sizeBytes, double storedShare, List<Mutation> mutations) {
     if (isSampled(key, sizeBytes)) {
-      mutations.add(
-          IndexSpace.SAMPLES.createPut(
-              key, Ints.toByteArray(Math.max(sizeBytes, BYTES_PER_SAMPLE))));
+      int weightBytes = Math.max(sizeBytes, BYTES_PER_SAMPLE);
+      ByteBuffer value = ByteBuffer.allocate(2 * Integer.BYTES);
+      value.putInt(weightBytes).putInt((int) (weightBytes * storedShare));
+      mutations.add(IndexSpace.SAMPLES.createPut(key, value.array()));
     }
   }
 
@@ -31,15 +33,23 @@ final class SizeSample {
     }
   }
 
-  /** Returns the approximate uncompressed size of the rows in {@code [fromKey, toKey)}. */
-  static long estimateBytes(KeyValueReader index, byte[] fromKey, byte[] toKey) {
+  /**
+   * Returns the approximate stored size of the rows in {@code [fromKey, toKey)}.
+   *
+   * @param defaultStoredShare applies to the samples that have only an uncompressed weight
+   */
+  static long estimateBytes(
+      KeyValueReader index, byte[] fromKey, byte[] toKey, double defaultStoredShare) {
     LongAdder bytes = new LongAdder();
     IndexSpace.SAMPLES.scan(
         index,
         fromKey,
         toKey,
         (key, value) -> {
-          bytes.add(Ints.fromByteArray(value));
+          ByteBuffer input = ByteBuffer.wrap(value);
+          int weightBytes = input.getInt();
+          bytes.add(
+              input.hasRemaining() ? input.getInt() : (long) (weightBytes * defaultStoredShare));
           return true;
         });
     return bytes.sum();

@@ -283,6 +283,25 @@ class SegmentedStoreTest {
   }
 
   @Test
+  void estimatesEachRangeWithItsOwnCompressionRatio() {
+    store = SegmentedStore.open(index, disk, OWNER, SegmentSettings.DEFAULT);
+    for (int number = 0; number < 40; number++) {
+      String value = number < 30 ? "x".repeat(1 << 20) : createRandomValue(number, 1 << 20);
+      store.write(List.of(createPut(number, value)));
+    }
+    assertThat(store.estimateBytes(Table.CHUNKS, toKey(0), toKey(30))).isLessThan(1 << 20);
+    assertThat(store.estimateBytes(Table.CHUNKS, toKey(30), toKey(40)))
+        .isBetween(10L << 20, 11L << 20);
+
+    // A sample of release 0.2.0 has no stored size, and gets the ratio of the store.
+    index.write(
+        List.of(
+            IndexSpace.SAMPLES.createPut(
+                toKey(0), ByteBuffer.allocate(4).putInt(1 << 20).array())));
+    assertThat(store.estimateBytes(Table.CHUNKS, toKey(0), toKey(1))).isBetween(250_000L, 280_000L);
+  }
+
+  @Test
   void storesRowsVerbatimOnlyWithCompressionOff(@TempDir Path directory) {
     String value = "payload ".repeat(100_000);
     for (boolean compression : List.of(true, false)) {
