@@ -31,5 +31,7 @@ The node never exited. The last column was sampled every 20 ms with the fix.
 **Limits.** An entry counts twice, even if it compresses or the log reuses a file. Above 256 MiB, backlogs that do not fit still share the space.
 Another program, or a large compaction of the index, can still take the last byte.
 
+[Other margins](catch-up-margins.md) have since replaced the limit of 64 MiB and the quota below it.
+
 **Test.** `LogSpaceTest`: `groupsCommitAsFarAsTheirBacklogsFit`, `restartedNodeRecoversTheGroupsWhoseBacklogsFit`, `snapshotIsCopiedOnlyIfItFits`
 and `unappliedEntriesCountAsUsedSpace`.

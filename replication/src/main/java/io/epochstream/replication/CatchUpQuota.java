@@ -23,14 +23,24 @@ final class CatchUpQuota {
   /** Above this, any backlog is accepted, because it may contain deletes and trims. */
   static final long CRITICAL_BYTES = 256L << 20;
 
-  /** Covers the log's preallocated segment and the disk space for {@link #QUOTA_BYTES}. */
-  static final long MIN_AVAILABLE_BYTES = 64L << 20;
+  /**
+   * Backlogs leave as much free space as they have bytes, within these bounds. It covers errors of
+   * estimates, and the outcomes and deletes of current replicas.
+   */
+  private static final long MIN_MARGIN_BYTES = 16L << 20;
+
+  private static final long MAX_MARGIN_BYTES = 56L << 20;
+
+  /** The free space that a replica without a backlog leaves. */
+  private static final long MIN_AVAILABLE_BYTES = 8L << 20;
 
   /**
-   * The bytes that are accepted below {@link #MIN_AVAILABLE_BYTES}. Backlogs leave half of them, so
-   * that current replicas can commit the outcomes and deletes that free space.
+   * The bytes that such replicas accept below {@link #MIN_AVAILABLE_BYTES}, in batches of at most
+   * {@link #MAX_QUOTA_BATCH_BYTES}, so that deletes can still commit.
    */
-  static final long QUOTA_BYTES = 8L << 20;
+  private static final long QUOTA_BYTES = 1 << 20;
+
+  private static final long MAX_QUOTA_BATCH_BYTES = 64 << 10;
 
   /** A sender need not measure a backlog beyond this size, which fits no full disk. */
   static final long MAX_BACKLOG_BYTES = 512L << 20;
@@ -113,14 +123,16 @@ final class CatchUpQuota {
     if (batchBytes == 0 || !isDiskFull()) {
       return true;
     }
-    reservationsByGroup.remove(groupId);
+    // A refusal keeps the group's reservation until its timeout, because the next measurement may
+    // show more space.
     long reservedBytes =
-        reservationsByGroup.values().stream().mapToLong(Reservation::backlogBytes).sum();
-    long capacityBytes = getBytesAboveMinimum() + QUOTA_BYTES - usedQuotaBytes;
-    if (backlogBytes > 0) {
-      capacityBytes -= reservedBytes + QUOTA_BYTES / 2;
-    }
-    if (batchBytes + backlogBytes <= capacityBytes) {
+        reservationsByGroup.entrySet().stream()
+            .filter(entry -> entry.getKey() != groupId)
+            .mapToLong(entry -> entry.getValue().backlogBytes())
+            .sum();
+    if (backlogBytes == 0
+        ? hasSpaceForBatch(batchBytes)
+        : hasSpaceForBacklogs(reservedBytes + batchBytes + backlogBytes)) {
       reservationsByGroup.put(groupId, new Reservation(backlogBytes, loop.nanoTime()));
       return true;
     }
@@ -155,6 +167,21 @@ final class CatchUpQuota {
       usedQuotaBytes += Math.max(0, byteCount - getBytesAboveMinimum());
       availableBytes -= WRITE_AMPLIFICATION * byteCount;
     }
+  }
+
+  /** Like {@link #addBytes}, for a page of a snapshot, which is written only to the store. */
+  void addPageBytes(long byteCount) {
+    addBytes(byteCount / WRITE_AMPLIFICATION);
+  }
+
+  private boolean hasSpaceForBatch(long batchBytes) {
+    return batchBytes <= getBytesAboveMinimum()
+        || batchBytes <= Math.min(MAX_QUOTA_BATCH_BYTES, QUOTA_BYTES - usedQuotaBytes);
+  }
+
+  private boolean hasSpaceForBacklogs(long totalBytes) {
+    long marginBytes = Math.min(Math.max(totalBytes, MIN_MARGIN_BYTES), MAX_MARGIN_BYTES);
+    return WRITE_AMPLIFICATION * totalBytes + marginBytes <= availableBytes;
   }
 
   private long getBytesAboveMinimum() {

@@ -14,6 +14,7 @@ import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendRejection;
 import io.epochstream.replication.PeerMessage.AppendReply;
+import io.epochstream.replication.PeerMessage.CloseSnapshot;
 import io.epochstream.replication.PeerMessage.CommitNotice;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
@@ -82,6 +83,7 @@ final class MessageCodec {
   private static final int URGENT_LEADERSHIP_OFFER = 33;
   private static final int VOTER_REPORT = 34;
   private static final int ROLLBACK_NOTICE = 35;
+  private static final int CLOSE_SNAPSHOT = 36;
 
   /** Indexed by wire code. */
   private static final List<Pressure> PRESSURES =
@@ -167,8 +169,11 @@ final class MessageCodec {
       header.configuration().write(output);
     } else if (message instanceof FetchPage fetch) {
       writeNumbers(output, FETCH_PAGE, fetch.nonce(), fetch.pageIndex());
+    } else if (message instanceof CloseSnapshot close) {
+      writeNumbers(output, CLOSE_SNAPSHOT, close.nonce());
     } else if (message instanceof SnapshotPage page) {
-      writeNumbers(output, SNAPSHOT_PAGE, page.nonce(), page.pageIndex());
+      writeNumbers(
+          output, SNAPSHOT_PAGE, page.nonce(), page.pageIndex(), page.remainingDiskBytes());
       writeBytes(output, page.page());
     } else {
       throw new IllegalArgumentException("no encoding for " + message.getClass());
@@ -250,8 +255,10 @@ final class MessageCodec {
               readPosition(input),
               Configuration.read(input));
       case FETCH_PAGE -> new FetchPage(readVarLong(input), readVarLong(input));
+      case CLOSE_SNAPSHOT -> new CloseSnapshot(readVarLong(input));
       case SNAPSHOT_PAGE ->
-          new SnapshotPage(readVarLong(input), readVarLong(input), readBytes(input));
+          new SnapshotPage(
+              readVarLong(input), readVarLong(input), readVarLong(input), readBytes(input));
       default -> throw new MalformedDataException("unknown peer message type " + type);
     };
   }

@@ -171,6 +171,13 @@ sealed interface PeerMessage {
   /** Asks for the next page of the snapshot that was opened with {@code nonce}. */
   record FetchPage(long nonce, long pageIndex) implements TransferRequest {}
 
-  /** One page of a snapshot. An empty page follows the last. */
-  record SnapshotPage(long nonce, long pageIndex, byte[] page) implements TransferReply {}
+  /**
+   * One page of a snapshot, and the estimated disk space for the later ones. An empty page follows
+   * the last.
+   */
+  record SnapshotPage(long nonce, long pageIndex, long remainingDiskBytes, byte[] page)
+      implements TransferReply {}
+
+  /** Releases the snapshot that was opened with {@code nonce}. */
+  record CloseSnapshot(long nonce) implements TransferRequest {}
 }

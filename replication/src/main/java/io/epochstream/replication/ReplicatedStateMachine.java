@@ -92,7 +92,7 @@ public interface ReplicatedStateMachine {
   interface SnapshotReader {
     long getIndex();
 
-    /** Returns the approximate disk space that the state takes, or 0 if it is negligible. */
+    /** Returns the approximate disk space that the unread pages take, or 0 if it is negligible. */
     default long getEstimatedDiskBytes() {
       return 0;
     }

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.replication.GroupMetadata.State;
+import io.epochstream.replication.PeerMessage.CloseSnapshot;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.LogBatch;
@@ -37,6 +38,14 @@ final class StateTransfer {
    */
   private static final long SOURCE_FAILURE_TIMEOUT_NANOS = 1_000_000_000L;
 
+  /**
+   * The bounds of a wait for space with an open snapshot, which blocks the source's compaction.
+   * Between them, the wait is the time that starting again would lose.
+   */
+  private static final long MIN_PINNED_WAIT_NANOS = 2_000_000_000L;
+
+  private static final long MAX_PINNED_WAIT_NANOS = INITIAL_TIMEOUT_NANOS / 2;
+
   /** How a transfer ended. */
   enum Result {
     COMPLETED,
@@ -62,7 +71,7 @@ final class StateTransfer {
   private @Nullable PageDownload download;
   private long downloadNanos;
 
-  /** The estimated disk space for the rest of {@link #download}. May be negative. */
+  /** The estimated disk space for the rest of {@link #download}. */
   private long remainingSnapshotBytes;
 
   /** Whether the session has changed since the latest page. */
@@ -70,6 +79,9 @@ final class StateTransfer {
 
   /** Whether {@link #request} is unsent, because the disk has no space for its reply. */
   private boolean awaitsSpace;
+
+  /** Whether the snapshot was closed while {@link #request} waited for space. */
+  private boolean snapshotClosed;
 
   /** The size of the batch that the {@link CatchUpQuota} has refused, or 0. */
   private long refusedBatchBytes;
@@ -116,6 +128,7 @@ final class StateTransfer {
     node.pressure().getCatchUpQuota().releaseReservation(log.getGroupId());
     if (download != null) {
       download.cancel();
+      closeSnapshot();
     }
   }
 
@@ -136,7 +149,7 @@ final class StateTransfer {
     }
     longestStepNanos = Math.max(longestStepNanos, node.loop().nanoTime() - stepStartNanos);
     waitNanos += FailureDetector.TICK_NANOS;
-    long timeoutNanos = replyTimeoutNanos;
+    long timeoutNanos = awaitsSpace ? INITIAL_TIMEOUT_NANOS : replyTimeoutNanos;
     if (!node.transport().isAlive(sourceId)) {
       // A source also counts as failed during a slow frame, so retries extend this wait too.
       long minNanos = SOURCE_FAILURE_TIMEOUT_NANOS * (replyTimeoutNanos / INITIAL_TIMEOUT_NANOS);
@@ -149,7 +162,23 @@ final class StateTransfer {
       finish(Result.FAILED);
     } else if (request != null && awaitsSpace && !finished) {
       sendIfSpaceRemains(request);
+      if (awaitsSpace && download != null && !snapshotClosed && isPinnedWaitOver()) {
+        // The transfer fails, and so starts again, after the timeout or once the source refuses the
+        // request.
+        closeSnapshot();
+        waitNanos = 0;
+      }
     }
+  }
+
+  private boolean isPinnedWaitOver() {
+    return waitNanos > MAX_PINNED_WAIT_NANOS
+        || waitNanos > Math.max(MIN_PINNED_WAIT_NANOS, downloadNanos - waitNanos);
+  }
+
+  private void closeSnapshot() {
+    snapshotClosed = true;
+    node.transport().send(sourceId, log.getGroupId(), new CloseSnapshot(nonce));
   }
 
   /**
@@ -186,8 +215,8 @@ final class StateTransfer {
       startInstallation(received);
     } else if (reply instanceof SnapshotPage page) {
       sourceMayHaveRestarted = false;
-      node.pressure().getCatchUpQuota().addBytes(page.page().length);
-      remainingSnapshotBytes -= page.page().length;
+      node.pressure().getCatchUpQuota().addPageBytes(page.page().length);
+      remainingSnapshotBytes = page.remainingDiskBytes();
       requireNonNull(download).addPage(page.page());
     } else {
       finish(Result.FAILED);
@@ -335,6 +364,7 @@ final class StateTransfer {
 
   private void sendRequest(TransferRequest next) {
     request = next;
+    snapshotClosed = false;
     waitNanos = 0;
     sendIfSpaceRemains(next);
   }
@@ -346,6 +376,7 @@ final class StateTransfer {
             ? !quota.tryReserve(log.getGroupId(), refusedBatchBytes, refusedBacklogBytes)
             : !quota.tryReservePage(log.getGroupId(), remainingSnapshotBytes);
     if (!awaitsSpace) {
+      waitNanos = 0;
       node.transport().send(sourceId, log.getGroupId(), next);
     }
   }

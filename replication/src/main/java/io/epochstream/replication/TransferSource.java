@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import io.epochstream.replication.PeerMessage.CloseSnapshot;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.LogBatch;
@@ -82,14 +83,22 @@ final class TransferSource {
   }
 
   void handleRequest(int peerId, TransferRequest request, boolean leading) {
+    PinnedSnapshot snapshot = snapshotsByPeer.get(peerId);
     if (request instanceof Probe probe) {
+      if (snapshot != null && !snapshot.exhausted) {
+        // A peer sends no probe during a transfer, so it has restarted or abandoned this one.
+        closeSnapshot(peerId);
+      }
       send(peerId, answerProbe(node, probe, log, driver.hasState(), leading));
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {
       openSnapshot(peerId, open.nonce(), open.idleTimeoutNanos());
+    } else if (request instanceof CloseSnapshot) {
+      if (snapshot != null && snapshot.nonce == request.nonce()) {
+        closeSnapshot(peerId);
+      }
     } else if (request instanceof FetchPage fetch) {
-      PinnedSnapshot snapshot = snapshotsByPeer.get(peerId);
       if (snapshot != null && snapshot.nonce == fetch.nonce()) {
         snapshot.servePage(fetch.pageIndex());
       } else {
@@ -108,7 +117,16 @@ final class TransferSource {
 
   void closeIdleSnapshots() {
     for (PinnedSnapshot snapshot : List.copyOf(snapshotsByPeer.values())) {
-      if (node.loop().nanoTime() - snapshot.lastUseNanos > snapshot.idleTimeoutNanos) {
+      long nowNanos = node.loop().nanoTime();
+      if (node.transport().isAlive(snapshot.peerId)) {
+        snapshot.lastAliveNanos = nowNanos;
+      }
+      // A receiver waits at most INITIAL_TIMEOUT_NANOS for an unreachable source.
+      long timeoutNanos =
+          nowNanos - snapshot.lastAliveNanos > StateTransfer.INITIAL_TIMEOUT_NANOS
+              ? StateTransfer.INITIAL_TIMEOUT_NANOS
+              : snapshot.idleTimeoutNanos;
+      if (nowNanos - snapshot.lastUseNanos > timeoutNanos) {
         closeSnapshot(snapshot.peerId);
       }
     }
@@ -197,6 +215,7 @@ final class TransferSource {
     final long idleTimeoutNanos;
     final long markerIndex = driver.getCheckpointableIndex();
     long lastUseNanos = node.loop().nanoTime();
+    long lastAliveNanos = lastUseNanos;
 
     /** The snapshot reader, or null while an operation owns it and after the last page. */
     @Nullable SnapshotReader idleReader;
@@ -225,7 +244,8 @@ final class TransferSource {
       idleReader = null;
       reader.readPage(
           page -> {
-            SnapshotPage reply = new SnapshotPage(nonce, pageIndex, page);
+            SnapshotPage reply =
+                new SnapshotPage(nonce, pageIndex, reader.getEstimatedDiskBytes(), page);
             if (page.length == 0) {
               // The log stays pinned until the idle timeout, while the peer flushes its store.
               exhausted = true;

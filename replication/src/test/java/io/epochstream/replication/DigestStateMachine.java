@@ -26,6 +26,8 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   long minStateIndex;
   long applyBacklogBytes;
   int pageBytes = 1;
+
+  int openSnapshotCount;
   long pageWriteDelayNanos;
   LongSupplier recentlyWrittenIndex = () -> 0;
   int checkpointWriteCount;
@@ -147,6 +149,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   /** Sends the digest one byte per page, so that a lost or repeated page changes it. */
   @Override
   public void openSnapshot(Consumer<SnapshotReader> callback) {
+    openSnapshotCount++;
     runAfterIo(
         () ->
             callback.accept(
@@ -162,7 +165,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
 
                   @Override
                   public long getEstimatedDiskBytes() {
-                    return (long) Long.BYTES * pageBytes;
+                    return (long) (Long.BYTES - pageIndex) * pageBytes;
                   }
 
                   @Override
@@ -181,6 +184,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
                   public void close() {
                     checkState(!closed);
                     closed = true;
+                    openSnapshotCount--;
                   }
                 }));
   }

@@ -85,9 +85,9 @@ class LogSpaceTest {
     cluster.awaitProgress();
   }
 
-  /** A backlog takes twice its size, and 56 MiB must remain. */
+  /** A backlog takes twice its size, and 16 MiB must remain. */
   @ParameterizedTest
-  @CsvSource({"0, 1", "90, 2", "115, 3", "200, 4"})
+  @CsvSource({"0, 1", "38, 1", "50, 2", "75, 3", "200, 4"})
   void groupsCommitAsFarAsTheirBacklogsFit(int freeMebibytes, int expectedGroupCount) {
     TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
     LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
@@ -95,14 +95,14 @@ class LogSpaceTest {
     cluster.getNode(2).crash();
 
     assertThat(listCommittingGroups(cluster)).hasSize(expectedGroupCount).contains(3);
-    assertThat(freeBytes.getAsLong()).isGreaterThan(Math.min(56L, freeMebibytes - 8L) << 20);
+    assertThat(freeBytes.getAsLong()).isGreaterThan(Math.min(16L, freeMebibytes - 2L) << 20);
   }
 
   @Test
   void restartedNodeRecoversTheGroupsWhoseBacklogsFit() {
     TestCluster cluster = startClusterWithBacklogs(30, 12, 0);
     cluster.restartNode(3);
-    limitFreeSpace(cluster.getNode(3), 90);
+    limitFreeSpace(cluster.getNode(3), 80);
     exhaustDisk(cluster, 3);
     cluster.runMillis(5000);
 
@@ -112,18 +112,55 @@ class LogSpaceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"64, 0", "80, 8"})
+  @CsvSource({"24, 0", "40, 8"})
   void snapshotIsCopiedOnlyIfItFits(int freeMebibytes, int expectedPageCount) {
-    TestCluster cluster = new TestCluster(1, 3, 1).start();
-    cluster.nodes.forEach(node -> node.stateMachines.get(0).pageBytes = 1 << 20);
-    exhaustDisk(cluster, 3);
-    cluster.runMillis(60_000);
-    limitFreeSpace(cluster.getNode(3), freeMebibytes);
+    TestCluster cluster = startSnapshotCopy(freeMebibytes);
 
-    cluster.getNode(2).crash();
     cluster.runMillis(10_000);
 
     assertThat(cluster.getChecker(0).writtenPageCount).isEqualTo(expectedPageCount);
+  }
+
+  @Test
+  void groupCommitsAlthoughItsBacklogDoesNotFit() throws Exception {
+    TestCluster cluster = startClusterWithBacklogs(32, 0);
+    limitFreeSpace(cluster.getNode(3), 70);
+
+    cluster.getNode(2).crash();
+
+    List<Integer> groupIds = listCommittingGroups(cluster);
+    assertThat(groupIds).contains(1);
+    KnownIssues.expectFailure(
+        "A shard waits for a lagging replica whose disk is almost full",
+        () -> assertThat(groupIds).contains(0));
+  }
+
+  @Test
+  void smallBacklogsDoNotUseTheLastFreeBytes() {
+    TestCluster cluster = startClusterWithBacklogs(1, 1, 1, 0);
+    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), 4);
+
+    cluster.getNode(2).crash();
+
+    assertThat(listCommittingGroups(cluster)).contains(3);
+    assertThat(freeBytes.getAsLong()).isPositive();
+  }
+
+  @Test
+  void snapshotThatWaitsForSpaceIsNotPinned() {
+    TestCluster cluster = startSnapshotCopy(20);
+    DigestStateMachine source = cluster.getNode(1).stateMachines.get(0);
+    cluster.waitUntil("an open snapshot", () -> source.openSnapshotCount > 0);
+    int pinnedSeconds = 0;
+    for (int second = 0; second < 100; second++) {
+      cluster.runMillis(1000);
+      pinnedSeconds += source.openSnapshotCount;
+    }
+
+    assertThat(pinnedSeconds).isLessThan(15);
+    limitFreeSpace(cluster.getNode(3), 200);
+    cluster.runMillis(5000);
+    assertThat(cluster.getChecker(0).installedSnapshotCount).isOne();
   }
 
   @Test
@@ -132,7 +169,7 @@ class LogSpaceTest {
     TestNode fullNode = cluster.getNode(3);
     fullNode.stateMachines.values().forEach(machine -> machine.applyBacklogBytes = 9 << 20);
     // Beside those 18 MiB, both backlogs fit into the log, but only one also into the store.
-    long capacityBytes = fullNode.wal.getSizeBytes() + (115 << 20);
+    long capacityBytes = fullNode.wal.getSizeBytes() + (75 << 20);
     fullNode.service.setFreeSpaceSource(
         () -> true, callback -> callback.accept(capacityBytes - fullNode.wal.getSizeBytes()));
 
@@ -168,6 +205,17 @@ class LogSpaceTest {
     cluster.addNode().boot();
     SECOND_GROUP_VOTERS.forEach(id -> cluster.getNode(id).startGroup(1, SECOND_GROUP_VOTERS, true));
     cluster.awaitProgress();
+    return cluster;
+  }
+
+  /** Node 3 needs a snapshot of 8 MiB from node 1. */
+  private static TestCluster startSnapshotCopy(int freeMebibytes) {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    cluster.nodes.forEach(node -> node.stateMachines.get(0).pageBytes = 1 << 20);
+    exhaustDisk(cluster, 3);
+    cluster.runMillis(60_000);
+    limitFreeSpace(cluster.getNode(3), freeMebibytes);
+    cluster.getNode(2).crash();
     return cluster;
   }
 

@@ -78,7 +78,8 @@ class PeerInputTest {
               POSITION,
               CONFIGURATION),
           new FetchPage(-1, 7),
-          new SnapshotPage(-1, 7, new byte[] {4, 5}));
+          new PeerMessage.CloseSnapshot(-1),
+          new SnapshotPage(-1, 7, 70_000, new byte[] {4, 5}));
 
   @Test
   void decodesEveryMessageAndRefusesEveryTruncation() {

@@ -85,6 +85,24 @@ class RaftRuleTest {
     assertThat(node.getStatus(0).commitIndex()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closesTheSnapshotOfAFailedReceiver(boolean restarts) {
+    startNode();
+    second.send(new OpenSnapshot(1, 32 * StateTransfer.INITIAL_TIMEOUT_NANOS));
+    cluster.runMillis(40_000);
+    assertThat(node.stateMachines.get(0).openSnapshotCount).isOne();
+
+    if (restarts) {
+      second.send(new Probe(2));
+    } else {
+      cluster.network.block(2, 1);
+      cluster.runMillis(40_000);
+    }
+
+    assertThat(node.stateMachines.get(0).openSnapshotCount).isZero();
+  }
+
   @Test
   void answersSnapshotRequestsDuringAndAfterTheDeletionOfItsReplica() {
     startNode();

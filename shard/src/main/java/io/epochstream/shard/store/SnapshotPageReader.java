@@ -10,12 +10,14 @@ import java.util.ArrayDeque;
 public final class SnapshotPageReader implements AutoCloseable {
   private static final int PAGE_BYTES = 1 << 20;
 
+  private final KeyValueStore store;
   private final KeyValueStore.Snapshot snapshot;
   private final ArrayDeque<KeyRange> remainingRanges = new ArrayDeque<>();
   private final long appliedIndex;
-  private final long estimatedDiskBytes;
+  private long estimatedDiskBytes;
 
   public SnapshotPageReader(KeyValueStore store, ShardRoute route) {
+    this.store = store;
     snapshot = store.openSnapshot();
     ShardRow row = ShardRow.read(snapshot, route);
     appliedIndex = row == null ? 0 : row.appliedIndex();
@@ -32,6 +34,7 @@ public final class SnapshotPageReader implements AutoCloseable {
     return appliedIndex;
   }
 
+  /** Returns the approximate disk usage of the unread pages. */
   public long getEstimatedDiskBytes() {
     return estimatedDiskBytes;
   }
@@ -44,6 +47,7 @@ public final class SnapshotPageReader implements AutoCloseable {
   private void fillPage(ByteBuf page) {
     while (!remainingRanges.isEmpty() && page.readableBytes() < PAGE_BYTES) {
       KeyRange range = remainingRanges.remove();
+      int rangeCount = remainingRanges.size();
       range.scan(
           snapshot,
           (key, value) -> {
@@ -55,6 +59,11 @@ public final class SnapshotPageReader implements AutoCloseable {
             remainingRanges.addFirst(range.startAfter(key));
             return false;
           });
+      byte[] endKey =
+          remainingRanges.size() > rangeCount ? remainingRanges.element().fromKey() : range.toKey();
+      long readBytes = store.estimateBytes(range.table(), range.fromKey(), endKey);
+      estimatedDiskBytes =
+          remainingRanges.isEmpty() ? 0 : Math.max(0, estimatedDiskBytes - readBytes);
     }
   }
 
