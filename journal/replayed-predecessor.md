@@ -7,6 +7,6 @@ In a unit test, the answers to `Query.DescribeDeleted` (`/v1/streams/deleted`) a
 
 **Fix.** An entry of an earlier release leaves both values empty.
 
-**Cost.** No replica knows the reference of a stream that was deleted before the upgrade.
+The reference and `Query.DescribeDeleted` were [later removed](tombstone-owner.md).
 
-**Tests.** `LegacyEntryTest.replayedDeleteKeepsNoReference` and `replayedCreateKeepsNoDeletedIncarnation`.
+**Test.** `LegacyEntryTest.replayedCreateKeepsNoDeletedIncarnation`.

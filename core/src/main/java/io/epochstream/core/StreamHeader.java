@@ -34,9 +34,6 @@ final class StreamHeader {
   /** The incarnation whose deletion left this tombstone or the one that this replaced, or 0. */
   long deletedIncarnation;
 
-  /** The reference of {@link #deletedIncarnation} if that was closed, or empty. */
-  String deletedReference = "";
-
   /** Whether the name had a tombstone when this incarnation was created. */
   boolean replacesTombstone;
 
@@ -78,7 +75,6 @@ final class StreamHeader {
   StreamHeader copy() {
     StreamHeader copy = new StreamHeader(incarnation, startThreshold);
     copy.deletedIncarnation = deletedIncarnation;
-    copy.deletedReference = deletedReference;
     copy.replacesTombstone = replacesTombstone;
     copy.writeMode = writeMode;
     copy.contentType = contentType;

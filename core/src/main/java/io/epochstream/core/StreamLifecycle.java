@@ -160,7 +160,6 @@ final class StreamLifecycle {
       header.replacesTombstone = stream.header.startThreshold.isSet();
       if (!shard.isLegacyEntry()) {
         header.deletedIncarnation = stream.header.deletedIncarnation;
-        header.deletedReference = stream.header.deletedReference;
       }
       stream.header = header;
       stream.producers.reset(header.incarnation, 0, 0);
@@ -229,8 +228,6 @@ final class StreamLifecycle {
     StartThreshold threshold = deleted.startThreshold.mergeWith(computeDeleteThreshold(deleted));
     stream.header = new StreamHeader(0, threshold);
     stream.header.deletedIncarnation = deleted.incarnation;
-    stream.header.deletedReference =
-        deleted.closure == null || shard.isLegacyEntry() ? "" : deleted.reference;
     stream.header.retentionDeadlineMs =
         LongMath.saturatedAdd(
             toEarliestShardTimeMs(threshold.toWallClockMs(shard.getWallClock())),

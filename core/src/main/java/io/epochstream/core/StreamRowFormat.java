@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a stream row. A tombstone is a row with incarnation 0, in which only the deleted
- * incarnation and its reference follow the first three fields.
+ * incarnation follows the first three fields.
  */
 final class StreamRowFormat {
   private static final ImmutableList<StreamHeader.WriteMode> WRITE_MODES =
@@ -33,12 +33,12 @@ final class StreamRowFormat {
     writeThreshold(output, header.startThreshold);
     writeOptionalTime(output, header.retentionDeadlineMs, StreamState.NO_DEADLINE);
     if (!stream.exists()) {
-      writeDeletedStream(output, header);
+      writeVarLong(output, header.deletedIncarnation);
       return;
     }
     output.writeBoolean(header.replacesTombstone);
     if (header.replacesTombstone) {
-      writeDeletedStream(output, header);
+      writeVarLong(output, header.deletedIncarnation);
     }
     output.writeByte(WRITE_MODES.indexOf(header.writeMode));
     writeOptionalString(
@@ -81,12 +81,12 @@ final class StreamRowFormat {
     header.retentionDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
     StreamState stream = new StreamState(name, header, new ProducerTable());
     if (!stream.exists()) {
-      readDeletedStream(input, version, header);
+      header.deletedIncarnation = readVarLong(input);
       return stream;
     }
     header.replacesTombstone = readBoolean(input);
     if (header.replacesTombstone && version >= RowCodec.PREDECESSOR_VERSION) {
-      readDeletedStream(input, version, header);
+      header.deletedIncarnation = readVarLong(input);
     }
     header.writeMode = WRITE_MODES.get(readVarInt(input));
     if (readBoolean(input)) {
@@ -127,18 +127,6 @@ final class StreamRowFormat {
       stream.loadProducer(ProducerRowFormat.readProducer(input, version));
     }
     return stream;
-  }
-
-  private static void writeDeletedStream(ByteBuf output, StreamHeader header) {
-    writeVarLong(output, header.deletedIncarnation);
-    writeString(output, header.deletedReference);
-  }
-
-  private static void readDeletedStream(ByteBuf input, int version, StreamHeader header) {
-    header.deletedIncarnation = readVarLong(input);
-    if (version >= RowCodec.PREDECESSOR_VERSION) {
-      header.deletedReference = readString(input);
-    }
   }
 
   static void writeThreshold(ByteBuf output, StartThreshold threshold) {

@@ -148,11 +148,6 @@ public final class StreamState {
     return header.deletedIncarnation;
   }
 
-  /** Returns the reference of {@link #getDeletedIncarnation} if that was closed, or empty. */
-  public String getDeletedReference() {
-    return header.deletedReference;
-  }
-
   public boolean hasTtl() {
     return header.expiry.ttlMs() != Expiry.UNSET;
   }
@@ -200,7 +195,6 @@ public final class StreamState {
         name.length()
             + header.contentType.length()
             + header.reference.length()
-            + header.deletedReference.length()
             + (header.streamSequence == null ? 0 : header.streamSequence.length())
             + (header.closure == null ? 0 : header.closure.reason().length());
     return STREAM_BYTES + 2L * characterCount + getActiveProducerBytes() + producers.getIdleBytes();

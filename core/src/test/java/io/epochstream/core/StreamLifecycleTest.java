@@ -117,33 +117,6 @@ class StreamLifecycleTest {
   }
 
   @Test
-  void referenceOfAClosedStreamLastsUntilTheNextDelete() {
-    Command.Open open = createOpen(FIRST, START_MS);
-    replica.execute(
-        new Command.Open(FIRST, START_MS, open.concurrentTasks(), 0, open.contentType(), "owner"));
-    replica.closeStream();
-    replica.deleteStream();
-    replica.restart();
-    assertThat(replica.stream.getDeletedReference()).isEqualTo("owner");
-
-    replica.advanceTime(SKEW_MARGIN_MS + 1);
-    assertAccepted(
-        replica.execute(
-            new Command.Open(
-                FIRST,
-                START_MS + SKEW_MARGIN_MS + 1,
-                open.concurrentTasks(),
-                0,
-                open.contentType(),
-                "next")));
-    replica.restart();
-    assertThat(replica.stream.getDeletedReference()).isEqualTo("owner");
-
-    replica.deleteStream();
-    assertThat(replica.stream.getDeletedReference()).isEmpty();
-  }
-
-  @Test
   void version5EntriesReplayWithTheThresholdOfTheClose() {
     replica.shard = new ShardState();
     replica.restart();

@@ -40,10 +40,6 @@ public sealed interface Query extends Request {
     public static final long ANY = Long.MAX_VALUE;
   }
 
-  /** Answered by {@link Response.DeletedReference}, whether or not the name has a stream now. */
-  @InternalApi
-  record DescribeDeleted(String stream) implements StreamQuery {}
-
   /**
    * Reads about {@code maxBytes} of committed records, at least one below the tail. Answered by
    * {@link Response.Records}. The leader restarts the stream's TTL before it reads, unless {@code

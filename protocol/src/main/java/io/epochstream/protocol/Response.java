@@ -24,13 +24,6 @@ public sealed interface Response {
   record Absent(long deletedIncarnation) implements Response {}
 
   /**
-   * The reference of the name's last deleted stream. Empty if that was not closed, or if its
-   * tombstone was purged before the name was reused.
-   */
-  @InternalApi
-  record DeletedReference(String reference) implements Response {}
-
-  /**
    * The result of a create or a plain append.
    *
    * @param duplicate whether the command had already taken effect

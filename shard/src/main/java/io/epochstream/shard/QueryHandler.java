@@ -143,8 +143,6 @@ final class QueryHandler {
       reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
     } else if (query instanceof Query.ReadStaged read) {
       queueStagedRead(read, () -> readStaged(read, stream, callback));
-    } else if (query instanceof Query.DescribeDeleted) {
-      callback.accept(new Response.DeletedReference(stream.getState().getDeletedReference()));
     } else if (query instanceof Query.DescribeAwaited awaited) {
       callback.accept(describeAwaited(awaited, stream.getState()));
     } else {

@@ -47,23 +47,6 @@ class LegacyEntryTest {
     shard.execute(new TestAttempt("chat", 2, 1).writeAll(" noir"));
   }
 
-  /** A tombstone row of 0.2.0 has no reference. */
-  @Test
-  void replayedDeleteKeepsNoReference() {
-    TestAttempt attempt = new TestAttempt("chat", 1, 1);
-    Command.Open open = (Command.Open) attempt.open();
-    shard.execute(
-        new Command.Open(
-            attempt.id(), open.startedAtMs(), open.concurrentTasks(), 0, "text/plain", "owner"),
-        new Command.Prepare(attempt.id(), 0, true),
-        attempt.commit(),
-        new Command.Delete("chat", 0));
-    replayAsVersion6();
-
-    assertThat(shard.call(new Query.DescribeDeleted("chat")))
-        .isEqualTo(new Response.DeletedReference(""));
-  }
-
   /** A live stream's row of 0.2.0 has no deleted incarnation. */
   @Test
   void replayedCreateKeepsNoDeletedIncarnation() {

@@ -90,17 +90,6 @@ final class AdminEndpoint {
         new Query.Describe(TextValues.checkStreamName(name, exchange.getSettings().limits())));
   }
 
-  static void describeDeletedStream(HttpExchange exchange) {
-    String name = exchange.getRequest().getParameter("stream");
-    exchange.forwardRequest(
-        new Query.DescribeDeleted(
-            TextValues.checkStreamName(name, exchange.getSettings().limits())),
-        Response.DeletedReference.class,
-        deleted ->
-            exchange.sendJson(
-                200, JsonReplies.createObject().put("reference", deleted.reference())));
-  }
-
   static void closeStream(HttpExchange exchange) {
     JsonFields fields =
         JsonBody.parseObject(

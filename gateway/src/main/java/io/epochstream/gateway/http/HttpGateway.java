@@ -93,7 +93,6 @@ public final class HttpGateway {
     putRoute(HttpMethod.GET, "/v1/attempts/records", AttemptRecordsEndpoint::readRecords);
     putRoute(HttpMethod.GET, "/v1/streams", AdminEndpoint::listStreams);
     putRoute(HttpMethod.GET, "/v1/streams/describe", AdminEndpoint::describeStream);
-    putRoute(HttpMethod.GET, "/v1/streams/deleted", AdminEndpoint::describeDeletedStream);
     putRoute(HttpMethod.POST, "/v1/streams/close", AdminEndpoint::closeStream);
     putRoute(HttpMethod.POST, "/v1/streams/trim", AdminEndpoint::trimStream);
     putRoute(

@@ -38,7 +38,6 @@ public final class ResponseCodec {
   private static final int REFUSED = 12;
   private static final int NOT_CREATED = 13;
   private static final int ABSENT = 14;
-  private static final int DELETED_REFERENCE = 15;
 
   private ResponseCodec() {}
 
@@ -61,9 +60,6 @@ public final class ResponseCodec {
     } else if (response instanceof Response.Absent absent) {
       output.writeByte(ABSENT);
       writeVarLong(output, absent.deletedIncarnation());
-    } else if (response instanceof Response.DeletedReference deleted) {
-      output.writeByte(DELETED_REFERENCE);
-      writeString(output, deleted.reference());
     } else if (response instanceof Response.Written written) {
       output.writeByte(WRITTEN);
       writeStreamInfo(output, written.stream());
@@ -111,7 +107,6 @@ public final class ResponseCodec {
       case COMMITTED -> new Response.Committed(readVarLong(input), readVarLong(input));
       case DESCRIBED -> new Response.Described(readStreamInfo(input));
       case ABSENT -> new Response.Absent(readVarLong(input));
-      case DELETED_REFERENCE -> new Response.DeletedReference(readString(input));
       case WRITTEN ->
           new Response.Written(
               readStreamInfo(input),

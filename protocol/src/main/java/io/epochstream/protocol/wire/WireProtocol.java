@@ -11,8 +11,8 @@ public final class WireProtocol {
   public static final int VERSION = 2;
 
   /**
-   * A node also accepts this version, which lacks only {@link Query.DescribeAwaited}, {@link
-   * Query.DescribeDeleted} and a snapshot's replaced incarnation.
+   * A node also accepts this version, which lacks only {@link Query.DescribeAwaited} and a
+   * snapshot's replaced incarnation.
    */
   public static final int OLDEST_VERSION = 1;
 

@@ -98,7 +98,6 @@ class SecuredClusterTest {
             "/v1/events?stream=a",
             "/v1/streams",
             "/v1/streams/describe?stream=a",
-            "/v1/streams/deleted?stream=a",
             "/v1/attempts",
             "/v1/node",
             "/v1/node/usage",
