@@ -188,6 +188,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [backdated-operations](backdated-operations.md) | Operations got a time before their arrival |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
+| [catch-up-margins](catch-up-margins.md) | A node near 64 MiB refused small backlogs |
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
 | [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
 | [chat-workflow-cancellation](chat-workflow-cancellation.md) | The manual's chat workflow did not complete after a cancellation |
@@ -263,6 +264,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
 | [pre-upgrade-backup](pre-upgrade-backup.md) | A backup of an earlier release counted as original |
+| [preallocation-on-a-full-disk](preallocation-on-a-full-disk.md) | A small catch-up used the last free byte |
 | [premature-removal](premature-removal.md) | `cluster remove` printed "Complete" too early |
 | [premature-status](premature-status.md) | The status said safe before it was |
 | [prepare-request-timeout](prepare-request-timeout.md) | A prepare ignored a longer request timeout |
@@ -311,6 +313,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |
+| [snapshot-size-estimate](snapshot-size-estimate.md) | Snapshots of incompressible shards reserved too little space |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
@@ -357,4 +360,5 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [upgrade-closing-outcomes](upgrade-closing-outcomes.md) | A closing commit forgot its producer's outcomes after an upgrade |
 | [upgrade-outcome-order](upgrade-outcome-order.md) | A producer's old outcomes displaced a newer commit after an upgrade |
 | [upload-bursts](upload-bursts.md) | A burst of uploads on new connections was reset, or exhausted the heap |
+| [waiting-snapshot-pin](waiting-snapshot-pin.md) | A snapshot that waited for space blocked its source's compaction |
 | [withdrawal-order](withdrawal-order.md) | A retry's records before the withdrawal |
