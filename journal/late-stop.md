@@ -10,7 +10,7 @@ tool calls and started another workflow.
 - The page calls `markAnswerStopped`. The transport then ends each call that commits later, and does not continue the answer. This also
   covers a Stop after the workflow's end, which no worker can see. A reload forgets it.
 - The manual's workflow writes an `abort` chunk in another activity after each stop. No page continues that answer, and a replay ends the
-  calls of an attempt that this chunk follows. It comes too late for a page that reads live, which runs calls at their commit.
+  open calls before this chunk. It comes too late for a page that reads live, which runs calls at their commit.
 
 Holding calls until the stream's end was rejected: it would stall a workflow that waits for the page's result. So a second page that reads
 live still runs the calls. If such a tool returns after the answer's end, the SDK continues the answer in that page.

@@ -5,6 +5,12 @@ An independent model-run test of the chat transport reloaded stopped answers. `o
 
 **Cause.** A replay recognized a stopped call only by an error result, or by `finish` directly before `abort`.
 
-**Fix.** One rule replaces both: the page does not run a call that has no final output before an `abort` in or directly after its attempt.
+**Fix.** One rule replaces both: the page does not run a call that has no final output before an `abort`.
 
-**Test.** `stopped-answers.test.js`, "a replay applies the workflow's abort chunk".
+That rule first covered only an `abort` in or directly after the call's attempt. A second independent model-run test let a parallel activity
+commit between them, and the reload ran the call. A replay now joins consecutive `records` events from the first call until `caught-up`.
+
+**Cost.** The parts after a call appear only once the replay has caught up. [reload-ends-completed-call](reload-ends-completed-call.md) now also
+occurs if a later activity has committed, because the two streams are equal.
+
+**Test.** `stopped-answers.test.js`, "a replay applies the workflow's abort chunk" and "a replay of a call, another attempt and abort".

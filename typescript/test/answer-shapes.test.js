@@ -66,6 +66,7 @@ async function buildMessage(chunks) {
 }
 
 const findLabels = (value) => [...new Set(JSON.stringify(value).match(/<[^>]*>/g))].sort();
+const hasToolCall = (chunks) => chunks.some(({ type }) => type === "tool-input-available");
 const removeSteps = ({ parts, metadata }) => ({
   metadata,
   parts: parts.filter(({ type }) => type !== "step-start"),
@@ -77,7 +78,8 @@ function hasUnansweredCall({ parts }) {
   return stepParts.some(({ state }) => state === "input-available" || state === "approval-requested");
 }
 
-async function runScenario(seed) {
+/** Reads three tasks. `caught-up` follows the first `replayedTaskCount` of them. */
+async function runScenario(seed, replayedTaskCount) {
   const random = createRandom(seed);
   const shape = { hasSteps: random(4) > 0, hasLeadingData: random(2) > 0 };
   const committed = [];
@@ -86,8 +88,14 @@ async function runScenario(seed) {
   const getMessage = () => setImmediate().then(() => chat.lastMessage);
 
   async function* readEvents() {
-    yield { type: "caught-up", offset: 0 };
+    // A replay holds consecutive `records` events from the first one with a call.
+    let isHeld = false;
+    if (replayedTaskCount === 0) {
+      yield { type: "caught-up", offset: 0 };
+    }
     for (let task = 1; task <= 3; task++) {
+      const isReplay = task <= replayedTaskCount;
+      const isCommittedBeforeRead = isReplay && random(3) > 0;
       const producers = random(4) === 0 ? ["a", "b"] : ["a"];
       const startAttempt = (producer, attempt) => ({
         id: { producer, epoch: [0, task, attempt] },
@@ -99,16 +107,28 @@ async function runScenario(seed) {
       while (attempts.length > 0) {
         const index = random(attempts.length);
         const { id, unsent, sent } = attempts[index];
-        if (random(10) === 0) {
+        if (isCommittedBeforeRead) {
+          attempts.splice(index, 1);
+          isHeld ||= hasToolCall(unsent);
+          while (unsent.length > 0) {
+            const records = unsent.splice(0, 1 + random(12));
+            yield { type: "records", offset: committed.length, records: structuredClone(records), ...id };
+            committed.push(...records);
+          }
+          expected = await buildMessage(committed);
+        } else if (random(10) === 0) {
+          isHeld = false;
           attempts[index] = startAttempt(id.producer, id.epoch[2] + 1);
           yield { type: "withdraw", ...id };
         } else if (unsent.length > 0) {
+          isHeld = false;
           const records = unsent.splice(0, 1 + random(4));
           sent.push(...records);
           yield { type: "provisional", records: structuredClone(records), ...id };
         } else {
           attempts.splice(index, 1);
           const type = random(4) === 0 ? "records" : "commit";
+          isHeld = isReplay && type === "records" && (isHeld || hasToolCall(sent));
           yield {
             type,
             offset: committed.length,
@@ -122,12 +142,20 @@ async function runScenario(seed) {
         const provisional = attempts.flatMap((attempt) => attempt.sent);
         const isBlocked = hasUnansweredCall(expected);
         hasExactSteps &&= !(isBlocked && shape.hasLeadingData);
+        if (isHeld) {
+          continue;
+        }
         if (provisional.length === 0) {
           expect(removeSteps(await getMessage())).toEqual(removeSteps(expected));
         } else if (!isBlocked || provisional.some(({ type }) => type === "start-step")) {
           const content = [...committed, ...provisional].filter(({ type }) => type !== "message-metadata");
           expect(findLabels((await getMessage()).parts)).toEqual(findLabels(content));
         }
+      }
+      if (task === replayedTaskCount) {
+        isHeld = false;
+        yield { type: "caught-up", offset: committed.length };
+        expect(removeSteps(await getMessage())).toEqual(removeSteps(expected));
       }
     }
   }
@@ -155,13 +183,19 @@ async function runScenario(seed) {
   expect(announced).toEqual(committed.filter(({ type }) => /^(data-|tool-input-available)/.test(type)));
 }
 
-test("answers of random shapes appear as written, vanish if withdrawn and announce each commit once", async () => {
-  for (let seed = 1; seed <= SEED_COUNT; seed++) {
-    await runScenario(seed).catch((cause) => {
-      throw new Error(`seed ${seed} failed`, { cause });
-    });
-  }
-});
+test.each([
+  ["a live read", () => 0],
+  ["a replay", (seed) => 1 + (seed % 3)],
+])(
+  "answers of random shapes appear as written, vanish if withdrawn and announce each commit once, in %s",
+  async (_, getReplayedTaskCount) => {
+    for (let seed = 1; seed <= SEED_COUNT; seed++) {
+      await runScenario(seed, getReplayedTaskCount(seed)).catch((cause) => {
+        throw new Error(`seed ${seed} failed`, { cause });
+      });
+    }
+  },
+);
 
 test("an attempt's own reset-step removes only its last step", async () => {
   const [generateText] = PART_GENERATORS;

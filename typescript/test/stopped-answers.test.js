@@ -181,6 +181,36 @@ test.each([
   expect(onToolCall).not.toHaveBeenCalled();
 });
 
+/** Commits each of `attempts`, closes the stream and replays it in a new page. */
+async function replayAttempts(attempts) {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  for (const [index, chunks] of attempts.entries()) {
+    await commitRecords(client, stream, [0, index + 1, 1], chunks, { close: index === attempts.length - 1 });
+  }
+  const onToolCall = vi.fn();
+  const chat = createPlainChat({ client, findAnswer: () => ({ stream }) }, { onToolCall });
+  await chat.resumeStream();
+  expect(chat.error).toBeUndefined();
+  return { chat, onToolCall };
+}
+
+test.each([
+  ["abort", 0, "output-error"],
+  ["finish", 1, "input-available"],
+])(
+  "a replay of a call, another attempt and %s runs onToolCall %d times",
+  async (type, callCount, expectedState) => {
+    const { chat, onToolCall } = await replayAttempts([
+      [START_STEP, CALL, FINISH_STEP],
+      [{ type: "data-a", data: 1 }],
+      [{ type }],
+    ]);
+    expect(onToolCall).toHaveBeenCalledTimes(callCount);
+    expect(getToolStates(chat)).toEqual([expectedState]);
+    expect(chat.lastMessage.parts.at(-1).type).toBe("data-a");
+  },
+);
+
 test("the page does not run a call that a stop has ended", async () => {
   const onToolCall = vi.fn();
   const { chat } = createAutomaticChat([await stopDuringTool()], { onToolCall });
@@ -327,6 +357,62 @@ test("a stop ends a call that was approved while the answer streamed", async () 
   await stopOpenAnswer(answer);
   await expectFailure("A Stop does not end a call that was approved while the answer streamed", () =>
     expect(getToolStates(answer.chat)).toEqual(["output-error"]),
+  );
+});
+
+test("an approval between a stop and the stream's end is sent", async () => {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [START_STEP, CALL, APPROVAL_REQUEST, FINISH_STEP]);
+  const startAnswer = vi
+    .fn()
+    .mockReturnValueOnce({ stream })
+    .mockRejectedValue(new Error("startAnswer has no second answer"));
+  const chat = createPlainChat(
+    { client, startAnswer },
+    { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithApprovalResponses },
+  );
+  const answered = chat.sendMessage({ text: "?" });
+  await expect.poll(() => getToolStates(chat)).toEqual(["approval-requested"]);
+  chat.transport.markAnswerStopped(chat.id);
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await commitRecords(client, stream, [0, 2, 1], [{ type: "abort" }], { close: true });
+  await answered;
+  await expectFailure("An approval between a Stop and the stream's end is not sent", () =>
+    expect(startAnswer).toHaveBeenCalledTimes(2),
+  );
+});
+
+test("a stop keeps the page's result for a continued message's approved call", async () => {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [{ type: "data-a", data: 1 }]);
+  const approval = { id: "approval", approved: true };
+  const part = { type: "tool-pay", toolCallId: "call", state: "approval-responded", input: {}, approval };
+  const chat = createPlainChat(
+    { client, startAnswer: () => ({ stream }) },
+    { messages: [{ id: "answer", role: "assistant", parts: [part] }] },
+  );
+  const answered = chat.sendMessage();
+  await expect.poll(() => chat.lastMessage.parts.at(-1).type).toBe("data-a");
+  await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
+  expect(getToolStates(chat)).toEqual(["output-available"]);
+  await stopOpenAnswer({ stream, chat, answered });
+  await expectFailure("A Stop overwrites the page's result for a continued message's approved call", () =>
+    expect(getToolStates(chat)).toEqual(["output-available"]),
+  );
+});
+
+test("a replay runs onToolCall for a call that the page completed before the stop", async () => {
+  const answer = await startOpenAnswer([CALL, FINISH_STEP]);
+  await expect.poll(() => answer.onToolCall.mock.calls.length).toBe(1);
+  await answer.chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
+  await stopOpenAnswer(answer);
+  expect(getToolStates(answer.chat)).toEqual(["output-available"]);
+  const onToolCall = vi.fn();
+  const chat = createPlainChat({ client, findAnswer: () => ({ stream: answer.stream }) }, { onToolCall });
+  await chat.resumeStream();
+  expect(chat.error).toBeUndefined();
+  await expectFailure("A reload reports a call that the page completed as stopped", () =>
+    expect(onToolCall).toHaveBeenCalledOnce(),
   );
 });
 

@@ -8,7 +8,7 @@ type RecordsEvent = Extract<StreamEvent<Chunk>, { type: "records" }>;
 /**
  * Joins the `records` events of a large attempt from a tool call to the end of its step. Only the
  * step's end shows whether the page may run the call, or whether a stop has ended it. While the
- * read catches up, it also joins the rest of that attempt and an `abort` that the workflow wrote after it.
+ * read catches up, it also joins all later records, since other attempts can commit before the workflow's `abort`.
  */
 export async function* joinToolCallPages(
   client: EpochStreamClient,
@@ -36,6 +36,10 @@ export async function* joinToolCallPages(
         } else if (event.type === "records" && event.records[0]?.type === "abort") {
           yield { ...held, records: [...held.records, event.records[0]] };
           event = { ...event, offset: event.offset + 1, records: event.records.slice(1) };
+        } else if (event.type === "records" && !isCaughtUp) {
+          // The joined event has the later attempt's key, so this one ends the preview of `held`.
+          yield { ...held, records: [] };
+          event = { ...event, offset: held.offset, records: held.records.concat(event.records) };
         } else {
           yield held;
         }

@@ -1,0 +1,12 @@
+# A Stop overwrites the page's result for a continued message's approved call
+
+Open. An independent model-run test of the chat transport approved a page's tool, added its output after the next answer had started,
+and pressed Stop before any commit. The call became `output-error`.
+
+**Cause.** The fix for [stop-before-approved-call](stop-before-approved-call.md) ends each approved call that the stream has not updated.
+The transport has only the message as it was at the request, so it cannot see the later result.
+
+**Tried.** A build without those results kept the page's output on real processes. But with `experimental_queue`, the next question then ran a
+stopped tool. That is worse, so it was discarded.
+
+**Test.** `stopped-answers.test.js`, "a stop keeps the page's result for a continued message's approved call", an expected failure.
