@@ -15,3 +15,19 @@ request timeout or a smaller connection closes them. The 16 KiB of an event stre
 stalled tail has no timeout, so charging it would get writes refused indefinitely.
 
 **Tests.** `RequestMemoryTest`: `smallResponsesOfStalledClientsWithATokenAreBounded`, `smallResponsesAreChargedUntilTheSocketAcceptsThem`.
+
+## Responses of 16 to 32 KiB
+
+An independent model-run test of that fix pipelined `GET /v1/openapi.json` (30 KB) and read nothing. A node with a heap of 128 MiB
+ran out of direct memory within 2,560 connections, with or without a token. The case without a token was a regression.
+
+**Cause.** The account was charged only for bodies up to 16 KiB, and the hard limit of `OutputBudget` refuses only those above 32 KiB.
+Between them, only the `PageScheduler` applied a limit, and other endpoints do not pass it.
+
+**Fix.** A body above 16 KiB is also charged to the account if the connection has no token, or if the budget is above its hard limit.
+The latter also schedules an eviction. Headers are charged for every size. Charging every body would close slow readers whose pages
+the scheduler has admitted.
+
+**Cost.** Such a body counts in both pools. Each response sums the lengths of its headers.
+
+**Tests.** `RequestMemoryTest`: `responsesOfAnySize*` (1 to 200 KB), `responsesAboveTheHardLimitEvictStalledClients`.

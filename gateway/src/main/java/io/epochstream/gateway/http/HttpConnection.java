@@ -16,14 +16,12 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -236,19 +234,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Writes the last part of the current response, and starts the next request. */
-  void finishResponse(IncomingRequest request, LastHttpContent lastPart) {
+  void finishResponse(IncomingRequest request, LastHttpContent lastPart, long responseBytes) {
     releaseBody(request);
     closing |= !request.isKeepAlive();
     if (closing && request.getRefusal() != null) {
       // The client may still be sending this request.
       queuedRequests.clear();
       decoder.removeFromPipeline();
-      writeLastPart(lastPart)
+      writeLastPart(lastPart, responseBytes)
           .addListener(written -> LingeringClose.closeChannel(getContext().channel()));
     } else if (closing) {
-      writeLastPart(lastPart).addListener(ChannelFutureListener.CLOSE);
+      writeLastPart(lastPart, responseBytes).addListener(ChannelFutureListener.CLOSE);
     } else {
-      writeLastPart(lastPart).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+      writeLastPart(lastPart, responseBytes)
+          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
     exchange = null;
 
@@ -258,14 +257,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /**
-   * Charges {@code lastPart} to the account until the socket has accepted it, because the {@link
-   * OutputBudget} exempts small responses. Disconnects if the account refuses the charge.
+   * Charges {@code responseBytes}, which the {@link OutputBudget} does not bound, to the account
+   * until the socket has accepted {@code lastPart}. Disconnects if the account refuses the charge.
    */
-  private ChannelFuture writeLastPart(LastHttpContent lastPart) {
-    int bodyBytes = lastPart.content().readableBytes();
+  private ChannelFuture writeLastPart(LastHttpContent lastPart, long responseBytes) {
     ChannelFuture write = getContext().writeAndFlush(lastPart);
     if (!write.isDone()) {
-      long sizeBytes = PENDING_WRITE_OVERHEAD_BYTES + countHeaderBytes(lastPart) + bodyBytes;
+      long sizeBytes = PENDING_WRITE_OVERHEAD_BYTES + responseBytes;
       if (account.tryAddBytes(sizeBytes)) {
         write.addListener(written -> account.releaseBytes(sizeBytes));
       } else {
@@ -275,16 +273,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
     }
     return write;
-  }
-
-  private static long countHeaderBytes(LastHttpContent lastPart) {
-    long byteCount = 0;
-    if (lastPart instanceof HttpResponse response) {
-      for (Map.Entry<String, String> header : response.headers()) {
-        byteCount += header.getKey().length() + header.getValue().length();
-      }
-    }
-    return byteCount;
   }
 
   void shutDown() {

@@ -169,8 +169,12 @@ public final class HttpExchange {
           .write(
               new DefaultHttpResponse(
                   HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), getResponseHeaders()));
-      new LargeBodyWriter(getLoop(), getContext(), gateway.getOutputBudget()).writeBody(body);
-      finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      OutputBudget budget = gateway.getOutputBudget();
+      // The account bounds a body that tryAdmitEncoding admitted above the hard limit.
+      boolean isBoundedByBudget = budget.checkHardLimit(0) && getAccount().isAuthenticated();
+      int chargedBodyBytes = isBoundedByBudget ? 0 : body.readableBytes();
+      new LargeBodyWriter(getLoop(), getContext(), budget).writeBody(body);
+      finishResponse(LastHttpContent.EMPTY_LAST_CONTENT, chargedBodyBytes);
       return;
     }
     finishResponse(
@@ -179,7 +183,8 @@ public final class HttpExchange {
             HttpResponseStatus.valueOf(status),
             isHead ? Unpooled.EMPTY_BUFFER : body,
             getResponseHeaders(),
-            EmptyHttpHeaders.INSTANCE));
+            EmptyHttpHeaders.INSTANCE),
+        isHead ? 0 : body.readableBytes());
   }
 
   /**
@@ -209,7 +214,7 @@ public final class HttpExchange {
 
   /** Ends a streaming response after {@link #markFinished}, once its body has been written. */
   void endStreamingResponse() {
-    connection.finishResponse(request, LastHttpContent.EMPTY_LAST_CONTENT);
+    connection.finishResponse(request, LastHttpContent.EMPTY_LAST_CONTENT, /* responseBytes= */ 0);
   }
 
   private void setConnectionHeader() {
@@ -220,11 +225,20 @@ public final class HttpExchange {
     }
   }
 
-  void finishResponse(LastHttpContent lastPart) {
+  private void finishResponse(LastHttpContent lastPart, int chargedBodyBytes) {
     if (!finished) {
       markFinished();
-      connection.finishResponse(request, lastPart);
+      connection.finishResponse(request, lastPart, countHeaderBytes() + chargedBodyBytes);
     }
+  }
+
+  private long countHeaderBytes() {
+    long byteCount = 0;
+    for (var headers = getResponseHeaders().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      byteCount += header.getKey().length() + header.getValue().length();
+    }
+    return byteCount;
   }
 
   boolean isFinished() {

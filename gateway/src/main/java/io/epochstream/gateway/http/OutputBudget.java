@@ -83,8 +83,15 @@ final class OutputBudget implements OutputMemory {
    * source.
    */
   boolean tryAdmitEncoding(long unsentBytes, long countedBytes) {
-    if (unsentBytes <= 2 * EXEMPT_BYTES
-        || Math.max(0, usedBytes - countedBytes) - limitBytes < limitBytes / 4) {
+    return unsentBytes <= 2 * EXEMPT_BYTES || checkHardLimit(countedBytes);
+  }
+
+  /**
+   * Returns whether the used memory, less {@code countedBytes}, is below the hard limit. If not, it
+   * schedules an eviction of stalled connections.
+   */
+  boolean checkHardLimit(long countedBytes) {
+    if (Math.max(0, usedBytes - countedBytes) - limitBytes < limitBytes / 4) {
       return true;
     }
     if (!overrunEvictionScheduled) {
@@ -139,6 +146,9 @@ final class OutputBudget implements OutputMemory {
     for (Holder holder : stalledHolders) {
       if (usedBytes < targetBytes) {
         return;
+      }
+      if (!holder.getChannel().isOpen()) {
+        continue; // Pipelined responses share a channel.
       }
       // Bypasses a TLS handler, which would wait to send its close_notify behind the output.
       holder.getChannel().pipeline().firstContext().close();

@@ -26,6 +26,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
@@ -242,16 +243,62 @@ class RequestMemoryTest {
       assertThat(ConnectionBudget.getAccount(socket).trySetAuthenticated(true)).isTrue();
       sendText(socket, requests);
     }
+
+    assertThat(countUnsentBytes()).isLessThan(POOL_BYTES + 200 * (4 << 10));
+    assertThat(sendText(openSocket(), requests)).startsWith("HTTP/1.1 404");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 16_384, 16_385, 30_000, 32_768, 32_769, 70_000, 200_000})
+  void responsesOfAnySizeWithoutATokenStayWithinTheirPool(int bodyBytes) {
+    openStalledClients(200, bodyBytes, /* authenticated= */ false);
+
+    // Netty adds an overhead per buffer.
+    assertThat(countUnsentBytes()).isBetween(1L, POOL_BYTES * 9L / 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 16_384, 16_385, 30_000, 32_768, 32_769, 70_000, 200_000})
+  void responsesOfAnySizeWithATokenAreBounded(int bodyBytes) {
+    openStalledClients(200, bodyBytes, /* authenticated= */ true);
+
+    assertThat(countUnsentBytes())
+        .isBetween(1L, POOL_BYTES + OUTPUT_BYTES * 5L / 4 + bodyBytes + 200 * (4 << 10));
+  }
+
+  @Test
+  void responsesAboveTheHardLimitEvictStalledClients() {
+    openStalledClients(200, 30_000, /* authenticated= */ true);
+
+    cluster.advanceTime(Duration.ofSeconds(1));
+    assertThat(sendText(openSocket(), "GET /body HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+    cluster.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(gateway.getOutputBudget().getUsedBytes()).isLessThan(OUTPUT_BYTES);
+  }
+
+  private void openStalledClients(int clientCount, int bodyBytes, boolean authenticated) {
+    byte[] body = new byte[bodyBytes];
+    gateway.addRoute(
+        HttpMethod.GET,
+        "/body",
+        Access.Action.NONE,
+        exchange -> exchange.sendBytes(200, "application/octet-stream", body));
+    for (int i = 0; i < clientCount; i++) {
+      EmbeddedChannel socket = stallOutput(openSocket());
+      assertThat(ConnectionBudget.getAccount(socket).trySetAuthenticated(authenticated)).isTrue();
+      sendText(socket, "GET /body HTTP/1.1\r\n\r\n".repeat(40));
+      sockets.forEach(EmbeddedChannel::runPendingTasks);
+    }
+  }
+
+  private long countUnsentBytes() {
     // An eviction closes its socket in a task.
     sockets.forEach(EmbeddedChannel::runPendingTasks);
-    long unsentBytes =
-        sockets.stream()
-            .filter(EmbeddedChannel::isOpen)
-            .mapToLong(socket -> socket.unsafe().outboundBuffer().totalPendingWriteBytes())
-            .sum();
-
-    assertThat(unsentBytes).isLessThan(POOL_BYTES + 200 * (4 << 10));
-    assertThat(sendText(openSocket(), requests)).startsWith("HTTP/1.1 404");
+    return sockets.stream()
+        .filter(EmbeddedChannel::isOpen)
+        .mapToLong(socket -> socket.unsafe().outboundBuffer().totalPendingWriteBytes())
+        .sum();
   }
 
   @Test
