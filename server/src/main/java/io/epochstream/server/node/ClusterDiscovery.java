@@ -115,7 +115,7 @@ final class ClusterDiscovery {
   private void checkOptions(NodeInfo node) {
     checkState(
         node.address().equals(options.getAdvertisedAddress())
-            && (options.machine == null || options.machine.equals(node.machine())),
+            && (options.machine == null || NodeIdentity.matchesMachine(node, options.machine)),
         "%s belongs to the node with --advertise=%s --machine=%s. Use those values, or move the whole cluster to other addresses with 'epochstream cluster relocate'",
         options.dataDirectory,
         node.address(),

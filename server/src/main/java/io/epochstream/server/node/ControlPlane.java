@@ -32,6 +32,7 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.shard.ShardContext;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -260,16 +261,17 @@ public final class ControlPlane {
    * node. This includes a removed node: a restarted replica probes it unless a checkpoint or a peer
    * shows that its removal has committed.
    */
-  private ControlMessage answerJoin(NodeInfo candidate) {
-    NodeRecord member = context.map().findNodeAt(candidate.address());
+  private ControlMessage answerJoin(NodeInfo joiningNode) {
+    NodeRecord member = context.map().findNodeAt(joiningNode.address());
     if (member != null) {
       NodeInfo node = member.info();
-      return node.machine().equals(candidate.machine())
+      return NodeIdentity.matchesMachine(node, joiningNode.machine())
           ? new ControlMessage.Joined(clusterId, node, context.map().encodeRecords())
           : new Refused(
               "%s is node %d, with --machine=%s; use that value, or remove that node first"
                   .formatted(node.address(), node.id(), node.machine()));
     }
+    NodeInfo candidate = resolveMachineName(joiningNode);
     if (context
         .map()
         .streamMembers()
@@ -292,6 +294,19 @@ public final class ControlPlane {
     }
     context.sendToController(new ControlMessage.AddNode(candidate), reply -> {});
     return new Unavailable("the controller has not assigned a node id yet");
+  }
+
+  /** Returns {@code node} with the name under which the map has its machine, if it has one. */
+  private NodeInfo resolveMachineName(NodeInfo node) {
+    return context
+        .map()
+        .streamMembers()
+        .map(NodeRecord::info)
+        .filter(member -> NodeIdentity.matchesMachine(member, node.machine()))
+        .map(NodeInfo::machine)
+        .max(Comparator.comparing(node.machine()::equals))
+        .map(machine -> new NodeInfo(node.id(), node.address(), machine, node.zone()))
+        .orElse(node);
   }
 
   private void confirmRemoval(

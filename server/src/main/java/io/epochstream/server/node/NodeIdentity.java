@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -139,6 +140,15 @@ public record NodeIdentity(
             mapFile.clusterId().isEmpty()
                 ? StorageOwner.NO_STAMP
                 : StorageOwner.of(mapFile.clusterId(), mapFile.nodeId()).stamp());
+  }
+
+  /**
+   * Returns whether {@code machine} names the machine of {@code node}. In the POSIX locale,
+   * releases before 0.3.0 stored U+FFFD for each non-ASCII byte of that name.
+   */
+  static boolean matchesMachine(NodeInfo node, String machine) {
+    return node.machine().equals(machine)
+        || node.machine().equals(new String(machine.getBytes(UTF_8), US_ASCII));
   }
 
   NodeIdentity withZone(String zone) {

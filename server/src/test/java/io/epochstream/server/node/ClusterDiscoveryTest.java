@@ -126,6 +126,23 @@ class ClusterDiscoveryTest {
         .until(() -> fetchStatus(address).nodes().get(0).zone().equals("east"));
   }
 
+  @Test
+  void machineNameStoredInThePosixLocaleMatchesItsOriginal() throws IOException {
+    String storedName = "z\uFFFD\uFFFDrich-1";
+    HostAndPort address = addresses.get(0);
+    List<HostAndPort> seeds = List.of(address);
+    new FoundingRequest(1, 1).writeTo(new FileDisk(getDataDirectory(address)));
+    startNode(address, seeds, "--machine=" + storedName).join().close();
+
+    assertThatThrownBy(startNode(address, seeds, "--machine=z\u00fcrich-2")::join)
+        .hasMessageContaining("belongs to the node with");
+    startNode(address, seeds, "--machine=z\u00fcrich-1").join();
+    startNode(addresses.get(1), seeds, "--machine=z\u00fcrich-1").join();
+
+    assertThat(fetchStatus(address).nodes().stream().map(node -> node.machine()))
+        .containsExactly(storedName, storedName);
+  }
+
   private Path getDataDirectory(HostAndPort address) {
     return directory.resolve(Integer.toString(address.getPort()));
   }
