@@ -31,3 +31,7 @@ the scheduler has admitted.
 **Cost.** Such a body counts in both pools. Each response sums the lengths of its headers.
 
 **Tests.** `RequestMemoryTest`: `responsesOfAnySize*` (1 to 200 KB), `responsesAboveTheHardLimitEvictStalledClients`.
+
+**Event streams** with 16 to 32 KiB of unsent output had the same gap, and now also schedule that eviction
+(`stalledTailsBelow32KibAreEvictedAboveTheHardLimit`). Counting their first 16 KiB as well was tried and dropped: blocked readers of one
+shared event then exceeded the limit in `liveCommitToManyReadersStaysWithinTheLimit` and `stalledReadersShareAnExpandedEncoding`.

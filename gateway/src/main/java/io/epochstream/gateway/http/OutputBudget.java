@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Accounts for the unsent output of one loop's HTTP responses. Owned by that loop.
  *
- * <p>The {@link PageScheduler} keeps the total within the limit. Only while reads wait for memory
- * does it have stalled connections closed.
+ * <p>The {@link PageScheduler} keeps the total within the limit. Only while reads wait for memory,
+ * or above the hard limit, are stalled connections closed.
  */
 final class OutputBudget implements OutputMemory {
   /** A response may hold this much without being accounted for. */

@@ -273,6 +273,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
         getUnsentBytes() > OutputBudget.EXEMPT_BYTES || (holdsBudget && getUnsentBytes() > 0);
     if (holdsBudget) {
       budget.addHolder(this);
+      boolean unused = budget.checkHardLimit(0);
     } else {
       budget.removeHolder(this);
     }

@@ -467,6 +467,20 @@ class RequestMemoryTest {
   }
 
   @Test
+  void stalledTailsBelow32KibAreEvictedAboveTheHardLimit() {
+    String text = "\u0001".repeat(5000); // 30 KB with JSON escapes.
+    for (int i = 0; i < 200; i++) {
+      openStalledTail("/v1/events?stream=s" + i, "s" + i);
+      commitText(cluster.subscribers.size() - 1, (i + text).getBytes(UTF_8), (byte) 'a');
+      cluster.advanceTime(Duration.ofMillis(20));
+    }
+    cluster.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(gateway.getOutputBudget().getUsedBytes())
+        .isBetween(OUTPUT_BYTES / 2L, OUTPUT_BYTES * 11L / 8);
+  }
+
+  @Test
   void expandedResponsesOfStalledClientsAreBounded() {
     String request =
         createPost("/v1/attempts/batch", "{\"operations\":[{}" + ",{}".repeat(999) + "]}");
