@@ -181,6 +181,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [append-racing-open](append-racing-open.md) | An HTTP append that raced its open was stored as raw JSON |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
 | [approval-after-stop](approval-after-stop.md) | An approval in a stopped answer was never sent |
+| [approval-before-stream-end-is-not-sent](approval-before-stream-end-is-not-sent.md) | An approval between a Stop and the stream's end is not sent |
 | [argument-locale](argument-locale.md) | Non-ASCII arguments in the POSIX locale |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
 | [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
@@ -200,6 +201,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [compaction-heap](compaction-heap.md) | Compaction of compressible records exhausted the heap |
 | [compaction-space](compaction-space.md) | Compaction used the last free byte |
 | [completion-by-id](completion-by-id.md) | A completion by id from a TypeScript activity |
+| [conformance-under-load](conformance-under-load.md) | The conformance suite failed beside the other tests |
 | [connection-memory](connection-memory.md) | What a connection retained was outside every budget |
 | [content-kind-cache-size](content-kind-cache-size.md) | A gateway's cache of content types ignored its names' length |
 | [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
@@ -272,6 +274,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
+| [reload-ends-completed-call](reload-ends-completed-call.md) | A reload reports a call that the page completed as stopped |
 | [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
 | [relocated-segment-salvage](relocated-segment-salvage.md) | A salvage erased an intact segment after a relocation |
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
@@ -322,6 +325,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
+| [stop-overwrites-continued-result](stop-overwrites-continued-result.md) | A Stop overwrites the page's result for a continued message's approved call |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
