@@ -97,8 +97,11 @@ final class AttemptTransitions {
     }
     long offset = stream.header.nextOffset;
     stream.header.nextOffset += attempt.recordCount;
-    // An empty record stages one byte, its length.
-    if (stream.getContentKind() == ContentKind.TEXT && attempt.stagedBytes > attempt.recordCount) {
+    // An empty record stages one byte, its length. In a legacy row, any record leaves the suffix
+    // unknown.
+    boolean changesSuffix =
+        shard.isLegacyEntry() ? attempt.recordCount > 0 : attempt.stagedBytes > attempt.recordCount;
+    if (stream.getContentKind() == ContentKind.TEXT && changesSuffix) {
       stream.header.textSuffix = attempt.textSuffix;
     }
     producer.setFences(producer.getFences().withFinishedTask(epoch));

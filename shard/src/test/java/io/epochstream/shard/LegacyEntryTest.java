@@ -47,6 +47,16 @@ class LegacyEntryTest {
     shard.execute(new TestAttempt("chat", 2, 1).writeAll(" noir"));
   }
 
+  /** A row of 0.2.0 does not show that its records are empty, so any byte may follow them. */
+  @Test
+  void replayedEmptyRecordLeavesTheTextSuffixUnknown() {
+    TestAttempt next = new TestAttempt("chat", 2, 1);
+    shard.execute(new TestAttempt("chat", 1, 1).writeAll(""));
+    replayAsVersion6();
+
+    shard.execute(next.open(), new Command.Append(next.id(), 0, encodeLatin1("\u0080")));
+  }
+
   /** A live stream's row of 0.2.0 has no deleted incarnation. */
   @Test
   void replayedCreateKeepsNoDeletedIncarnation() {
