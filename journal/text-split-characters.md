@@ -20,7 +20,7 @@ The check precedes the log, so stored entries apply as before. A resend is not c
 until the character is completed. An undecided attempt takes one to five bytes more, and each replica unpacks the appends of a text stream.
 
 **Undone.** For a while, a later attempt had to complete a committed incomplete character. An independent model-run test of that fix showed that this blocked
-the workflow for good, where 0.2.0 continued: an HTTP attempt sends strings, and cannot complete one. That boundary is unchecked again. For the same reason,
+the workflow for good, where 0.2.0 continued: an HTTP attempt sends strings, and cannot complete one. That boundary is now checked [only before a continuation byte](continuation-between-attempts.md). For the same reason,
 an attempt without text of its own may close the stream there.
 
 **Open.** Stored text is not repaired, because its charset is unknown. The boundary between two overlapping attempts is unchecked, because their outcomes and order are

@@ -205,9 +205,11 @@ final class AttemptWrites {
     // The text of a legacy entry was not validated, so its suffix stays unknown.
     if (!shard.isLegacyEntry()) {
       long sequence = attempt.recordCount - records.getRecordCount();
+      long precedingBytes = attempt.stagedBytes - records.getSizeBytes();
       attempt.textSuffix =
           Utf8Suffix.appendRecords(
-              TextValidator.getPrecedingSuffix(stream, attempt, sequence), records);
+              TextValidator.getPrecedingSuffix(stream, attempt, sequence, precedingBytes, records),
+              records);
     }
   }
 

@@ -83,25 +83,43 @@ public final class TextValidator {
     }
     return validateRecords(
         attempt != null && append.sequence() == attempt.recordCount
-            ? getPrecedingSuffix(stream, attempt, append.sequence())
+            ? getPrecedingSuffix(
+                stream, attempt, append.sequence(), attempt.stagedBytes, append.records())
             : Utf8Suffix.UNKNOWN,
         append.records(),
         /* endsStream= */ false);
   }
 
   /**
-   * Returns the {@link Utf8Suffix} that the next record of {@code attempt}, at {@code sequence},
-   * continues. Another undecided attempt may or may not commit before the first record. An
-   * incomplete committed character is ignored, because it would block every later attempt.
+   * Returns the {@link Utf8Suffix} that {@code records} of {@code attempt}, at {@code sequence},
+   * continue. Another undecided attempt may or may not commit before the first record. An
+   * incomplete committed character applies only to an attempt whose first byte is a continuation
+   * byte, because it would block the valid text of every other attempt.
+   *
+   * @param precedingBytes the staged bytes before {@code records}, of which an empty record has one
    */
-  static int getPrecedingSuffix(StreamState stream, Attempt attempt, long sequence) {
-    if (sequence > 0) {
+  static int getPrecedingSuffix(
+      StreamState stream,
+      Attempt attempt,
+      long sequence,
+      long precedingBytes,
+      RecordBatch records) {
+    if (precedingBytes > sequence) {
       return attempt.textSuffix;
     }
-    int committedSuffix = stream.header.textSuffix;
-    return stream.getUndecidedAttemptCount() == 1 && !Utf8Suffix.isIncomplete(committedSuffix)
-        ? committedSuffix
-        : Utf8Suffix.UNKNOWN;
+    int committedSuffix =
+        stream.getUndecidedAttemptCount() == 1 ? stream.header.textSuffix : Utf8Suffix.UNKNOWN;
+    if (Utf8Suffix.isIncomplete(committedSuffix)) {
+      return startsWithContinuation(records) ? committedSuffix : Utf8Suffix.UNKNOWN;
+    }
+    return sequence > 0 ? attempt.textSuffix : committedSuffix;
+  }
+
+  private static boolean startsWithContinuation(RecordBatch records) {
+    return records.toList().stream()
+        .filter(record -> record.length > 0)
+        .limit(1)
+        .anyMatch(record -> isContinuation(record[0]));
   }
 
   /** Checks the characters that are split between records. */

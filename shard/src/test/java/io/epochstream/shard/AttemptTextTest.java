@@ -74,6 +74,23 @@ class AttemptTextTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void continuationInTheNextAttemptIsValidated(int emptyRecordCount) {
+    shard.execute(attempt.prepare(1), attempt.commit(), next.open());
+    if (emptyRecordCount > 0) {
+      shard.execute(next.append(0, ""));
+    }
+
+    assertThat(shard.getErrorCode(createNextAppend(emptyRecordCount, "80808062")))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    shard.execute(createNextAppend(emptyRecordCount, "80"));
+    shard.electLeader(1);
+    assertThat(shard.getErrorCode(createNextAppend(emptyRecordCount + 1, "8080")))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    shard.execute(createNextAppend(emptyRecordCount + 1, "8062"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"b", ""})
   void incompleteCharacterBlocksNoLaterAppend(String firstRecord) {
     shard.execute(attempt.prepare(1), attempt.commit(), next.open());
@@ -141,8 +158,12 @@ class AttemptTextTest {
   }
 
   private Command createContinuation() {
+    return createNextAppend(0, "8080");
+  }
+
+  private Command createNextAppend(int sequence, String hexRecord) {
     return new Command.Append(
-        next.id(), 0, RecordBatch.of(List.of(HexFormat.of().parseHex("8080"))));
+        next.id(), sequence, RecordBatch.of(List.of(HexFormat.of().parseHex(hexRecord))));
   }
 
   private Command createAppend(long sequence, String... hexRecords) {
