@@ -244,9 +244,9 @@ final class EventsResponse {
         sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
         return;
       }
-      if (event instanceof TailEvent.Records committed
-          && textAligner.getCommittedAligner().isCharacterTrimmed(committed.records())) {
-        sendFailure(streams.get(streamIndex), Utf8Aligner.CHARACTER_TRIMMED);
+      Response.Refused refusal = kind == ContentKind.TEXT ? textAligner.findRefusal(event) : null;
+      if (refusal != null) {
+        sendFailure(streams.get(streamIndex), refusal);
         return;
       }
       encoder.writeEvent(

@@ -48,7 +48,8 @@ final class JsonReplies {
     if (stream != null) {
       problem.put("stream", stream.name());
       putOffsets(problem, stream);
-    } else if (refusal.equals(Utf8Aligner.CHARACTER_TRIMMED)) {
+    }
+    if (refusal.detail().equals(Utf8Aligner.CHARACTER_TRIMMED.detail())) {
       // The token of firstOffset would be refused again.
       problem.put("earliestOffset", "-1");
     }

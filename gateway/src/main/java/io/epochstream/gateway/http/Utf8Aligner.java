@@ -12,6 +12,7 @@ import io.epochstream.protocol.StreamInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a character that is split between text records into the record where it ends, because an
@@ -22,6 +23,12 @@ final class Utf8Aligner {
       new Response.Refused(
           ErrorCode.OFFSET_TRIMMED,
           "the offset is inside a UTF-8 character whose first byte is trimmed; read from offset -1");
+
+  /** A resume drops the provisional records, and reads their committed copy. */
+  private static final Response.Refused PREFIX_CHANGED =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE,
+          "a UTF-8 character is split between overlapping attempts; resume from the last event id");
 
   private static final int MAX_INCOMPLETE_BYTES = 3;
   private static final int MAX_PAGE_BYTES = 16 << 10;
@@ -35,14 +42,58 @@ final class Utf8Aligner {
   /** Whether the reader named its offset, so that a skipped character would be a gap. */
   private boolean hasExplicitOffset;
 
+  /** Whether an attempt's aligner has received a record that is not empty. */
+  private boolean hasText;
+
+  /**
+   * For an attempt whose first byte is a continuation byte, the committed bytes that were prepended
+   * to it. Otherwise null.
+   */
+  private byte @Nullable [] assumedPrefix;
+
+  boolean hasText() {
+    return hasText;
+  }
+
   /** Returns whether the reader must get {@link #CHARACTER_TRIMMED} instead of {@code records}. */
   boolean isCharacterTrimmed(RecordBatch records) {
-    return atTrimPoint
-        && hasExplicitOffset
-        && records.toList().stream()
-            .filter(record -> record.length > 0)
-            .limit(1)
-            .anyMatch(record -> isContinuation(record[0]));
+    return atTrimPoint && hasExplicitOffset && startsWithContinuation(records);
+  }
+
+  private static boolean startsWithContinuation(RecordBatch records) {
+    return records.toList().stream()
+        .filter(record -> record.length > 0)
+        .limit(1)
+        .anyMatch(record -> isContinuation(record[0]));
+  }
+
+  /**
+   * Aligns an attempt's {@code records}, assuming that it commits directly after {@code committed}.
+   */
+  RecordBatch alignStagedRecords(RecordBatch records, Utf8Aligner committed) {
+    if (!hasText && !records.allMatch((array, offset, length) -> length == 0)) {
+      hasText = true;
+      if (startsWithContinuation(records)) {
+        assumedPrefix = committed.incomplete;
+        incomplete = committed.incomplete;
+        atTrimPoint = committed.atTrimPoint;
+      }
+    }
+    return alignRecords(records);
+  }
+
+  /**
+   * Returns the refusal that replaces the commit of this aligner's attempt, or null if the
+   * delivered records correctly continue {@code committed}.
+   */
+  Response.@Nullable Refused findCommitRefusal(Utf8Aligner committed) {
+    if (assumedPrefix == null) {
+      return null;
+    }
+    if (committed.atTrimPoint && committed.hasExplicitOffset) {
+      return CHARACTER_TRIMMED;
+    }
+    return Arrays.equals(assumedPrefix, committed.incomplete) ? null : PREFIX_CHANGED;
   }
 
   /** Returns {@code records} itself unless it starts or ends a record inside a character. */
@@ -157,10 +208,17 @@ final class Utf8Aligner {
             exchange.abort(refusal);
             return;
           }
+          Response.Records page = (Response.Records) response;
           long nextOffset = offset;
-          for (CommittedRecords range : ((Response.Records) response).ranges()) {
+          for (CommittedRecords range : page.ranges()) {
             if (isCharacterTrimmed(range.records())) {
-              exchange.abort(CHARACTER_TRIMMED);
+              exchange.abort(
+                  new Response.Refused(
+                      CHARACTER_TRIMMED.code(),
+                      CHARACTER_TRIMMED.detail(),
+                      List.of(),
+                      page.stream(),
+                      null));
               return;
             }
             atTrimPoint &= range.records().toList().stream().allMatch(record -> record.length == 0);

@@ -1,9 +1,11 @@
 package io.epochstream.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
@@ -11,6 +13,9 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.testsupport.KnownIssues;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A reader of a text stream starts at an offset, where a character may be split. */
 class TextResumeTest extends HttpConnectionFixture {
   private static final String EVENTS_TARGET = "/v1/events?stream=s";
+  private static final String PROVISIONAL_TARGET = EVENTS_TARGET + "&view=provisional";
   private static final String SSE_TARGET = "/v1/stream/s?live=sse";
+  private static final String TRIM_ISSUE_TITLE =
+      "A trim inside a UTF-8 character can cause a second 410";
   private static final int OFFSET = 1000;
 
   /** The last two bytes of U+20AC, and a whole character. */
@@ -64,6 +72,8 @@ class TextResumeTest extends HttpConnectionFixture {
 
     String response = readText();
     assertThat(response).startsWith("HTTP/1.1 " + status);
+    assertThat(response.contains("\"stream\":\"s\",\"firstOffset\":1000,\"nextOffset\":1003"))
+        .isEqualTo(isSplit);
     assertThat(response.contains("\"earliestOffset\":\"-1\"")).isEqualTo(isSplit);
   }
 
@@ -84,6 +94,87 @@ class TextResumeTest extends HttpConnectionFixture {
     startReader(target, "-1", createInfo(OFFSET, OFFSET));
 
     assertThat(commitRecords(OFFSET, CONTINUATION)).containsAnyOf("[\"\",\"x\"]", "data:x\n");
+  }
+
+  @Test
+  void provisionalViewJoinsACharacterOfConsecutiveAttempts() {
+    startReader(PROVISIONAL_TARGET, 0);
+    stageRecord(1, "35e2");
+    commitAttempt(1, 0);
+    stageRecord(2, "");
+    commitAttempt(2, 1);
+    stageRecord(3, "82ac21");
+    commitAttempt(3, 2);
+
+    assertThat(readText()).contains("[\"5\"]", "[\"\u20ac!\"]").doesNotContain("event: failure");
+  }
+
+  @Test
+  void provisionalViewDoesNotCommitAMisalignedAttempt() {
+    startReader(PROVISIONAL_TARGET, 0);
+    stageRecord(1, "35e2");
+    stageRecord(2, "82ac21");
+    commitAttempt(1, 0);
+    String expectedEventId = parseLastEventId(readText());
+
+    commitAttempt(2, 1);
+
+    String response = readText();
+    assertThat(response).contains("event: failure", "UNAVAILABLE").doesNotContain("event: commit");
+    assertThat(parseLastEventId(response)).isEqualTo(expectedEventId);
+  }
+
+  @Test
+  void provisionalViewRefusesToCommitATrimmedCharacter() {
+    startReader(PROVISIONAL_TARGET, TextValues.formatOffset(1, OFFSET), createInfo(OFFSET, OFFSET));
+    stageRecord(1, "82ac21");
+    commitAttempt(1, OFFSET);
+
+    assertThat(readText()).contains("OFFSET_TRIMMED").doesNotContain("event: commit");
+  }
+
+  @Test
+  void newProvisionalReaderSkipsTheRestOfATrimmedCharacter() {
+    startReader(PROVISIONAL_TARGET, "-1", createInfo(OFFSET, OFFSET));
+    stageRecord(1, "82ac21");
+    commitAttempt(1, OFFSET);
+
+    assertThat(readText()).contains("[\"!\"]", "event: commit");
+  }
+
+  @Test
+  void earliestOffsetInsideACharacterIsReadable() throws Exception {
+    StreamInfo info = createInfo(OFFSET, OFFSET + 2);
+    startReader(
+        EVENTS_TARGET, JsonReplies.describeStream(info).get("earliestOffset").asText(), info);
+    sendPage(info, OFFSET, CONTINUATION);
+    String response = readText();
+
+    KnownIssues.expectFailure(
+        TRIM_ISSUE_TITLE, () -> assertThat(response).startsWith("HTTP/1.1 200"));
+  }
+
+  @Test
+  void newReaderResumesBeforeTheRestOfATrimmedCharacter() throws Exception {
+    StreamInfo info = createInfo(OFFSET, OFFSET);
+    startReader(EVENTS_TARGET, "-1", info);
+    String eventId = parseLastEventId(readText());
+    EmbeddedChannel resumedSocket = new EmbeddedChannel();
+    gateway.installHandlers(resumedSocket.pipeline());
+    String request = "GET %s&lastEventId=%s HTTP/1.1\r\n\r\n".formatted(EVENTS_TARGET, eventId);
+    resumedSocket.writeInbound(Unpooled.copiedBuffer(request, UTF_8));
+    cluster.runUntilIdle();
+    cluster.sendResponse(new Response.Described(info));
+    cluster.runUntilIdle();
+    assertThat(commitRecords(OFFSET, CONTINUATION)).contains("event: records");
+    socket.outboundMessages().addAll(resumedSocket.outboundMessages());
+    resumedSocket.outboundMessages().clear();
+    resumedSocket.finishAndReleaseAll();
+    String response = readText();
+    assertThat(response).startsWith("HTTP/1.1 200");
+
+    KnownIssues.expectFailure(
+        TRIM_ISSUE_TITLE, () -> assertThat(response).doesNotContain("OFFSET_TRIMMED"));
   }
 
   @Test
@@ -118,6 +209,32 @@ class TextResumeTest extends HttpConnectionFixture {
     KnownIssues.expectFailure(
         "Event streams alter stored text that is not UTF-8",
         () -> assertThat(response).doesNotContain("[\"caf\"]"));
+  }
+
+  private static String parseLastEventId(String response) {
+    return response
+        .lines()
+        .filter(line -> line.startsWith("id: "))
+        .reduce((previous, next) -> next)
+        .orElseThrow()
+        .substring("id: ".length());
+  }
+
+  private void stageRecord(int task, String hexRecord) {
+    RecordBatch records = RecordBatch.of(List.of(HexFormat.of().parseHex(hexRecord)));
+    sendChange(
+        new StreamChange.Staged(AttemptId.DEFAULT_PRODUCER, new Epoch(0, task, 1), 0, records));
+  }
+
+  private void commitAttempt(int task, long offset) {
+    sendChange(
+        new StreamChange.Committed(
+            AttemptId.DEFAULT_PRODUCER, new Epoch(0, task, 1), offset, 1, null));
+  }
+
+  private void sendChange(StreamChange change) {
+    cluster.subscribers.get(0).onChange(change);
+    cluster.runUntilIdle();
   }
 
   private void sendPage(StreamInfo info, long offset, RecordBatch records) {
