@@ -163,7 +163,7 @@ that a later one has replaced in whole or in part.
 | [scale-out](scale-out.md) | Remove the costs that grew faster than the cluster, up to 1,000 machines |
 | [unusual-loads](unusual-loads.md) | Skip the outcomes of parallel tasks, and let a reader's pages grow with its backlog |
 | [soak](soak.md) | Measure memory growth by the live heap plus native memory |
-| [cost-of-fixes](cost-of-fixes.md) | Keep the fixes of 0.3.0, which had no measurable cost at a quarter of the load |
+| [cost-of-fixes](cost-of-fixes.md) | Keep the fixes of 0.3.0, although they raise latency |
 
 ## Bugs
 
