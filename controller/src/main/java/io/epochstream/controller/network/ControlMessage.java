@@ -115,8 +115,10 @@ public sealed interface ControlMessage {
   /**
    * Tells a removed relay peer that the sender ignores its forced recovery, because no forced voter
    * is a member. The peer stops its forced replicas, so that only one history accepts writes.
+   *
+   * @param linkedNodeIds the sender's relay peers that are not removed
    */
-  record RecoveryRefused() implements ControlMessage {}
+  record RecoveryRefused(List<Integer> linkedNodeIds) implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.

@@ -129,6 +129,11 @@ public final class MetadataRelay {
     recoveryRefusalListener = listener;
   }
 
+  /** Returns the peers of all established links, except removed nodes. */
+  List<Integer> listLinkedNodeIds() {
+    return links.stream().map(RelayLink::getAcceptedPeerId).filter(id -> id != 0).toList();
+  }
+
   void onRecoveryRefused(int peerId) {
     recoveryRefusalListener.accept(peerId);
   }

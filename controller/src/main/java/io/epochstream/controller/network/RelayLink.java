@@ -71,7 +71,7 @@ final class RelayLink implements ConnectionHandler {
       // The peer has rejoined. The next link compares the maps again.
       onClose();
     } else if (isPeerForced && isPeerRemoved() && ++conflictTicks >= REFUSAL_DELAY_TICKS) {
-      sendMessage(new ControlMessage.RecoveryRefused());
+      sendMessage(new ControlMessage.RecoveryRefused(relay.listLinkedNodeIds()));
     } else if (established && !sentSinceTick) {
       sendKeepalive();
     }
@@ -108,8 +108,12 @@ final class RelayLink implements ConnectionHandler {
       } else {
         relay.mergeDelta(this, delta.records());
       }
-    } else if (established && message instanceof ControlMessage.RecoveryRefused) {
-      relay.onRecoveryRefused(requireNonNull(peer).nodeId());
+    } else if (established && message instanceof ControlMessage.RecoveryRefused refusal) {
+      // A removed peer may be the root of later nodes, which contact no forced node themselves.
+      if (!isPeerRemoved()
+          || refusal.linkedNodeIds().stream().anyMatch(id -> relay.map.findNode(id) == null)) {
+        relay.onRecoveryRefused(requireNonNull(peer).nodeId());
+      }
     } else {
       onClose();
     }
@@ -122,6 +126,11 @@ final class RelayLink implements ConnectionHandler {
       connection = null;
       relay.onClosed(this);
     }
+  }
+
+  /** Returns 0 before the handshake, or if the peer is removed. */
+  int getAcceptedPeerId() {
+    return peer == null || isPeerRemoved() ? 0 : peer.nodeId();
   }
 
   boolean hasIgnoredRecords() {

@@ -172,6 +172,29 @@ class LostMembershipTest {
   }
 
   @Test
+  void removedNodeAloneDoesNotStopARepairedCluster() {
+    replaceRestoredNodes();
+    repairForcedCluster();
+
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(30));
+    staleNode.kill();
+
+    assertRunningNodesAreMembers();
+  }
+
+  @Test
+  void removedNodeWithLaterNodesStopsARepairedCluster() {
+    replaceRestoredNodes();
+    repairForcedCluster();
+
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(restoredNodes).as(cluster.describeReplicas()).noneMatch(SimulatedNode::isReady);
+  }
+
+  @Test
   void secondForcedRecoveryFromOneBackupReplacesTheFirst() throws Exception {
     List<NodeStorage> copies = backups.stream().map(NodeStorage::copy).toList();
     restoreBackups();
@@ -260,6 +283,20 @@ class LostMembershipTest {
     restoredNodes.forEach(ClusterFixture::forceRecovery);
     cluster.runFor(Duration.ofSeconds(10));
     client.commitRecord(2);
+  }
+
+  /** Forces the restored nodes, and replaces node 2 with a new node. */
+  private void repairForcedCluster() {
+    restoreBackups();
+    forceRestoredNodes();
+    addNode();
+    SimulatedNode forcedNode = restoredNodes.get(0);
+    forcedNode.runOnControlPlane(
+        control -> control.setNodeState(staleNode.getId(), NodeRecord.State.REMOVING, reply -> {}));
+    ClusterMap map = requireNonNull(forcedNode.findMap());
+    cluster.pollCondition(
+        "the removal", () -> map.findNode(staleNode.getId()).state() == NodeRecord.State.REMOVED);
+    cluster.runFor(Duration.ofSeconds(5));
   }
 
   private void assertRunningNodesAreMembers() {
