@@ -69,6 +69,13 @@ final class Recovery {
   /** The node that has refused this group's forced recovery, or 0. */
   private int conflictingNodeId;
 
+  /**
+   * Whether a majority of the local log's voters has answered without a committed change, and none
+   * with it. At least one was then restored, so equal terms do not prove equal entries. Set only
+   * after this replica has run, so that one restored voter recovers beside a lagging one.
+   */
+  private boolean isMajoritySuperseded;
+
   /** A generation that had committed before this round of probes began. */
   private long roundGeneration;
 
@@ -174,6 +181,9 @@ final class Recovery {
         "Shard {} is forced to recover without nodes {}",
         log.getGroupId(),
         Iterables.concat(getAwaitedNodeIds(), getLostNodeIds()));
+    if (isMajoritySuperseded) {
+      recordDivergence(node.nodeId());
+    }
     forced = true;
     if (conflictingNodeId != 0) {
       conflictingNodeId = 0;
@@ -194,6 +204,7 @@ final class Recovery {
    * @param nodeId the peer that has lost commits of this replica, or this node if it was restored
    */
   void recordDivergence(int nodeId) {
+    isMajoritySuperseded = false;
     if (log.getDivergedNodeId() == 0) {
       log.saveDivergedNodeId(nodeId);
       logDivergence(nodeId);
@@ -234,6 +245,7 @@ final class Recovery {
   boolean mayHoldLastCopy() {
     return log.getDivergedNodeId() != 0
         || conflictingNodeId != 0
+        || isMajoritySuperseded
         || (transfer == null && isRestoreSuspected(getReplies()) && !isRoundTimedOut());
   }
 
@@ -279,6 +291,11 @@ final class Recovery {
     if (forced && latest.generation() > received.findBestReply().latest().generation()) {
       // The term of a peer that was forced first voids these voters, which may still run.
       latest.nodeIds().stream().filter(id -> !received.hasAnswered(id)).forEach(nodeIds::add);
+    }
+    if (isMajoritySuperseded) {
+      log.getMembership().voters().stream()
+          .filter(id -> !received.hasAnswered(id))
+          .forEach(nodeIds::add);
     }
     return List.copyOf(nodeIds);
   }
@@ -391,6 +408,13 @@ final class Recovery {
     }
     if (mayHaveLostState) {
       long term = received.getHighestTerm();
+      long latestTerm = received.latestVoters().term();
+      if (forced
+          && received.isSuperseded(received.getReply(bestId))
+          && isForcedSince(term, latestTerm)) {
+        // The voters that this term must void are themselves from a forced recovery.
+        term = latestTerm;
+      }
       log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
     }
     transfer =
@@ -426,11 +450,31 @@ final class Recovery {
           return true;
         }
         recordDivergence(node.nodeId());
+      } else if (!mayHaveLostState
+          && log.getDivergedNodeId() == 0
+          && log.getMembership().hasQuorum(received::hasAnswered)) {
+        isMajoritySuperseded |= !restartOutdatedRound();
+        return true;
       } else if (!isRoundTimedOut()) {
         return true;
       }
     }
-    return log.getDivergedNodeId() != 0 && !forced;
+    isMajoritySuperseded =
+        isMajoritySuperseded
+            && received.isSuperseded(received.localReply())
+            && !hasUnforcedCurrentVoter(received);
+    return isMajoritySuperseded || (log.getDivergedNodeId() != 0 && !forced);
+  }
+
+  /** Returns whether a voter of the local log has the later log, without a forced recovery. */
+  private boolean hasUnforcedCurrentVoter(ProbeReplies received) {
+    return log.getMembership().voters().stream()
+        .map(received::getReply)
+        .anyMatch(
+            reply ->
+                reply.hasState()
+                    && reply.latest().generation() > log.getConfiguration().generation()
+                    && !isForcedSince(log.getCurrentTerm(), reply.term()));
   }
 
   /**

@@ -131,13 +131,7 @@ class RestoredVotersTest {
       client.commitRecord(1);
       List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
       List<NodeStorage> backups = takeBackup(cluster);
-      restoredNodes.forEach(SimulatedNode::kill);
-      restoredNodes.subList(0, 2).forEach(SimulatedNode::start);
-      cluster.runFor(Duration.ofSeconds(3));
-      restoredNodes.subList(0, 2).forEach(ClusterFixture::forceRecovery);
-      cluster.runFor(Duration.ofSeconds(5));
-      restoredNodes.get(2).start();
-      cluster.runFor(Duration.ofSeconds(5));
+      forceRecoveryWithoutLoss(cluster);
       SimulatedNode laterNode = addNodes(cluster, 1).get(0);
       if (movesShard) {
         int nodeId = NodeIdentity.readFrom(laterNode.getStorage().disk()).nodeId();
@@ -165,6 +159,83 @@ class RestoredVotersTest {
       assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
       client.commitRecord(3);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredMajorityWaitsForADeadVoter(boolean restartsVoter) {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      moveShardToNewNode(cluster, client);
+
+      List<SimulatedNode> runningNodes = restoreWithDeadVoter(cluster, backups);
+
+      for (SimulatedNode node : runningNodes) {
+        assertThat(node.findStatus(SHARD_ID).map(GroupStatus::awaitedNodeIds))
+            .as(cluster.describeReplicas())
+            .contains(List.of(2));
+      }
+      if (restartsVoter) {
+        cluster.getNode(2).start();
+        cluster.runFor(Duration.ofSeconds(5));
+        runningNodes = cluster.nodes.subList(0, 3);
+        assertThat(runningNodes)
+            .noneMatch(node -> node.findStatus(SHARD_ID).orElseThrow().lostNodeIds().isEmpty());
+      }
+      for (SimulatedNode node : runningNodes) {
+        // A peer's forced recovery must not release this replica.
+        assertThat(node.findStatus(SHARD_ID).orElseThrow().membership().voters()).contains(1);
+        ClusterFixture.forceRecovery(node);
+        cluster.runFor(Duration.ofSeconds(5));
+      }
+      // Node 4 has restarted, so it also awaits a dead node 2.
+      ClusterFixture.forceRecovery(cluster.getNode(4));
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(client.readTailOffset()).as(cluster.describeReplicas()).isEqualTo(2);
+      client.commitRecord(3);
+    }
+  }
+
+  @Test
+  void oneForcedRecoveryVoidsTheGenerationOfALostOne() {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      forceRecoveryWithoutLoss(cluster);
+      forceRecoveryWithoutLoss(cluster);
+      addNodes(cluster, 1);
+
+      restoreWithDeadVoter(cluster, backups).forEach(ClusterFixture::forceRecovery);
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertThat(client.readTailOffset()).as(cluster.describeReplicas()).isOne();
+      client.commitRecord(2);
+    }
+  }
+
+  /** Kills the restored node 2 before node 4 starts, and returns the other restored nodes. */
+  private static List<SimulatedNode> restoreWithDeadVoter(
+      SimulatedCluster cluster, List<NodeStorage> backups) {
+    shutDownNodes(cluster, cluster.nodes);
+    restoreBackup(cluster, backups);
+    cluster.getNode(2).kill();
+    cluster.runFor(Duration.ofSeconds(4));
+    cluster.nodes.get(3).start();
+    cluster.runFor(Duration.ofSeconds(15));
+    return List.of(cluster.getNode(1), cluster.getNode(3));
+  }
+
+  private static void forceRecoveryWithoutLoss(SimulatedCluster cluster) {
+    cluster.nodes.forEach(SimulatedNode::kill);
+    cluster.nodes.subList(0, 2).forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.nodes.subList(0, 2).forEach(ClusterFixture::forceRecovery);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.nodes.get(2).start();
+    cluster.runFor(Duration.ofSeconds(5));
   }
 
   private static List<SimulatedNode> restoreBesideLaterVoter(
