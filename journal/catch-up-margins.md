@@ -10,7 +10,7 @@
 least 16 MiB and at most 56 MiB. A refusal keeps an existing reservation for its 5 s, so that another replica cannot take it between two measurements.
 In one run on three real processes, the node served 24 of 24 streams with 48 MiB left.
 
-**Cost.** Less space remains for compactions of the index, which are not counted.
+**Cost.** Less space remains for [compactions of the index](index-compaction-space.md), which are not counted.
 
 **Limits.** A shard still waits for a replica whose backlog does not fit. No commit is possible without a majority that stores the log.
 

@@ -87,22 +87,43 @@ class LogSpaceTest {
 
   /** A backlog takes twice its size, and 16 MiB must remain. */
   @ParameterizedTest
-  @CsvSource({"0, 1", "38, 1", "50, 2", "75, 3", "200, 4"})
-  void groupsCommitAsFarAsTheirBacklogsFit(int freeMebibytes, int expectedGroupCount) {
+  @CsvSource({"0, 1, -2", "38, 1, 36", "50, 2, 24", "75, 3, 25", "200, 4, 126"})
+  void groupsCommitAsFarAsTheirBacklogsFit(
+      int freeMebibytes, int expectedGroupCount, long minFreeMebibytes) {
     TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
     LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
 
     cluster.getNode(2).crash();
 
     assertThat(listCommittingGroups(cluster)).hasSize(expectedGroupCount).contains(3);
-    assertThat(freeBytes.getAsLong()).isGreaterThan(Math.min(16L, freeMebibytes - 2L) << 20);
+    assertThat(freeBytes.getAsLong()).isGreaterThan(minFreeMebibytes << 20);
   }
 
-  @Test
-  void restartedNodeRecoversTheGroupsWhoseBacklogsFit() {
+  /** A compaction needs as much free space as the index, which is assumed to have 56 MiB. */
+  @ParameterizedTest
+  @CsvSource({"90, 2", "115, 3"})
+  void catchUpLeavesSpaceForAnIndexCompaction(int freeMebibytes, int minGroupCount)
+      throws Exception {
+    TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
+    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
+
+    cluster.getNode(2).crash();
+
+    assertThat(listCommittingGroups(cluster))
+        .hasSizeGreaterThanOrEqualTo(minGroupCount)
+        .contains(3);
+    assertThat(freeBytes.getAsLong()).isGreaterThan(16L << 20);
+    KnownIssues.expectFailure(
+        "A compaction of the index can stop an almost full node",
+        () -> assertThat(freeBytes.getAsLong()).isGreaterThan(56L << 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 80})
+  void restartedNodeRecoversTheGroupsWhoseBacklogsFit(int freeMebibytes) {
     TestCluster cluster = startClusterWithBacklogs(30, 12, 0);
     cluster.restartNode(3);
-    limitFreeSpace(cluster.getNode(3), 80);
+    limitFreeSpace(cluster.getNode(3), freeMebibytes);
     exhaustDisk(cluster, 3);
     cluster.runMillis(5000);
 
@@ -144,6 +165,23 @@ class LogSpaceTest {
 
     assertThat(listCommittingGroups(cluster)).contains(3);
     assertThat(freeBytes.getAsLong()).isPositive();
+  }
+
+  /** One entry is a single batch above 64 KiB, and eight entries are several batches. */
+  @ParameterizedTest
+  @CsvSource({"7, 1", "15, 8"})
+  void groupCommitsIfItsBacklogFitsOnlyInsideTheMargin(int freeMebibytes, int entryCount)
+      throws Exception {
+    TestCluster cluster = startClusterWithMissingEntries(entryCount, 0);
+    limitFreeSpace(cluster.getNode(3), freeMebibytes);
+
+    cluster.getNode(2).crash();
+
+    List<Integer> groupIds = listCommittingGroups(cluster);
+    assertThat(groupIds).contains(1);
+    KnownIssues.expectFailure(
+        "An almost full node refuses a small backlog that fits",
+        () -> assertThat(groupIds).contains(0));
   }
 
   @Test
@@ -221,13 +259,19 @@ class LogSpaceTest {
 
   /** Node 3 has an exhausted disk, and lacks {@code backlogMebibytes[i]} of group {@code i}. */
   private static TestCluster startClusterWithBacklogs(int... backlogMebibytes) {
-    TestCluster cluster = new TestCluster(1, 3, backlogMebibytes.length);
+    return startClusterWithMissingEntries(
+        IntStream.of(backlogMebibytes).map(mebibytes -> 4 * mebibytes).toArray());
+  }
+
+  /** Like {@link #startClusterWithBacklogs}, with {@code entryCounts[i]} entries of 256 KiB. */
+  private static TestCluster startClusterWithMissingEntries(int... entryCounts) {
+    TestCluster cluster = new TestCluster(1, 3, entryCounts.length);
     cluster.settings = ReplicationSettings.DEFAULTS;
     cluster.start();
     exhaustDisk(cluster, 3);
     cluster.proposing = false;
-    for (int groupId = 0; groupId < backlogMebibytes.length; groupId++) {
-      for (int entryIndex = 0; entryIndex < 4 * backlogMebibytes[groupId]; entryIndex++) {
+    for (int groupId = 0; groupId < entryCounts.length; groupId++) {
+      for (int entryIndex = 0; entryIndex < entryCounts[groupId]; entryIndex++) {
         for (TestNode node : List.of(cluster.getNode(1), cluster.getNode(2))) {
           DigestStateMachine machine = node.stateMachines.get(groupId);
           node.loop.execute(() -> machine.proposeIfLeading(1 << 18));

@@ -1,0 +1,20 @@
+# A compaction of the index can stop an almost full node
+
+**Open.** **Found by** an independent model-run test of the [smaller margins](catch-up-margins.md), which made it more likely.
+Release 0.2.0 exits during the catch-up itself.
+
+**Trigger.** A node has an index of 40 MiB and 60 MiB free. It lacks 18 MB when a second node dies. A later flush, such as that of a
+graceful restart, starts a compaction in RocksDB.
+
+**Symptom.** The node serves all 24 streams with 25 MiB left. The compaction then fails with `No space left on device`, and the node exits with 70.
+
+**Cause.** `CatchUpQuota.hasSpaceForBacklogs` leaves 16 to 56 MiB, whatever the size of the index, which a compaction copies.
+
+**Rejected.** The earlier margin of 56 MiB avoided the error, but served only 4 of 24 streams, and does not cover a larger index.
+Subtracting the index from the free space would likewise turn a possible exit into a certain outage. No other change was run.
+
+**Fix left to try.** Defer a compaction whose output does not fit, for example with a limit on RocksDB's `SstFileManager` that follows the free space.
+Flushes must still succeed, and the growing level 0 must not stall deletes.
+
+**Test.** `LogSpaceTest.catchUpLeavesSpaceForAnIndexCompaction` is the expected failure. It shows that a catch-up leaves less than 56 MiB, but
+runs no RocksDB. A fix in the store needs a test on a small file system instead.
