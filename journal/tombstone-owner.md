@@ -18,4 +18,4 @@ for every deleted stream, without a bound. Another independent model-run test al
 
 No release had the row field, the query or the endpoint.
 
-**Test.** `StreamOwnershipTest` has two expected failures for the bug. It and `temporal-ownership.test.js` have a case for each regression.
+**Test.** `StreamOwnershipTest` and `temporal-ownership.test.js` have expected failures for both symptoms, and a case for each regression.

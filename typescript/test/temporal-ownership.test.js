@@ -5,6 +5,7 @@ import { CandidateSearch } from "../dist/temporal/candidate-search.js";
 import { HistoryReader } from "../dist/temporal/history-reader.js";
 import { write } from "../dist/temporal/index.js";
 import { StreamLocator } from "../dist/temporal/stream-locator.js";
+import { expectFailure } from "./support/known-issues.js";
 import { createFixture, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 import { followStream } from "./support/transcript.js";
 
@@ -51,6 +52,13 @@ async function createOwnershipFixture(context, namespace = "default") {
     expectTranscript: (name, ...items) =>
       followStream(context, plugin.client, name).expectTranscript(...items),
   };
+}
+
+function getFencedCode(error) {
+  if (error.code !== "FENCED") {
+    throw error;
+  }
+  return error.code;
 }
 
 async function deleteStream(name) {
@@ -555,5 +563,115 @@ test.concurrent.for(["first", "second"])(
     await admin.closeStream(await admin.describeStream(baseName), "terminated");
 
     expect(await getStreamName(thirdRunId)).toBe(name);
+  },
+);
+
+test.concurrent(
+  "an execution without output gets a stream if an earlier one is deleted after its end",
+  async (context) => {
+    const { expect, baseName, startExecution, getHandle, getStreamName, waitForStream, expectTranscript } =
+      await createOwnershipFixture(context);
+    await startExecution(["first"]);
+    await waitForStream(baseName, { closed: true });
+    const runId = await startExecution([]);
+    await getHandle().result();
+    await deleteStream(baseName);
+
+    const name = await getStreamName(runId).catch(getFencedCode);
+
+    await expectFailure(
+      "A deleted stream without records cannot be told from one that never existed",
+      async () => {
+        expect(name).not.toBe("FENCED");
+        await expectTranscript(name, "end:completed");
+      },
+    );
+  },
+);
+
+test.concurrent(
+  "a deleted stream without records does not return after its id is reused",
+  async (context) => {
+    const { expect, baseName, startExecution, getHandle, getStreamName } =
+      await createOwnershipFixture(context);
+    const runId = await startExecution([]);
+    await getHandle().result();
+    await deleteStream(await getStreamName(runId));
+    expect(await getStreamName(await startExecution([["waitForSignal"]]))).toBe(baseName);
+
+    const name = await getStreamName(runId).catch(getFencedCode);
+
+    await expectFailure("A deleted stream without records cannot be told from one that never existed", () =>
+      expect(name).toBe("FENCED"),
+    );
+  },
+);
+
+test.concurrent("a continued child of an ended root gets its own stream", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, temporalClient } = fixture;
+  await fixture.startExecution([
+    ["abandonedChild", [["waitForSignal"], ["continueAsNew", [["waitForSignal"], "child"]]]],
+  ]);
+  await fixture.getHandle().result();
+  const child = temporalClient.workflow.getHandle(`${fixture.testId}#1`);
+  const { workflowId, runId } = await child.describe();
+  await child.signal("resume");
+  await expect.poll(async () => (await child.describe()).runId).not.toBe(runId);
+
+  const name = await plugin.getStreamName(temporalClient, { workflowId, runId });
+
+  expect(name).toBe(STREAM_PREFIX + workflowId);
+  await child.signal("resume");
+  await fixture.expectTranscript(name, "child", "end:completed");
+});
+
+test.concurrent("a reset run gets the records of a child in its history", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, getHandle, temporalClient } = fixture;
+  const waitForEvent = (attributes) =>
+    expect.poll(async () => (await getHandle().fetchHistory()).events.at(-4)?.[attributes]).toBeTruthy();
+  const runId = await fixture.startExecution([
+    ["abandonedChild", [["waitForSignal"], "child"]],
+    ["waitForSignal"],
+    "parent",
+  ]);
+  await waitForEvent("childWorkflowExecutionStartedEventAttributes");
+  await getHandle().terminate();
+  const name = await fixture.getStreamName(await fixture.resetRun(runId, "findLast"));
+
+  await temporalClient.workflow.getHandle(`${fixture.testId}#1`).signal("resume");
+  await expect
+    .poll(async () =>
+      (await getHandle().fetchHistory()).events.some(
+        (event) => event.childWorkflowExecutionCompletedEventAttributes,
+      ),
+    )
+    .toBe(true);
+  await getHandle().signal("resume");
+  await fixture.waitForStream(name, { endReason: "completed" });
+
+  const { nextOffset } = await admin.describeStream(name);
+  await expectFailure("A reset run gets a child's result without its records", () =>
+    expect(nextOffset).toBe(2),
+  );
+});
+
+test.concurrent(
+  "a run whose stream was deleted before its end does not get the stream of a reset",
+  async (context) => {
+    const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
+      await createOwnershipFixture(context);
+    const runId = await startExecution(["record", ["waitForSignal"]]);
+    await waitForStream(baseName, { nextOffset: 1 });
+    await deleteStream(baseName);
+    await waitForDelay(FENCE_DURATION_MS);
+    await getHandle().terminate();
+    const resetRunId = await resetRun(runId);
+    await getHandle().signal("resume");
+    await waitForStream(baseName, { nextOffset: 1, endReason: "completed" });
+
+    await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
+    expect(await getStreamName(resetRunId)).toBe(baseName);
   },
 );

@@ -9,7 +9,7 @@ import {
   LATER_RUN_LOOKAHEAD,
   type SearchResult,
 } from "./candidate-search.js";
-import { type HistoryReader, ignoreNotFound, type RunEnd } from "./history-reader.js";
+import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
 import { type ClaimState, getClaimState, parseReference, type Run } from "./reference.js";
 
 // Both are below the epoch of any real attempt, and a stream accepts each of them once.
@@ -105,9 +105,17 @@ export class StreamLocator {
       return;
     }
     const end = await this.#search.findEndBeforeOwner(stream, run);
-    if (end === undefined || (await this.#startsBefore(stream, end))) {
+    if (end === undefined) {
       return;
     }
+    const firstRunNumber = await this.#findFirstRunNumber(stream);
+    if (firstRunNumber !== undefined && firstRunNumber < end.taskId) {
+      return;
+    }
+    const startsAfterEnd =
+      stream.nextOffset === 0 ? !stream.closed : stream.firstOffset === 0 && firstRunNumber !== undefined;
+    // Any other stream may have records that the run wrote after a deletion before its end.
+    const sinceMs = startsAfterEnd ? await this.#getEarliestClaimTimeMs(run, claimIndex) : end.endedAtMs;
     // Without a deletion, both runs share the stream, because the reset preceded its close.
     for (let index = Math.max(0, claimIndex - 1); index <= claimIndex; index++) {
       const name = await this.#search.getCandidateName(run, index);
@@ -115,26 +123,26 @@ export class StreamLocator {
         const detail = `the stream of run ${run.runId} was deleted`;
         throw new EpochStreamError({ status: 409, code: "FENCED", detail });
       }
-      await this.#checkNotDeletedSince(name, end.endedAtMs);
+      await this.#checkNotDeletedSince(name, sinceMs);
     }
   }
 
-  /** Resolves to whether the first record of `stream` is from a run before `end`. */
-  async #startsBefore({ stream }: StreamDescription, end: RunEnd): Promise<boolean> {
+  /** Resolves to the number of the run that wrote the first retained record of `stream`. */
+  async #findFirstRunNumber({ stream }: StreamDescription): Promise<number | undefined> {
     const onRetry = (error: EpochStreamError) => {
       throw error;
     };
     try {
       for await (const event of this.#client.readEvents(stream, { caughtUp: true, onRetry })) {
         // The run number of a child is not comparable with that of its root.
-        return event.type === "records" && event.producer === DEFAULT_PRODUCER && event.epoch[0] < end.taskId;
+        return event.type === "records" && event.producer === DEFAULT_PRODUCER ? event.epoch[0] : undefined;
       }
     } catch (error) {
       if (!hasCode(error, "FORBIDDEN", "STREAM_NOT_FOUND", "STREAM_REPLACED")) {
         throw error;
       }
     }
-    return false;
+    return undefined;
   }
 
   /**

@@ -140,7 +140,12 @@ export class WorkflowStreams {
     const hasRootEnded = rootStream
       ? rootStream.closed || (await this.#locator.isStreamOfLaterReset(rootStream, root))
       : await this.#locator.hasReachedEnd(root);
-    return hasRootEnded && (await this.#history.describeRun(run)).isRunning ? run : root;
+    return hasRootEnded && (await this.#isRunOrSuccessorRunning(run)) ? run : root;
+  }
+
+  /** A reset after the end of `run` and its successors does not count as a successor. */
+  async #isRunOrSuccessorRunning(run: Run): Promise<boolean> {
+    return (await this.#history.describeRun(run)).isRunning || !(await this.#locator.hasReachedEnd(run));
   }
 
   /** Ignores the empty stream of an ended child, which a resolver creates for any reader. */

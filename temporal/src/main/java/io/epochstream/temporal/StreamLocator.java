@@ -145,9 +145,19 @@ final class StreamLocator {
       return;
     }
     RunEnd end = search.findEndBeforeOwner(stream, run).orElse(null);
-    if (end == null || startsBefore(stream, end)) {
+    if (end == null) {
       return;
     }
+    Optional<Long> firstRunNumber = findFirstRunNumber(stream);
+    if (firstRunNumber.filter(runNumber -> runNumber < end.taskId()).isPresent()) {
+      return;
+    }
+    boolean startsAfterEnd =
+        stream.nextOffset() == 0
+            ? !stream.closed()
+            : stream.firstOffset() == 0 && firstRunNumber.isPresent();
+    // Any other stream may have records that the run wrote after a deletion before its end.
+    long sinceMs = startsAfterEnd ? getEarliestClaimTimeMs(run, result.index()) : end.endedAtMs();
     // Without a deletion, both runs share the stream, because the reset preceded its close.
     for (int index = Math.max(0, result.index() - 1); index <= result.index(); index++) {
       String name = search.getCandidateName(run, index);
@@ -156,12 +166,12 @@ final class StreamLocator {
             new Response.Refused(
                 ErrorCode.FENCED, "the stream of run " + run.runId() + " was deleted"));
       }
-      checkNotDeletedSince(name, end.endedAtMs());
+      checkNotDeletedSince(name, sinceMs);
     }
   }
 
-  /** Returns whether the first record of {@code stream} is from a run before {@code end}. */
-  private boolean startsBefore(StreamInfo stream, RunEnd end) {
+  /** Returns the number of the run that wrote the first retained record of {@code stream}. */
+  private Optional<Long> findFirstRunNumber(StreamInfo stream) {
     var read = new Query.Read(stream.name(), stream.incarnation(), stream.firstOffset(), 1);
     try {
       return CandidateSearch.awaitResult(
@@ -170,17 +180,14 @@ final class StreamLocator {
           .stream()
           .findFirst()
           // The run number of a child is not comparable with that of its root.
-          .filter(
-              range ->
-                  range.producer().equals(AttemptId.DEFAULT_PRODUCER)
-                      && range.epoch().run() < end.taskId())
-          .isPresent();
+          .filter(range -> range.producer().equals(AttemptId.DEFAULT_PRODUCER))
+          .map(range -> range.epoch().run());
     } catch (EpochStreamException e) {
       if (e.getCode().isRetryable()) {
         throw e;
       }
       // The token may lack read access, or the stream has just been trimmed or deleted.
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -182,7 +182,13 @@ final class WorkflowStreams implements AutoCloseable {
             .or(() -> HistoryReader.findRetained(() -> locator.hasReachedEnd(root)))
             .orElseGet(
                 () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
-    return hasRootEnded && history.isRunning(run) ? run : root;
+    return hasRootEnded && isRunOrSuccessorRunning(locator, run) ? run : root;
+  }
+
+  /** A reset after the end of {@code run} and its successors does not count as a successor. */
+  private boolean isRunOrSuccessorRunning(StreamLocator locator, RunReference run) {
+    return history.isRunning(run)
+        || !HistoryReader.findRetained(() -> locator.hasReachedEnd(run)).orElse(true);
   }
 
   /** Ignores the empty stream of an ended child, which a resolver creates for any reader. */

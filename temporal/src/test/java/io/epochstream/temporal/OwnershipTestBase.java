@@ -167,12 +167,16 @@ abstract class OwnershipTestBase extends TemporalTestBase {
 
   /** Resets the current run to its first task, without its signals. */
   WorkflowExecution resetCurrentRun() {
+    return resetCurrentRun(/* usesLastTask= */ false);
+  }
+
+  WorkflowExecution resetCurrentRun(boolean usesLastTask) {
     long eventId =
         worker
             .getClient()
             .streamHistory(workflowId, currentRun.getRunId())
             .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
-            .findFirst()
+            .reduce((earlier, later) -> usesLastTask ? later : earlier)
             .orElseThrow()
             .getEventId();
     var request =

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No execution gets the stream, the records or the end marker of another one. */
@@ -181,6 +183,45 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
     assertThatCode(() -> worker.getStreamName(currentRun)).doesNotThrowAnyException();
     assertThat(readStream(baseName)).containsExactly("end:completed");
+  }
+
+  @Test
+  void executionWithoutOutputGetsAStreamIfAnEarlierOneIsDeletedAfterItsEnd() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "first");
+    endRun("completed");
+    readStream(baseName);
+    startExecution();
+    endRun("failed");
+    deleteStream(baseName);
+
+    expectRefusalOfFailedRun(currentRun);
+  }
+
+  @Test
+  void executionWithoutOutputGetsAStreamAfterALaterOneIsDeleted() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution first = startExecution();
+    endRun("failed");
+    startExecution();
+    writeRecord(ACTIVITY, "second");
+    endRun("completed");
+    readStream(baseName);
+    deleteStream(baseName);
+
+    expectRefusalOfFailedRun(first);
+  }
+
+  private void expectRefusalOfFailedRun(WorkflowExecution run) throws Exception {
+    Throwable failure =
+        catchThrowableOfType(FencedException.class, () -> worker.getStreamName(run));
+    KnownIssues.expectFailure(
+        "A deleted stream without records cannot be told from one that never existed",
+        () -> {
+          assertThat(failure).isNull();
+          assertThat(readStream(worker.getStreamName(run))).containsExactly("end:failed");
+        });
   }
 
   @Test
@@ -563,6 +604,100 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(worker.getStreamName(child)).isEqualTo(childName);
     assertThat(readStream(childName)).containsExactly("child", "child", "end:terminated");
     assertThat(findStream(baseName)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuedChildOfAnEndedRootGetsItsOwnStream(boolean isRootReset) {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    endRun("completed");
+    if (isRootReset) {
+      resetCurrentRun();
+    }
+    worker.addScript("continue", () -> Workflow.continueAsNew("main"));
+    var childStub = worker.getClient().newUntypedWorkflowStub(child.getWorkflowId());
+    childStub.signal("runInSignal", "continue");
+    poll().until(() -> !childStub.describe().getExecution().equals(child));
+
+    String name = worker.getStreamName(child);
+
+    assertThat(name).isEqualTo(streamNamer.apply(child.getWorkflowId()));
+    writeRecordAndTerminate(child);
+    assertThat(worker.getStreamName(child)).isEqualTo(name);
+    assertThat(readStream(name)).containsExactly("child", "end:terminated");
+  }
+
+  @Test
+  void resetRunGetsTheRecordsOfAChildInItsHistory() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    // Guarantees a completed task after the start of the abandoned child.
+    runChildWithoutOutput();
+    endRun("terminated");
+    String name = worker.getStreamName(resetCurrentRun(/* usesLastTask= */ true));
+
+    writeRecordAndTerminate(child);
+    poll()
+        .until(
+            () ->
+                worker
+                    .getClient()
+                    .streamHistory(workflowId, currentRun.getRunId())
+                    .anyMatch(HistoryEvent::hasChildWorkflowExecutionTerminatedEventAttributes));
+    writeRecord(ACTIVITY, "parent");
+    endRun("completed");
+
+    var records = readStream(name);
+    assertThat(records).endsWith("parent", "end:completed");
+    KnownIssues.expectFailure(
+        "A reset run gets a child's result without its records",
+        () -> assertThat(records).containsExactly("child", "parent", "end:completed"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ACTIVITY", "CHILD"})
+  void runWhoseStreamWasDeletedBeforeItsEndDoesNotGetTheStreamOfAReset(WriterKind resetWriter)
+      throws Exception {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    writeRecord(ACTIVITY, "first run");
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    endRun("failed");
+    resetCurrentRun();
+    writeRecord(resetWriter, "reset run");
+    endRun("completed");
+    assertThat(readStream(worker.getStreamName(currentRun)))
+        .containsExactly("reset run", "end:completed");
+
+    Throwable failure =
+        catchThrowableOfType(FencedException.class, () -> worker.getStreamName(firstRun));
+
+    if (resetWriter == CHILD) {
+      KnownIssues.expectFailure(
+          "A run that ended without a stream gets the stream of a later reset",
+          () -> assertThat(failure).isNotNull());
+    } else {
+      assertThat(failure).isNotNull();
+    }
+  }
+
+  private void writeRecordAndTerminate(WorkflowExecution child) {
+    AtomicBoolean hasWritten = new AtomicBoolean();
+    worker.addScript("write", () -> EpochStream.write("child"));
+    worker.addScript(
+        "write once",
+        () -> {
+          TestWorker.runActivity("write");
+          hasWritten.set(true);
+        });
+    var childStub = worker.getClient().newUntypedWorkflowStub(child.getWorkflowId());
+    childStub.signal("runInSignal", "write once");
+    poll().untilTrue(hasWritten);
+    childStub.terminate("test");
   }
 
   private WorkflowExecution startAbandonedChild() {
