@@ -60,11 +60,13 @@ final class WallClockRecorder {
   private long readWallClockMs() {
     long majorityClockMs = group.getMajorityWallClockMs();
     WallClockEstimate estimate = speculativeShard.getWallClock();
-    long minClockMs =
-        clock.getTimeMs()
-            + estimate.confirmedOffsetMs()
-            - MAX_DRIFT_MS
-            - speculativeShard.getSettings().clockSkewMarginMs();
+    long marginMs = MAX_DRIFT_MS + speculativeShard.getSettings().clockSkewMarginMs();
+    long minOffsetMs = estimate.confirmedOffsetMs() - marginMs;
+    if (estimate.latestOffsetMs() < minOffsetMs - TOLERANCE_MS) {
+      // A majority of the clocks was below minOffsetMs, so confirmedOffsetMs may be ahead.
+      minOffsetMs = estimate.latestOffsetMs() - marginMs;
+    }
+    long minClockMs = clock.getTimeMs() + minOffsetMs;
     if (!estimate.hasReading() || majorityClockMs >= minClockMs) {
       return majorityClockMs;
     }

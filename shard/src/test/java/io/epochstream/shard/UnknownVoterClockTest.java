@@ -50,6 +50,46 @@ class UnknownVoterClockTest {
         () -> assertThat(code).isNotNull());
   }
 
+  @Test
+  void fastClockDoesNotReplaceALoggedCorrection() {
+    shard.stepWallClocks(-120_000);
+    shard.runFor(ShardContext.TICK_MS);
+    setClockError(HOUR_MS / 2);
+
+    assertThat(reopenDeletedName()).isNull();
+  }
+
+  /**
+   * The readings equal those after 28 minutes of downtime, with the other clock 30 minutes behind.
+   */
+  @Test
+  void fastClockDoesNotReplaceAnUnloggedCorrection() throws Exception {
+    setClockError(HOUR_MS / 2);
+    shard.stepWallClocks(-120_000);
+    ErrorCode code = reopenDeletedName();
+
+    KnownIssues.expectFailure(
+        "A fast clock beside a dead voter fences valid attempts after a correction",
+        () -> assertThat(code).isNull());
+  }
+
+  @Test
+  void slowClockDoesNotLowerTheWallClockInSmallSteps() {
+    for (long errorMs = -1_000; errorMs >= -60_000; errorMs -= 1_000) {
+      setClockError(errorMs);
+    }
+    shard.stepWallClocks(10_000);
+
+    assertThat(deleteAndOpenZombie()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  private ErrorCode reopenDeletedName() {
+    shard.execute(attempt.open(shard.nowMs, 0));
+    shard.execute(new Command.Delete("chat", 0));
+    shard.runFor(125_000);
+    return shard.getErrorCode(new TestAttempt("chat", 2, 1).open(shard.nowMs, 0));
+  }
+
   private void setClockError(long errorMs) {
     shard.getLeader().majorityClockOffsetMs = Math.min(0, errorMs);
     shard.getLeader().voterClockOffsetsMs =
