@@ -48,6 +48,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
   private static final long HELLO_TIMEOUT_MS = 30_000;
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A frame that takes longer to arrive is slow: it delays the client's later TTL renewals. */
+  private static final long SLOW_FRAME_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
 
   /** The estimated size of a handle's objects and array elements, without the text of its names. */
@@ -80,6 +84,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private Cancellable closeTimer = () -> {};
   private @Nullable RoutingTable pushedTable;
   private long frameReceivedNanos;
+  private long bytesReceivedNanos;
+  private long partialFrameStartNanos;
+  private boolean hasPartialFrame;
+  private boolean slowFrameInTransit;
   private boolean frameUrgent;
   private boolean handshakeComplete;
   private boolean closed;
@@ -118,6 +126,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       return;
     }
     frameReceivedNanos = group.ioLoop.nanoTime();
+    bytesReceivedNanos = frameReceivedNanos;
+    hasPartialFrame = false;
+    setSlowFrameInTransit(false);
     frameUrgent = false;
     group.adaptToLoad(frameReceivedNanos);
     try {
@@ -129,6 +140,29 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       // The remainder of the frame is dropped.
     } catch (MalformedDataException e) {
       rejectConnection("malformed frame: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void onFrameProgress() {
+    bytesReceivedNanos = group.ioLoop.nanoTime();
+    if (!hasPartialFrame) {
+      hasPartialFrame = true;
+      partialFrameStartNanos = bytesReceivedNanos;
+    } else if (bytesReceivedNanos - partialFrameStartNanos > SLOW_FRAME_NANOS) {
+      setSlowFrameInTransit(true);
+    }
+  }
+
+  private void setSlowFrameInTransit(boolean inTransit) {
+    if (slowFrameInTransit == inTransit) {
+      return;
+    }
+    slowFrameInTransit = inTransit;
+    for (ChargedSubscription entry : subscriptions.values()) {
+      if (entry.ttlRenewer() != null) {
+        entry.ttlRenewer().setSlowFrameInTransit(inTransit);
+      }
     }
   }
 
@@ -283,7 +317,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   private boolean isClientSilent() {
-    return group.ioLoop.nanoTime() - frameReceivedNanos > HEARTBEAT_TIMEOUT_NANOS;
+    return group.ioLoop.nanoTime() - bytesReceivedNanos > HEARTBEAT_TIMEOUT_NANOS;
   }
 
   @Override

@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 /**
  * Renews a stream's TTL for a remote reader until it acknowledges the snapshot with that TTL, which
  * can wait behind a backlog. So can the subscription's end, after which the renewals continue until
- * the reader unsubscribes. Owned by the I/O loop.
+ * the reader unsubscribes. It also renews while the reader's own renewals wait behind a slow frame
+ * from its client. Owned by the I/O loop.
  */
 final class SnapshotTtlRenewer {
   /** The delay before the first renewal and before a retry. Most acknowledgements arrive sooner. */
@@ -39,9 +40,11 @@ final class SnapshotTtlRenewer {
   /** {@link Expiry#UNSET} while no renewal is known to be needed. */
   private long ttlMs = Expiry.UNSET;
 
+  private long lastSnapshotTtlMs = Expiry.UNSET;
   private long deadlineNanos;
   private int unacknowledgedCount;
   private boolean renewalInFlight;
+  private boolean slowFrameInTransit;
 
   /** No snapshot follows the end, so each renewal must query the current TTL. */
   private boolean endInTransit;
@@ -54,6 +57,7 @@ final class SnapshotTtlRenewer {
 
   void onSnapshotSent(long snapshotTtlMs) {
     stopRenewals();
+    lastSnapshotTtlMs = snapshotTtlMs;
     if (snapshotTtlMs != Expiry.UNSET) {
       ttlMs = snapshotTtlMs;
       unacknowledgedCount++;
@@ -73,7 +77,24 @@ final class SnapshotTtlRenewer {
   }
 
   void onSnapshotAck() {
-    if (unacknowledgedCount > 0 && --unacknowledgedCount == 0 && !endInTransit) {
+    if (unacknowledgedCount > 0) {
+      unacknowledgedCount--;
+      stopRenewalsIfUnneeded();
+    }
+  }
+
+  void setSlowFrameInTransit(boolean inTransit) {
+    slowFrameInTransit = inTransit;
+    if (!inTransit) {
+      stopRenewalsIfUnneeded();
+    } else if (ttlMs == Expiry.UNSET && !endInTransit) {
+      ttlMs = lastSnapshotTtlMs;
+      startRenewals(INITIAL_DELAY_MS);
+    }
+  }
+
+  private void stopRenewalsIfUnneeded() {
+    if (unacknowledgedCount == 0 && !endInTransit && !slowFrameInTransit) {
       stopRenewals();
     }
   }

@@ -123,6 +123,11 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Each peer of {@code sourceHost} receives bytes that do not complete a frame. */
+  public void deliverPartialFrames(String sourceHost) {
+    openSockets.forEach(socket -> socket.receivePartialFrame(sourceHost));
+  }
+
   /** Returns whether packets in both directions are neither lost nor delayed. */
   public boolean isIntact(String host, String otherHost) {
     return getLink(host, otherHost).isIntact() && getLink(otherHost, host).isIntact();

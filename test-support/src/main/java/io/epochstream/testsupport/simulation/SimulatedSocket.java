@@ -158,6 +158,17 @@ final class SimulatedSocket implements Connection {
         });
   }
 
+  void receivePartialFrame(String sourceHost) {
+    if (remoteHost.equals(sourceHost)) {
+      loop.execute(
+          () -> {
+            if (!closed) {
+              requireNonNull(handler).onFrameProgress();
+            }
+          });
+    }
+  }
+
   private void receiveClose() {
     loop.execute(this::close);
   }

@@ -16,6 +16,7 @@ import io.epochstream.client.tail.TailView;
 import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.GroupStatus;
@@ -170,6 +171,67 @@ class TtlRenewalTest {
   }
 
   @Test
+  void streamOutlivesALongPauseOfItsLeaderUnderABacklog() throws Exception {
+    createStreamUnderBacklog(/* hasSnapshot= */ false);
+
+    getLeader().getProcess().setPaused(true);
+    cluster.runFor(Duration.ofSeconds(14));
+    Response response = client.sendRequest(new Query.Describe(EXPIRING));
+
+    KnownIssues.expectFailure(
+        "A stream can expire under a reader with a backlog",
+        () -> assertThat(response).isInstanceOf(Response.Described.class));
+  }
+
+  @Test
+  void shortTtlIsRenewedWhileTheSubscriptionEndIsInTransit() throws Exception {
+    List<String> streams = List.of(EXPIRING, "other");
+    startBackloggedReaders(/* hasSmallFrames= */ false, streams);
+    disconnectPeers(cluster.nodes);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    // The node queries once per second, so at least one TTL passes between two queries.
+    for (String stream : streams) {
+      client.createStream(stream, 200);
+      cluster.runFor(Duration.ofMillis(1_500));
+    }
+    List<Response> responses =
+        streams.stream().map(stream -> client.sendRequest(new Query.Describe(stream))).toList();
+
+    KnownIssues.expectFailure(
+        "A stream can expire under a reader with a backlog",
+        () -> assertThat(responses).hasOnlyElementsOfType(Response.Described.class));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeRenewsUntilTheUploadOfTheReaderCompletes(boolean hasSnapshot) {
+    createStreamDuringUpload(hasSnapshot);
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+
+    cluster.network.releaseHeldPackets();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+
+    cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
+  void nodeStopsRenewingWhenTheUploadStalls() {
+    createStreamDuringUpload(/* hasSnapshot= */ true);
+
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
   void nodeStopsRenewingOnceTheReaderHasTheSubscriptionEnd() {
     client.createStream(EXPIRING, 8_000);
     SimulatedClient host = cluster.addClient("reader");
@@ -267,6 +329,29 @@ class TtlRenewalTest {
     }
   }
 
+  /** Returns after 12 s in which the reader's client has sent bytes, but no complete frame. */
+  private void createStreamDuringUpload(boolean hasSnapshot) {
+    SimulatedClient host = cluster.addClient("reader");
+    ClusterChannel channel = host.openChannel(ChannelOptions.DEFAULT);
+    startReader(host, channel, EXPIRING);
+    if (hasSnapshot) {
+      client.createStream(EXPIRING, 2_000);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.nodes.forEach(node -> cluster.network.getLink("reader", node.getHost()).holdPackets());
+    RecordBatch records = RecordBatch.of(List.of(new byte[3_500_000]));
+    Command append =
+        new Command.PlainAppend("bulk", "application/octet-stream", records, false, null, null);
+    host.loop.execute(() -> channel.send(append, response -> {}));
+    if (!hasSnapshot) {
+      client.createStream(EXPIRING, 2_000);
+    }
+    for (int elapsedMs = 0; elapsedMs < 12_000; elapsedMs += 100) {
+      cluster.network.deliverPartialFrames("reader");
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
   private void createStreamUnderBacklog(boolean hasSnapshot) {
     if (hasSnapshot) {
       client.createStream(EXPIRING, 8_000);
@@ -278,12 +363,15 @@ class TtlRenewalTest {
   }
 
   private void startBackloggedReader(boolean hasSmallFrames) {
+    startBackloggedReaders(hasSmallFrames, List.of(EXPIRING));
+  }
+
+  private void startBackloggedReaders(boolean hasSmallFrames, List<String> streams) {
     SimulatedClient host = cluster.addClient("reader");
     BackloggedNetwork network = new BackloggedNetwork(host, hasSmallFrames);
-    startReader(
-        host,
-        new RoutingChannel(host.loop, network, cluster.seeds, ChannelOptions.DEFAULT),
-        EXPIRING);
+    ClusterChannel channel =
+        new RoutingChannel(host.loop, network, cluster.seeds, ChannelOptions.DEFAULT);
+    streams.forEach(stream -> startReader(host, channel, stream));
     cluster.runFor(Duration.ofSeconds(5));
     network.startBacklog();
     cluster.runFor(Duration.ofMillis(100));
