@@ -12,4 +12,6 @@ the later node returned, 15 of 24 streams took its data without an operator's co
 
 **Cost.** An unmoved group pauses for one election when it learns of the generation, and needs all its voters then.
 
+**Not covered.** A shard whose [majority has moved](restore-across-forced-recovery-deletes-replicas.md).
+
 **Test.** `RestoredVotersTest.restoreFromBeforeAForcedRecoveryStopsOnlyMovedShards`.

@@ -3,15 +3,24 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -195,6 +204,62 @@ class LostMembershipTest {
   }
 
   @Test
+  void replacementNodeDoesNotTakeOverAClusterThatReplacedAllFounders() throws Exception {
+    List<SimulatedNode> laterNodes = replaceAllFounders();
+    repairForcedCluster();
+
+    laterNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    KnownIssues.expectFailure(
+        "A forced cluster with a new node takes over later nodes",
+        () ->
+            assertThat(laterNodes)
+                .flatExtracting(SimulatedNode::getGroupStatuses)
+                .noneMatch(status -> ReplicationService.isForcedSince(0, status.term())));
+  }
+
+  @Test
+  void childOfALostSplitServesNoRequestAtAForcedNode() throws Exception {
+    int initialGroupCount = staleNode.getGroupStatuses().size();
+    List<SimulatedNode> laterNodes = replaceAllFounders();
+    List<String> streams =
+        requireNonNull(laterNodes.get(0).findMap()).getShards().stream()
+            .filter(shard -> shard.id() >= initialGroupCount)
+            .map(LostMembershipTest::findStreamName)
+            .toList();
+    repairForcedCluster();
+    streams.forEach(stream -> client.createStream(stream, Expiry.UNSET));
+    SimulatedClient reader = cluster.addClient("reader");
+
+    laterNodes.forEach(SimulatedNode::start);
+    List<ErrorCode> errorCodes = new ArrayList<>();
+    for (int i = 0; i < 100 && !errorCodes.contains(ErrorCode.STREAM_NOT_FOUND); i++) {
+      // The only seed is the forced node 1.
+      RoutingChannel channel =
+          new RoutingChannel(
+              reader.loop, reader.network, cluster.seeds.subList(0, 1), ChannelOptions.DEFAULT);
+      for (String stream : streams) {
+        reader.loop.execute(
+            () ->
+                channel.send(
+                    new Query.Describe(stream),
+                    response -> {
+                      if (response instanceof Response.Refused refused) {
+                        errorCodes.add(refused.code());
+                      }
+                    }));
+      }
+      cluster.runFor(Duration.ofMillis(100));
+      channel.close();
+    }
+
+    KnownIssues.expectFailure(
+        "A returning child of a lost split serves requests before it is replaced",
+        () -> assertThat(errorCodes).doesNotContain(ErrorCode.STREAM_NOT_FOUND));
+  }
+
+  @Test
   void secondForcedRecoveryFromOneBackupReplacesTheFirst() throws Exception {
     List<NodeStorage> copies = backups.stream().map(NodeStorage::copy).toList();
     restoreBackups();
@@ -254,6 +319,21 @@ class LostMembershipTest {
     addNode();
     addNode();
     restoredNodes.forEach(node -> removeNode(node.getId()));
+  }
+
+  private List<SimulatedNode> replaceAllFounders() {
+    replaceRestoredNodes();
+    addNode();
+    removeNode(staleNode.getId());
+    return List.copyOf(cluster.nodes.subList(3, 6));
+  }
+
+  private static String findStreamName(ShardDescriptor shard) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "stream" + index)
+        .filter(name -> shard.toRoute().containsHash(StreamHash.hashName(name)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void requestRemoval(int nodeId) {

@@ -9,6 +9,7 @@ import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -214,6 +215,65 @@ class RestoredVotersTest {
       assertThat(client.readTailOffset()).as(cluster.describeReplicas()).isOne();
       client.commitRecord(2);
     }
+  }
+
+  @Test
+  void restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter() throws Exception {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      addNodes(cluster, 1);
+      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(1, 3, 4));
+      client.commitRecord(2);
+      List<SimulatedNode> runningNodes = restoreWithDeadVoter(cluster, backups);
+      assertThat(runningNodes).allMatch(RestoredVotersTest::hasRestoredLog);
+
+      runningNodes.forEach(SimulatedNode::kill);
+      runningNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      KnownIssues.expectFailure(
+          "A restored replica can merge a later log while a voter is down",
+          () -> assertThat(runningNodes).allMatch(RestoredVotersTest::hasRestoredLog));
+    }
+  }
+
+  @Test
+  void restoreFromBeforeAForcedRecoveryKeepsAShardWhoseMajorityMoved() throws Exception {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
+      List<NodeStorage> backups = takeBackup(cluster);
+      forceRecoveryWithoutLoss(cluster);
+      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
+      ClusterFixture.moveGroup(
+          cluster,
+          SHARD_ID,
+          cluster.nodes.subList(2, 5).stream()
+              .map(node -> NodeIdentity.readFrom(node.getStorage().disk()).nodeId())
+              .toList());
+      client.commitRecord(2);
+      shutDownNodes(cluster, cluster.nodes);
+      restoreBackup(cluster, backups);
+      client.commitRecord(2);
+      assertThat(restoredNodes).allMatch(RestoredVotersTest::hasRestoredLog);
+
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      KnownIssues.expectFailure(
+          "Later nodes replace a restore from before a forced recovery",
+          () -> assertThat(restoredNodes).allMatch(RestoredVotersTest::hasRestoredLog));
+    }
+  }
+
+  private static boolean hasRestoredLog(SimulatedNode node) {
+    return node.findStatus(SHARD_ID)
+        .filter(status -> status.lastIndex() > 0)
+        .filter(status -> status.membership().voters().containsAll(List.of(1, 2, 3)))
+        .isPresent();
   }
 
   /** Kills the restored node 2 before node 4 starts, and returns the other restored nodes. */

@@ -1,0 +1,14 @@
+# One removed node stopped all shards of a repaired cluster
+
+An independent model-run test of the [refusal of a forced recovery](two-writable-histories.md) forced two restored nodes, and replaced
+the third. When that removed node started alone with its old disk, 24 of 24 streams failed until another `cluster recover`.
+
+**Cause.** A regression of that fix: `RelayLink` obeyed `RecoveryRefused` from any peer.
+
+**Fix.** The message lists the sender's relay peers. A removed node's refusal counts only if the receiver does not know one of them.
+Ignoring it always would leave two writable histories, because only the root of the later nodes contacts the forced ones.
+
+**Cost.** One field in a control message. A removed node that returns together with one later node still stops the forced nodes.
+
+**Test.** `LostMembershipTest.removedNodeAloneDoesNotStopARepairedCluster` and `removedNodeWithLaterNodesStopsARepairedCluster`.
+The first case passes on real processes too.
