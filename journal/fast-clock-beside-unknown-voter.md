@@ -1,0 +1,17 @@
+# One fast clock beside a dead voter set the shard's wall clock
+
+An independent model-run test of the [fix for a slow clock](unknown-voter-clock.md) founded a cluster whose three clocks were 120 s ahead. Two were corrected, and the third
+became 30 minutes ahead. A correct node died, and the others restarted. On 12 of 12 deleted names, an attempt that started 125 s after the delete got `FENCED`.
+
+**Cause.** That fix took its lower bound from the confirmed offset, which was ahead. It discarded the correct clock as behind, and logged the fast one.
+
+**Fix.** Only a majority of known clocks gets a reading below the bound into the log. If the latest reading is such a one, `WallClockRecorder` takes the bound from it.
+Smaller steps do not move the bound, so one slow clock cannot lower it gradually. Logged entries apply as before.
+
+**Cost.** After a majority was behind, one clock that stays behind beside an unknown one keeps the wall clock behind.
+
+**Open.** If the voter is unknown before the correction is logged, the fast clock still sets the wall clock. The readings equal those after 28 minutes of downtime with the
+other clock 30 minutes behind. Bounding the forward step would admit zombies after longer downtime, so it was not done. The fix left to try is to fence with
+the substitute clock without ever confirming it. That needs a new kind of log entry, and only shortens the effect.
+
+**Test.** `UnknownVoterClockTest.fastClockDoesNotReplaceALoggedCorrection`. `fastClockDoesNotReplaceAnUnloggedCorrection` is the expected failure.
