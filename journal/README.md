@@ -193,6 +193,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
 | [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
 | [chat-workflow-cancellation](chat-workflow-cancellation.md) | The manual's chat workflow did not complete after a cancellation |
+| [child-of-reset-run](child-of-reset-run.md) | A reset run gets a child's result without its records |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
@@ -204,6 +205,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [conformance-under-load](conformance-under-load.md) | The conformance suite failed beside the other tests |
 | [connection-memory](connection-memory.md) | What a connection retained was outside every budget |
 | [content-kind-cache-size](content-kind-cache-size.md) | A gateway's cache of content types ignored its names' length |
+| [continuation-between-attempts](continuation-between-attempts.md) | An attempt could follow an incomplete character with any continuation bytes |
+| [continued-child-lookup](continued-child-lookup.md) | A child that continued as new got its ended root's stream |
 | [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
 | [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
 | [damage-in-different-shards](damage-in-different-shards.md) | One damaged record on each of two nodes stops other shards |
@@ -211,6 +214,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
 | [dead-non-voters](dead-non-voters.md) | A cold start waited for dead non-voters |
 | [delayed-proxy-requests](delayed-proxy-requests.md) | A request that a proxy delays changes the next stream |
+| [delete-before-end-and-reset](delete-before-end-and-reset.md) | A run whose stream was deleted while it ran got a later reset's records |
 | [deposed-leader-write](deposed-leader-write.md) | A deposed leader logs a superseded write |
 | [dev-damaged-map](dev-damaged-map.md) | `dev` did not restart with a damaged map on its first node |
 | [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
@@ -221,6 +225,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
+| [fast-clock-beside-unknown-voter](fast-clock-beside-unknown-voter.md) | One fast clock beside a dead voter set the shard's wall clock |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
 | [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
@@ -231,6 +236,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [fsync-gaps](fsync-gaps.md) | Two gaps in durability |
 | [future-start-after-delete](future-start-after-delete.md) | A zombie with a wrong clock entered a deleted name |
 | [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
+| [index-compaction-space](index-compaction-space.md) | A compaction of the index can stop an almost full node |
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
 | [invalid-names](invalid-names.md) | Different invalid names became one name |
 | [json-key-table](json-key-table.md) | The keys of JSON records accumulated in the heap |
@@ -240,6 +246,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
 | [long-run-chains](long-run-chains.md) | A write read every run since the previous write |
+| [lost-child-acknowledges-writes](lost-child-acknowledges-writes.md) | A returning child of a lost split serves requests before it is replaced |
 | [lost-join](lost-join.md) | Two nodes shared an id after a forced recovery |
 | [lost-move](lost-move.md) | The voters of a lost move replaced the forced history |
 | [lost-plans](lost-plans.md) | The controller gave the id of a running shard to another range |
@@ -272,7 +279,9 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [prepare-request-timeout](prepare-request-timeout.md) | A prepare ignored a longer request timeout |
 | [prepare-total-timeout](prepare-total-timeout.md) | Slow queries for predecessors held a prepare for minutes |
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
+| [provisional-split-character](provisional-split-character.md) | The provisional view altered a character that two attempts split |
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
+| [recover-ineffective-after-restore](recover-ineffective-after-restore.md) | `cluster recover` needed two runs after a restore across a forced recovery |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
 | [reload-ends-completed-call](reload-ends-completed-call.md) | A reload reports a call that the page completed as stopped |
 | [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
@@ -280,7 +289,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
 | [remaining-waits](remaining-waits.md) | Waits that a second review left in place |
 | [removed-keys](removed-keys.md) | A removed key kept its connections |
+| [removed-node-stops-repaired-cluster](removed-node-stops-repaired-cluster.md) | One removed node stopped all shards of a repaired cluster |
+| [replacement-node-bypasses-refusal](replacement-node-bypasses-refusal.md) | A forced cluster with a new node takes over later nodes |
 | [replay-connection-limit](replay-connection-limit.md) | A replay showed nothing without a free connection |
+| [replayed-empty-text](replayed-empty-text.md) | Replicas differed on a replayed text stream of empty records |
 | [replayed-latin-1-text](replayed-latin-1-text.md) | A replayed ISO-8859-1 stream refused every append |
 | [replayed-predecessor](replayed-predecessor.md) | Replicas disagreed about a name's deleted stream after an upgrade |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
@@ -289,7 +301,9 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [resolver-child-attempts](resolver-child-attempts.md) | A resolver ignored a child's attempts under a namer with two prefixes |
 | [resolver-stale-membership](resolver-stale-membership.md) | Resolvers kept leases for ranges that they could not serve |
 | [resolver-unavailable-shard](resolver-unavailable-shard.md) | One unavailable shard stopped the TypeScript resolver |
+| [restore-across-forced-recovery-deletes-replicas](restore-across-forced-recovery-deletes-replicas.md) | Later nodes replace a restore from before a forced recovery |
 | [restore-across-forced-recovery](restore-across-forced-recovery.md) | A restore from before a forced recovery replaced moved shards and stopped the others |
+| [restore-merges-two-logs](restore-merges-two-logs.md) | A restored replica appended a later log to its own |
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
 | [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
 | [reused-forced-term](reused-forced-term.md) | A second forced recovery from one backup reuses the terms of the first |
@@ -306,16 +320,19 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
 | [salvaged-log-end](salvaged-log-end.md) | Damage to a salvaged log's last block looked like a torn tail |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
+| [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
 | [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
 | [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
 | [short-padding-upgrade](short-padding-upgrade.md) | The upgrade from 0.1.0 took intact segments for foreign ones |
 | [short-timeout-after-restore](short-timeout-after-restore.md) | Short timeouts kept the routes from before a restore |
+| [short-ttl-after-subscription-end](short-ttl-after-subscription-end.md) | A TTL below 1 s can pass while a subscription's end is in transit |
 | [silent-connections](silent-connections.md) | Callers without a token could occupy all sockets |
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |
+| [small-backlog-refusal](small-backlog-refusal.md) | An almost full node refuses a small backlog that fits |
 | [snapshot-size-estimate](snapshot-size-estimate.md) | Snapshots of incompressible shards reserved too little space |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
@@ -342,6 +359,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
 | [tombstone-owner](tombstone-owner.md) | A deleted stream without records: a failed attempt |
 | [trim-inside-character](trim-inside-character.md) | A trim inside a split character corrupted a resume |
+| [ttl-during-node-pause](ttl-during-node-pause.md) | A stream expires under a reader with a backlog while its node is paused |
+| [ttl-during-upload](ttl-during-upload.md) | A stream expired while its reader's client uploaded a large record |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
