@@ -47,7 +47,8 @@ final class AttemptOutcomes {
     long offset = transitions.commitAttempt(stream, producer, attempt);
     transitions.recordWrite(stream, producer);
     if (attempt.closesStream && !stream.isClosed()) {
-      lifecycle.closeStream(stream, StreamStateMachine.REASON_COMPLETED, null);
+      lifecycle.closeStream(
+          stream, StreamStateMachine.REASON_COMPLETED, null, producer.listOutcomes());
     } else {
       lifecycle.endIfDecided(stream);
     }

@@ -110,7 +110,7 @@ final class AttemptTransitions {
     return offset;
   }
 
-  private static void removeAttempt(
+  private void removeAttempt(
       StreamState stream, ProducerState producer, Attempt attempt, long offset) {
     StreamHeader header = stream.header;
     producer.removeAttempt(attempt.getEpoch());
@@ -121,7 +121,12 @@ final class AttemptTransitions {
       header.attemptDeadlineMs = StreamState.NO_DEADLINE;
     }
     AttemptDecision outcome = AttemptDecision.of(attempt, offset);
-    if (stream.isClosed() || !producer.isOwner() || !header.finalOutcomes.isEmpty()) {
+    if (shard.isLegacyEntry()) {
+      // In a legacy row, only a closed stream has a list across producers.
+      if (stream.isClosed()) {
+        header.finalOutcomes = outcome.appendTo(header.finalOutcomes);
+      }
+    } else if (stream.isClosed() || !producer.isOwner() || !header.finalOutcomes.isEmpty()) {
       ImmutableList<AttemptDecision> outcomes = listRecentOutcomes(stream);
       if (header.finalOutcomes.isEmpty() && !producer.isOwner()) {
         // Only after a row of version 5 or earlier can the producer have outcomes of its own here.

@@ -190,8 +190,20 @@ final class StreamLifecycle {
 
   /** Closes an open stream, which keeps its recent outcomes after its producer rows are dropped. */
   void closeStream(StreamState stream, String reason, @Nullable PlainProducer plainProducer) {
+    closeStream(stream, reason, plainProducer, null);
+  }
+
+  /** A legacy entry keeps {@code legacyOutcomes} instead, if that is not null. */
+  void closeStream(
+      StreamState stream,
+      String reason,
+      @Nullable PlainProducer plainProducer,
+      @Nullable ImmutableList<AttemptDecision> legacyOutcomes) {
     // The close's own withdrawals must not displace the commits that clients may still repeat.
-    ImmutableList<AttemptDecision> recentOutcomes = AttemptTransitions.listRecentOutcomes(stream);
+    ImmutableList<AttemptDecision> recentOutcomes =
+        legacyOutcomes != null && shard.isLegacyEntry()
+            ? legacyOutcomes
+            : AttemptTransitions.listRecentOutcomes(stream);
     transitions.withdrawAttempts(stream, attempt -> !attempt.isPrepared());
     stream.header.closure = new StreamHeader.Closure(reason, shard.getTimeMs(), plainProducer);
     stream.header.finalOutcomes = recentOutcomes;
@@ -296,7 +308,7 @@ final class StreamLifecycle {
       } else if (stream.hasEnded()) {
         deleteStream(stream);
       } else if (stream.getExpiryDeadlineMs() <= nowMs) {
-        closeStream(stream, StreamStateMachine.REASON_EXPIRED, null);
+        closeStream(stream, StreamStateMachine.REASON_EXPIRED, null, ImmutableList.of());
       } else {
         withdrawTimedOutAttempts(stream, nowMs);
       }

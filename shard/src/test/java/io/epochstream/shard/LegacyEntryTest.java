@@ -3,7 +3,9 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
@@ -67,6 +69,37 @@ class LegacyEntryTest {
 
     assertThat(shard.call(new Query.DescribeAwaited("chat", 0)))
         .isInstanceOf(Response.Described.class);
+  }
+
+  /** A row of 0.2.0 has no outcomes across producers, so a close drops those of "tool". */
+  @Test
+  void replayedCommitOfAnotherProducerIsDroppedAtAClose() {
+    AttemptId id = new AttemptId("chat", "tool", new Epoch(0, 1, 1), "w");
+    long startedAtMs = ((Command.Open) new TestAttempt("chat", 1, 1).open()).startedAtMs();
+    shard.execute(
+        new Command.Open(id, startedAtMs, List.of(), 0, "text/plain", ""),
+        new Command.Prepare(id, 0, false),
+        new Command.Commit(id));
+    replayAsVersion6();
+    shard.execute(new Command.Close("chat", 0, ""));
+
+    assertThat(shard.getErrorCode(new Command.Commit(id))).isEqualTo(ErrorCode.ALREADY_RESOLVED);
+  }
+
+  @Test
+  void replayedClosingCommitKeepsOnlyTheOutcomesOfItsProducer() {
+    TestAttempt owner = new TestAttempt("chat", 1, 1);
+    AttemptId id = new AttemptId("chat", "tool", new Epoch(0, 1, 1), "w");
+    long startedAtMs = ((Command.Open) owner.open()).startedAtMs();
+    shard.execute(owner.open(), owner.prepare(0), owner.commit());
+    shard.execute(
+        new Command.Open(id, startedAtMs, List.of(), 0, "text/plain", ""),
+        new Command.Prepare(id, 0, true),
+        new Command.Commit(id));
+    replayAsVersion6();
+
+    assertThat(shard.call(new Command.Commit(id))).isEqualTo(new Response.Committed(0, 0));
+    assertThat(shard.getErrorCode(owner.commit())).isEqualTo(ErrorCode.ALREADY_RESOLVED);
   }
 
   private void replayAsVersion6() {
