@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
@@ -47,6 +48,16 @@ class AttemptTextTest {
   }
 
   @Test
+  void newRecordsOfAPartialResendMustContinueTheCharacter() throws Exception {
+    shard.execute(createAppend(1, "80"));
+
+    Response response = shard.call(createAppend(1, "80", "62"));
+
+    KnownIssues.expectFailure(
+        ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
+  }
+
+  @Test
   void resendOfStagedRecordsIsNotValidated() {
     assertThat(shard.call(createAppend(0, "ff"))).isEqualTo(new Response.Appended(1));
     assertThat(shard.getErrorCode(createAppend(0, "61e9", "ff")))
@@ -64,6 +75,18 @@ class AttemptTextTest {
 
     assertThat(shard.getErrorCode(attempt.append(1, "b"))).isEqualTo(ErrorCode.INVALID_REQUEST);
     shard.execute(createAppend(1, "8080"));
+  }
+
+  @Test
+  void attemptMayContinueAnAttemptThatOpensLater() throws Exception {
+    shard.execute(attempt.prepare(1), attempt.commit(), next.open());
+
+    // An attempt that opens later would commit the second byte of the character first.
+    Response response = shard.call(createNextAppend(0, "8062"));
+
+    KnownIssues.expectFailure(
+        "A continuation byte is refused before its preceding attempt opens",
+        () -> assertThat(response).isEqualTo(new Response.Appended(1)));
   }
 
   @Test
@@ -118,8 +141,37 @@ class AttemptTextTest {
   }
 
   @Test
+  void textAfterAnEmptyRecordMayContinueAPreparedAttempt() throws Exception {
+    AttemptId otherId = new AttemptId("chat", "other", next.id().epoch(), "w");
+    RecordBatch records = RecordBatch.of(List.of(HexFormat.of().parseHex("61c3")));
+    shard.execute(attempt.abort(), next.open(), next.append(0, ""));
+    shard.execute(
+        new Command.Open(
+            otherId, ((Command.Open) next.open()).startedAtMs(), List.of(), 0, "text/plain", ""),
+        new Command.Append(otherId, 0, records),
+        new Command.Prepare(otherId, 1, false));
+
+    Response response = shard.call(createNextAppend(1, "a9"));
+
+    KnownIssues.expectFailure(
+        "A continuation byte is refused before its preceding attempt opens",
+        () -> assertThat(response).isEqualTo(new Response.Appended(2)));
+  }
+
+  @Test
   void nextAttemptMayContinueAPreparedAttempt() {
     shard.execute(attempt.prepare(1), next.open(), createContinuation());
+  }
+
+  @Test
+  void textAfterAnEmptyRecordMustContinueTheCommittedText() throws Exception {
+    shard.execute(createAppend(1, "8080"), attempt.prepare(2));
+    shard.execute(next.open(), next.append(0, ""), attempt.commit());
+
+    Response response = shard.call(createNextAppend(1, "8062"));
+
+    KnownIssues.expectFailure(
+        ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
   }
 
   @Test

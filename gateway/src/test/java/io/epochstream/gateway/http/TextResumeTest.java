@@ -110,6 +110,21 @@ class TextResumeTest extends HttpConnectionFixture {
   }
 
   @Test
+  void provisionalViewReportsAnIncompleteCharacter() throws Exception {
+    startReader(PROVISIONAL_TARGET, 0);
+    stageRecord(1, "61c3");
+    commitAttempt(1, 0);
+    stageRecord(2, "62");
+    commitAttempt(2, 1);
+    String response = readText();
+    assertThat(response).contains("[\"a\"]", "event: commit");
+
+    KnownIssues.expectFailure(
+        "Event streams alter stored text that is not UTF-8",
+        () -> assertThat(response).containsAnyOf("[\"\ufffdb\"]", "UNAVAILABLE"));
+  }
+
+  @Test
   void provisionalViewDoesNotCommitAMisalignedAttempt() {
     startReader(PROVISIONAL_TARGET, 0);
     stageRecord(1, "35e2");
