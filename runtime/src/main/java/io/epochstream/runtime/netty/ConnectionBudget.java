@@ -336,7 +336,7 @@ public final class ConnectionBudget {
 
     void closeIfEvicted() {
       if (evicted && !migrating) {
-        channel.close();
+        ChannelCloser.abortChannel(channel);
       }
     }
   }

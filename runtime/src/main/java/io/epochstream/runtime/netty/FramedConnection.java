@@ -178,7 +178,9 @@ public final class FramedConnection implements Connection {
     while (!framesBeforeConnect.isEmpty()) {
       writeFrame(framesBeforeConnect.remove());
     }
-    if (channel != null) {
+    if (channel != null && incompleteWriteCount > 0) {
+      ChannelCloser.abortChannel(channel);
+    } else if (channel != null) {
       channel.close();
     }
     loop.execute(() -> requireNonNull(handler).onClose());

@@ -100,7 +100,7 @@ public final class ReceiveReservation {
           channel.remoteAddress(),
           "it sent %d bytes of a %d-byte message in %d ms while other connections waited for memory"
               .formatted(intervalBytes, claim.getByteCount(), PROGRESS_INTERVAL_MS));
-      channel.close();
+      ChannelCloser.abortChannel(channel);
     }
     intervalBytes = 0;
   }

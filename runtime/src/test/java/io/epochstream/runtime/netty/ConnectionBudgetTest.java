@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -108,6 +110,44 @@ class ConnectionBudgetTest {
     startFrame(authenticated, receiveBudget);
 
     assertThat(authenticated.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void evictionBypassesAHandlerThatDelaysTheClose() {
+    EmbeddedChannel large = addStalledHandler(openChannel(true, POOL_BYTES));
+
+    openChannel(true, 20_000);
+
+    assertThat(isOpen(large)).isFalse();
+  }
+
+  @Test
+  void stalledReservationBypassesAHandlerThatDelaysTheClose() {
+    ReceiveBudget receiveBudget = new ReceiveBudget(64 << 10);
+    EmbeddedChannel holder = addStalledHandler(openChannel(true, 0));
+    assertThat(new ReceiveReservation(receiveBudget, 60_000, holder, () -> {}).isGranted())
+        .isTrue();
+    assertThat(
+            new ReceiveReservation(receiveBudget, 60_000, openChannel(true, 0), () -> {})
+                .isGranted())
+        .isFalse();
+
+    holder.advanceTimeBy(1, TimeUnit.MINUTES);
+    holder.runScheduledPendingTasks();
+
+    assertThat(isOpen(holder)).isFalse();
+  }
+
+  /** Models a TLS handler whose close_notify waits behind unsent output. */
+  private static EmbeddedChannel addStalledHandler(EmbeddedChannel channel) {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void close(ChannelHandlerContext context, ChannelPromise promise) {}
+            });
+    return channel;
   }
 
   private static void startFrame(EmbeddedChannel channel, ReceiveBudget receiveBudget) {
