@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
@@ -14,11 +15,13 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +51,7 @@ class OutputBudgetTest {
           cluster,
           HttpSettings.withLimits(Limits.DEFAULT).withMaxOutputBytes(LIMIT_BYTES));
   private final List<Reader> readers = new ArrayList<>();
+  private String contentType = "application/json";
 
   @AfterEach
   void checkThatDisconnectsReleaseAllMemory() {
@@ -126,6 +130,38 @@ class OutputBudgetTest {
     assertThat(reader.readAllRecordBytes()).isEqualTo(LARGE_RECORD_BYTES);
   }
 
+  /** Scales a record of 4,000,000 bytes and a loop's limit of 16 MiB down by a factor of 16. */
+  @Test
+  void encodingOfAnEscapedRecordFitsTheHeapShareOfItsLoop() throws Exception {
+    long heapShareBytes = 4L * LIMIT_BYTES;
+    contentType = "text/plain";
+    Reader tail = openReader(EVENTS, 0);
+    measureCommitAllocation(tail, 0, "x"); // Loads the classes.
+    assertThat(measureCommitAllocation(tail, 1, "x")).isLessThan(heapShareBytes);
+
+    long allocatedBytes = measureCommitAllocation(tail, 2, "\u0001");
+
+    KnownIssues.expectFailure(
+        "A record of control characters can exhaust a small heap",
+        () -> assertThat(allocatedBytes).isLessThan(heapShareBytes));
+  }
+
+  /** Returns the bytes allocated to encode a record of 250,000 times {@code character}. */
+  private long measureCommitAllocation(Reader tail, long offset, String character) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    RecordBatch records = RecordBatch.ofStrings(character.repeat(250_000) + "#");
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    cluster
+        .subscribers
+        .get(0)
+        .onChange(new StreamChange.Committed("workflow", EPOCH, offset, 1, records));
+    cluster.runUntilIdle();
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    advanceTicks(1);
+    assertThat(tail.readAllRecordBytes()).isEqualTo(offset + 1);
+    return allocatedBytes;
+  }
+
   private Reader openReader(String target, long nextOffset) {
     Reader reader = new Reader();
     readers.add(reader);
@@ -157,9 +193,8 @@ class OutputBudgetTest {
     return RecordBatch.ofStrings('"' + "#".repeat(sizeBytes) + '"');
   }
 
-  private static StreamInfo createStreamInfo(long nextOffset) {
-    return new StreamInfo(
-        "s", 1, "application/json", 0, nextOffset, false, null, Expiry.NEVER, "", 0, 0);
+  private StreamInfo createStreamInfo(long nextOffset) {
+    return new StreamInfo("s", 1, contentType, 0, nextOffset, false, null, Expiry.NEVER, "", 0, 0);
   }
 
   /** A client whose socket accepts output only on request. */

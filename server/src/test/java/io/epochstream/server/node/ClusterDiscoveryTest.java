@@ -12,6 +12,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -141,6 +142,24 @@ class ClusterDiscoveryTest {
 
     assertThat(fetchStatus(address).nodes().stream().map(node -> node.machine()))
         .containsExactly(storedName, storedName);
+  }
+
+  @Test
+  void newMachineIsDistinctFromOneStoredInThePosixLocale() throws Exception {
+    HostAndPort address = addresses.get(0);
+    List<HostAndPort> seeds = List.of(address);
+    new FoundingRequest(1, 1).writeTo(new FileDisk(getDataDirectory(address)));
+    startNode(address, seeds, "--machine=" + "\uFFFD".repeat(6) + "-1").join().close();
+    startNode(address, seeds, "--machine=\u6771\u4eac-1").join();
+
+    startNode(addresses.get(1), seeds, "--machine=\u5927\u962a-1").join();
+
+    List<String> machines =
+        fetchStatus(address).nodes().stream().map(node -> node.machine()).toList();
+    assertThat(machines).hasSize(2);
+    KnownIssues.expectFailure(
+        "A new machine can be taken for one whose stored name has U+FFFD",
+        () -> assertThat(machines).doesNotHaveDuplicates());
   }
 
   private Path getDataDirectory(HostAndPort address) {
