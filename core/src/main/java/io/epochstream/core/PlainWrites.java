@@ -207,7 +207,11 @@ final class PlainWrites {
       transitions.recordWrite(stream, producer);
     }
     if (command.close()) {
-      lifecycle.closeStream(stream, StreamStateMachine.REASON_CLOSED, position);
+      lifecycle.closeStream(
+          stream,
+          StreamStateMachine.REASON_CLOSED,
+          position,
+          position == null ? null : stream.producers.get(position.id()).listOutcomes());
     }
   }
 

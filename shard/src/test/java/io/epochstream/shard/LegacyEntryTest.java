@@ -8,9 +8,11 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,7 +75,7 @@ class LegacyEntryTest {
 
   /** A row of 0.2.0 has no outcomes across producers, so a close drops those of "tool". */
   @Test
-  void replayedCommitOfAnotherProducerIsDroppedAtAClose() {
+  void replayedCommitOfAnotherProducerIsDroppedAtAClose() throws Exception {
     AttemptId id = new AttemptId("chat", "tool", new Epoch(0, 1, 1), "w");
     long startedAtMs = ((Command.Open) new TestAttempt("chat", 1, 1).open()).startedAtMs();
     shard.execute(
@@ -83,7 +85,28 @@ class LegacyEntryTest {
     replayAsVersion6();
     shard.execute(new Command.Close("chat", 0, ""));
 
+    KnownIssues.expectFailure(
+        "A close drops another producer's outcomes from before the upgrade",
+        () ->
+            assertThat(shard.call(new Command.Commit(id))).isEqualTo(new Response.Committed(0, 0)));
     assertThat(shard.getErrorCode(new Command.Commit(id))).isEqualTo(ErrorCode.ALREADY_RESOLVED);
+  }
+
+  @Test
+  void replayedPlainCloseKeepsOnlyTheOutcomesOfItsProducer() {
+    TestAttempt owner = new TestAttempt("chat", 1, 1);
+    shard.execute(owner.open(), owner.prepare(0), owner.commit());
+    shard.execute(
+        new Command.PlainAppend(
+            "chat",
+            "text/plain",
+            RecordBatch.ofStrings(),
+            true,
+            null,
+            new PlainProducer("p", 0, 0)));
+    replayAsVersion6();
+
+    assertThat(shard.getErrorCode(owner.commit())).isEqualTo(ErrorCode.ALREADY_RESOLVED);
   }
 
   @Test
