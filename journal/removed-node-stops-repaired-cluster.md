@@ -5,10 +5,12 @@ the third. When that removed node started alone with its old disk, 24 of 24 stre
 
 **Cause.** A regression of that fix: `RelayLink` obeyed `RecoveryRefused` from any peer.
 
-**Fix.** The message lists the sender's relay peers. A removed node's refusal counts only if the receiver does not know one of them.
+**Fix.** The message lists the sender's relay peers. A removed node's refusal counts only if it has one. A first version required an
+unknown peer, and a second independent test then kept two histories writable with three removed nodes.
 Ignoring it always would leave two writable histories, because only the root of the later nodes contacts the forced ones.
 
-**Cost.** One field in a control message. A removed node that returns together with one later node still stops the forced nodes.
+**Cost.** One field in a control message. A removed node that returns together with one node of its history still stops the forced nodes.
+By reading, one that runs alone at replication factor 1 stays writable.
 
 **Test.** `LostMembershipTest.removedNodeAloneDoesNotStopARepairedCluster` and `removedNodeWithLaterNodesStopsARepairedCluster`.
-The first case passes on real processes too.
+`removedMajorityOfAnotherHistoryStopsAForcedCluster` covers the second test's case.

@@ -110,8 +110,7 @@ final class RelayLink implements ConnectionHandler {
       }
     } else if (established && message instanceof ControlMessage.RecoveryRefused refusal) {
       // A removed peer may be the root of later nodes, which contact no forced node themselves.
-      if (!isPeerRemoved()
-          || refusal.linkedNodeIds().stream().anyMatch(id -> relay.map.findNode(id) == null)) {
+      if (!isPeerRemoved() || !refusal.linkedNodeIds().isEmpty()) {
         relay.onRecoveryRefused(requireNonNull(peer).nodeId());
       }
     } else {

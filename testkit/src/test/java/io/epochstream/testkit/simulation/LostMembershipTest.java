@@ -260,6 +260,28 @@ class LostMembershipTest {
   }
 
   @Test
+  void removedMajorityOfAnotherHistoryStopsAForcedCluster() {
+    List<SimulatedNode> laterNodes = List.of(addNode(), addNode(), addNode());
+    setNodeStates(staleNode, laterNodes, NodeRecord.State.DRAINING);
+    backups = restoredNodes.stream().map(node -> node.getStorage().copy()).toList();
+    NodeStorage staleBackup = staleNode.getStorage().copy();
+    setNodeStates(staleNode, laterNodes, NodeRecord.State.ACTIVE);
+    restoredNodes.forEach(node -> removeNode(node.getId()));
+    removeNode(staleNode.getId());
+    restoreBackups();
+    forceRestoredNodes();
+    staleNode.replaceStorage(staleBackup);
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(20));
+    setNodeStates(restoredNodes.get(0), laterNodes, NodeRecord.State.REMOVING);
+
+    laterNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(restoredNodes).as(cluster.describeReplicas()).noneMatch(SimulatedNode::isReady);
+  }
+
+  @Test
   void secondForcedRecoveryFromOneBackupReplacesTheFirst() throws Exception {
     List<NodeStorage> copies = backups.stream().map(NodeStorage::copy).toList();
     restoreBackups();
@@ -334,6 +356,14 @@ class LostMembershipTest {
         .filter(name -> shard.toRoute().containsHash(StreamHash.hashName(name)))
         .findFirst()
         .orElseThrow();
+  }
+
+  private void setNodeStates(
+      SimulatedNode caller, List<SimulatedNode> nodes, NodeRecord.State state) {
+    for (SimulatedNode node : nodes) {
+      caller.runOnControlPlane(control -> control.setNodeState(node.getId(), state, reply -> {}));
+      cluster.runFor(Duration.ofSeconds(20));
+    }
   }
 
   private void requestRemoval(int nodeId) {
