@@ -135,6 +135,31 @@ class GroupSalvageTest {
         () -> assertThat(last).isEqualTo(new LogPosition(2, 2)));
   }
 
+  /** The current log has lost index 2, the first entry of term 2. */
+  @Test
+  void replacedLogFillsNoGapBeforeALaterTerm() throws Exception {
+    ScannedLog current = scanEntries(createEntry(1, 1), createEntry(3, 2));
+    LogPosition last = findLastPosition(createNodeLogs(current, scanLog(1, 1, 1, 1)));
+
+    KnownIssues.expectFailure(
+        "A second salvage can restore what the first discarded",
+        () -> assertThat(last.index()).isLessThan(3));
+  }
+
+  /** Two salvages by release 0.2.0 let three histories use term 2. */
+  @Test
+  void currentLogOfAPeerOverridesTwoReplacedLogs() throws Exception {
+    LogEntry oldestEntry = new LogEntry(3, 2, ReplicaLog.DATA_ENTRY, new byte[] {2});
+    LogPosition last =
+        findLastPosition(
+            createNodeLogs(scanLog(1), scanDiscardedLog(), scanEntries(oldestEntry)),
+            createNodeLogs(scanLog(1, 2, 2, 3), scanDiscardedLog(), scanEntries(oldestEntry)));
+
+    KnownIssues.expectFailure(
+        "A salvage can restore entries that a salvage by 0.2.0 discarded",
+        () -> assertThat(last).isEqualTo(new LogPosition(3, 4)));
+  }
+
   private LogPosition findLastPosition(NodeLogs local, NodeLogs... peers) {
     return new GroupSalvage(GROUP_ID, local, List.of(peers), INITIAL.membership(), 0)
         .createPlan(local.currentLogs().get(0), store, 1)

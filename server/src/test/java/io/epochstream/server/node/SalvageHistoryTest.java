@@ -7,8 +7,10 @@ import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
@@ -18,12 +20,14 @@ import io.epochstream.replication.Membership;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -108,6 +112,67 @@ class SalvageHistoryTest {
       assertThat(sendRequest(cluster.getUrls().get(0), "GET", "/v1/stream/s0", "").body())
           .isEqualTo("<own0>xx");
     }
+  }
+
+  /** The current log has a later term after a gap, and the current store has no state. */
+  @Test
+  void secondSalvageOmitsADiscardedStateDespiteAGap() throws Exception {
+    List<Path> nodes = writeCluster(directory.resolve("replicated"), 3, "own");
+    List<Path> copies = copyDirectories(nodes, directory.resolve("copies"));
+    appendRecords(copies, "discarded", 30);
+    for (int i = 0; i < nodes.size(); i++) {
+      Path store = nodes.get(i).resolve("store");
+      replacePath(copies.get(i).resolve("store"), store);
+      for (Path file : MoreFiles.listFiles(store)) {
+        if (file.toString().endsWith(".chunks")) {
+          Files.delete(file);
+        }
+      }
+      salvageNode(nodes.get(i), /* keepsDamagedShards= */ false);
+    }
+    Path target = nodes.get(0);
+    Path salvaged = copyDirectories(List.of(target), directory.resolve("salvaged")).get(0);
+    Path segment = target.resolve("0".repeat(19) + ".wal");
+    int restartOffset = (int) Files.size(segment);
+    appendRecords(nodes, "continued", 5);
+    replacePath(salvaged.resolve("store"), target.resolve("store"));
+    byte[] contents = Files.readAllBytes(segment);
+    Arrays.fill(
+        contents, restartOffset, Bytes.indexOf(contents, "continued".getBytes(UTF_8)), (byte) 0);
+    Files.write(segment, contents);
+
+    List<String> report = salvageNode(target, /* keepsDamagedShards= */ true);
+
+    KnownIssues.expectFailure(
+        "A second salvage can restore what the first discarded",
+        () ->
+            assertThat(report)
+                .noneMatch(line -> line.startsWith("Stream \"s0\" has lost records")));
+  }
+
+  @Test
+  void salvageBetweenTwoRelocationsLeavesAcceptedStamps() throws Exception {
+    relocateNode(1);
+    salvageNode();
+    relocateNode(2);
+
+    Throwable failure = catchThrowable(this::salvageNode);
+
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("was not written by the cluster and node");
+    }
+    KnownIssues.expectFailure(
+        "A relocation directly after a salvage can block the start",
+        () -> assertThat(failure).isNull());
+  }
+
+  private void relocateNode(int port) throws IOException {
+    HostAndPort address =
+        requireNonNull(NodeIdentity.readFrom(new FileDisk(node))).node().address();
+    ClusterRelocation.relocateDirectory(
+        node,
+        Map.of(address, HostAndPort.fromParts("127.0.0.1", port)),
+        /* allowsUnknownAddresses= */ false);
   }
 
   @Test

@@ -231,6 +231,18 @@ class SegmentDamageTest {
         () -> assertThat(lostKeys).contains("a"));
   }
 
+  @Test
+  void repairRejectsUnstampedFileWithEqualKeys() throws Exception {
+    writeRows(openStore(index, disk, OWNER), "a", "b");
+    disk.replaceFile(FILE_NAME, createForeignFile(UNSTAMPED_OWNER, "a"));
+    List<byte[]> lostKeys =
+        SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false);
+    assertThat(lostKeys).isNotEmpty();
+    KnownIssues.expectFailure(
+        "A salvage can accept a foreign segment that 0.1.0 wrote",
+        () -> assertThat(lostKeys).hasSize(2));
+  }
+
   /** Leaves the index as release 0.2.0 wrote it. */
   private void deleteFormerOwners() {
     index.write(
