@@ -178,6 +178,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
 | [abort-within-skew-margin](abort-within-skew-margin.md) | An acknowledged abort just after a delete stored no fence |
 | [ai6-tool-input](ai6-tool-input.md) | With `ai` 6, a Stop or a reload erased a tool's input |
+| [altered-machine-name](altered-machine-name.md) | A new machine can be taken for one whose stored name has U+FFFD |
 | [append-racing-open](append-racing-open.md) | An HTTP append that raced its open was stored as raw JSON |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
 | [approval-after-stop](approval-after-stop.md) | An approval in a stopped answer was never sent |
@@ -224,6 +225,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
+| [escaped-record-heap](escaped-record-heap.md) | A record of control characters can exhaust a small heap |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
 | [fast-clock-beside-unknown-voter](fast-clock-beside-unknown-voter.md) | One fast clock beside a dead voter set the shard's wall clock |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
@@ -256,6 +258,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
 | [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
+| [new-segment-stall](new-segment-stall.md) | A new log segment can count as a disk stall |
 | [nginx-long-urls](nginx-long-urls.md) | nginx refused a tail of 100 streams |
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
@@ -294,6 +297,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [replay-connection-limit](replay-connection-limit.md) | A replay showed nothing without a free connection |
 | [replayed-empty-text](replayed-empty-text.md) | Replicas differed on a replayed text stream of empty records |
 | [replayed-latin-1-text](replayed-latin-1-text.md) | A replayed ISO-8859-1 stream refused every append |
+| [replayed-outcomes](replayed-outcomes.md) | After an upgrade, a repeated commit depended on the leader |
 | [replayed-predecessor](replayed-predecessor.md) | Replicas disagreed about a name's deleted stream after an upgrade |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
 | [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
@@ -310,7 +314,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [reused-tool-call-id](reused-tool-call-id.md) | A stop suppressed `onToolCall` for an earlier call with the same id |
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
+| [salvage-between-relocations](salvage-between-relocations.md) | A relocation directly after a salvage can block the start |
+| [salvage-discarded-state-after-gap](salvage-discarded-state-after-gap.md) | A second salvage can select a discarded stored state |
 | [salvage-discarded-state](salvage-discarded-state.md) | A second salvage replaced new writes with a discarded stored state |
+| [salvage-gap-before-later-term](salvage-gap-before-later-term.md) | A second salvage can restore entries that the first discarded |
 | [salvage-log-precedence](salvage-log-precedence.md) | A second salvage preferred a discarded history to a peer's log |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
 | [salvage-padding-stamp](salvage-padding-stamp.md) | A salvage's padding hid a former stamp |
@@ -318,6 +325,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
 | [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
+| [salvage-twice-replaced-log](salvage-twice-replaced-log.md) | A replaced log overrides a peer's log after two salvages by 0.2.0 |
 | [salvaged-log-end](salvaged-log-end.md) | Damage to a salvaged log's last block looked like a torn tail |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |
@@ -350,10 +358,12 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [sync-stall-timeout](sync-stall-timeout.md) | A sync above 500 ms counted as a stalled disk |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
 | [temporal-remaining-limits](temporal-remaining-limits.md) | Two limits of the Temporal plugins, and two unexplained events |
+| [text-boundary-cases](text-boundary-cases.md) | Five open cases of a character that is split between records |
 | [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
 | [text-resume-at-trim-point](text-resume-at-trim-point.md) | A false 410 at the trim point of a text stream |
 | [text-split-characters](text-split-characters.md) | ISO-8859-1 text passed as a split UTF-8 character |
 | [throwing-subscriber](throwing-subscriber.md) | A throwing subscriber stopped other readers |
+| [tls-eviction](tls-eviction.md) | Evicted TLS connections kept their unsent output |
 | [tls-upload-bursts](tls-upload-bursts.md) | With TLS, a burst of uploads was still reset |
 | [token-expiry-overflow](token-expiry-overflow.md) | A token that expired long ago was accepted |
 | [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
@@ -379,6 +389,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [unreadable-inode-file](unreadable-inode-file.md) | An unreadable `inode` file failed every start |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped a node after every start |
 | [unsafe-integers](unsafe-integers.md) | A 64-bit integer was read as another number |
+| [unstamped-foreign-segment](unstamped-foreign-segment.md) | A salvage can accept a foreign segment that 0.1.0 wrote |
 | [unused-name-outage](unused-name-outage.md) | An unused name on an unavailable shard |
 | [upgrade-closing-outcomes](upgrade-closing-outcomes.md) | A closing commit forgot its producer's outcomes after an upgrade |
 | [upgrade-outcome-order](upgrade-outcome-order.md) | A producer's old outcomes displaced a newer commit after an upgrade |
