@@ -337,6 +337,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [short-ttl-after-subscription-end](short-ttl-after-subscription-end.md) | A TTL below 1 s can pass while a subscription's end is in transit |
 | [silent-connections](silent-connections.md) | Callers without a token could occupy all sockets |
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
+| [slow-link-and-clock-cases](slow-link-and-clock-cases.md) | Five open cases of slow links, slow disks and clocks |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |

@@ -2,6 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 300;
@@ -57,6 +59,18 @@ class SimulationTest {
         .extracting(SimulationResult::traceHash)
         .hasSize(10)
         .doesNotHaveDuplicates();
+  }
+
+  /** Both seeds draw a disk latency of about 19 ms, and a shard memory budget below 28 KB. */
+  @ParameterizedTest
+  @ValueSource(longs = {66202686, 66208411})
+  void slowDiskWithASmallMemoryBudgetKeepsTheWaitBound(long seed) throws Exception {
+    String failure = Simulation.runSeed(seed, line -> {}).failure();
+
+    KnownIssues.expectFailure(
+        "An open can wait over 3.5 s with a slow disk and little memory",
+        () -> assertThat(failure).isNull());
+    assertThat(failure).contains("has waited over 3500 ms for Open");
   }
 
   /** A crash or a timeout does not count: a check must report a wrong or late answer. */
