@@ -224,6 +224,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [drain-without-target](drain-without-target.md) | A drain was accepted although only dead machines could take its replicas |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
+| [ended-child-lookups](ended-child-lookups.md) | Three open cases of an ended child's lookup |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
 | [escaped-record-heap](escaped-record-heap.md) | A record of control characters can exhaust a small heap |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |

@@ -171,10 +171,15 @@ abstract class OwnershipTestBase extends TemporalTestBase {
   }
 
   WorkflowExecution resetCurrentRun(boolean usesLastTask) {
+    currentRun = resetRun(currentRun, usesLastTask);
+    return waitForIdleRun();
+  }
+
+  WorkflowExecution resetRun(WorkflowExecution run, boolean usesLastTask) {
     long eventId =
         worker
             .getClient()
-            .streamHistory(workflowId, currentRun.getRunId())
+            .streamHistory(run.getWorkflowId(), run.getRunId())
             .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
             .reduce((earlier, later) -> usesLastTask ? later : earlier)
             .orElseThrow()
@@ -182,14 +187,13 @@ abstract class OwnershipTestBase extends TemporalTestBase {
     var request =
         ResetWorkflowExecutionRequest.newBuilder()
             .setNamespace("default")
-            .setWorkflowExecution(currentRun)
+            .setWorkflowExecution(run)
             .setWorkflowTaskFinishEventId(eventId)
             .addResetReapplyExcludeTypes(ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL)
             .setRequestId(UUID.randomUUID().toString());
     var service = worker.getClient().getWorkflowServiceStubs().blockingStub();
     String runId = service.resetWorkflowExecution(request.build()).getRunId();
-    currentRun = currentRun.toBuilder().setRunId(runId).build();
-    return waitForIdleRun();
+    return run.toBuilder().setRunId(runId).build();
   }
 
   void createStream(Expiry expiry) {

@@ -685,7 +685,73 @@ class StreamOwnershipTest extends OwnershipTestBase {
     }
   }
 
+  @Test
+  void continuedChildRunGetsTheRootStreamThatHasItsRecords() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeChildRecord(child);
+    worker.addScript("continue", () -> Workflow.continueAsNew("main"));
+    var childStub = worker.getClient().newUntypedWorkflowStub(child.getWorkflowId());
+    childStub.signal("runInSignal", "continue");
+    poll().until(() -> !childStub.describe().getExecution().equals(child));
+    assertThat(worker.getStreamName(child)).isEqualTo(baseName);
+    endRun("completed");
+    assertThat(readStream(baseName)).containsExactly("child", "end:completed");
+
+    String name = worker.getStreamName(child);
+
+    childStub.terminate("test");
+    assertThat(worker.getStreamName(child)).isEqualTo(baseName);
+    KnownIssues.expectFailure(
+        "A closed run of a continued child gets a stream without its records",
+        () -> assertThat(name).isEqualTo(baseName));
+  }
+
+  @Test
+  void endedChildDoesNotGetTheStreamOfItsReset() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeRecordAndTerminate(child);
+    endRun("completed");
+    assertThat(readStream(baseName)).containsExactly("child", "end:completed");
+    WorkflowExecution resetChild = resetRun(child, /* usesLastTask= */ false);
+    assertThat(worker.getStreamName(child)).isEqualTo(baseName);
+    writeRecordAndTerminate(resetChild);
+
+    String name = worker.getStreamName(child);
+
+    KnownIssues.expectFailure(
+        "An ended child with records gets the stream of its later reset",
+        () -> assertThat(name).isEqualTo(baseName));
+  }
+
+  @Test
+  void endedChildWhoseStreamWasDeletedDoesNotGetTheRootStream() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    endRun("completed");
+    writeRecordAndTerminate(child);
+    String name = worker.getStreamName(child);
+    assertThat(readStream(name)).containsExactly("child", "end:terminated");
+    deleteStream(name);
+
+    Throwable failure =
+        catchThrowableOfType(FencedException.class, () -> worker.getStreamName(child));
+
+    KnownIssues.expectFailure(
+        "An ended child whose stream was deleted gets its root's stream",
+        () -> assertThat(failure).isNotNull());
+  }
+
   private void writeRecordAndTerminate(WorkflowExecution child) {
+    writeChildRecord(child);
+    worker.getClient().newUntypedWorkflowStub(child.getWorkflowId()).terminate("test");
+  }
+
+  private void writeChildRecord(WorkflowExecution child) {
     AtomicBoolean hasWritten = new AtomicBoolean();
     worker.addScript("write", () -> EpochStream.write("child"));
     worker.addScript(
@@ -697,7 +763,6 @@ class StreamOwnershipTest extends OwnershipTestBase {
     var childStub = worker.getClient().newUntypedWorkflowStub(child.getWorkflowId());
     childStub.signal("runInSignal", "write once");
     poll().untilTrue(hasWritten);
-    childStub.terminate("test");
   }
 
   private WorkflowExecution startAbandonedChild() {
