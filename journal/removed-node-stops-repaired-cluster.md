@@ -10,7 +10,7 @@ unknown peer, and a second independent test then kept two histories writable wit
 Ignoring it always would leave two writable histories, because only the root of the later nodes contacts the forced ones.
 
 **Cost.** One field in a control message. A removed node that returns together with one node of its history still stops the forced nodes.
-By reading, one that runs alone at replication factor 1 stays writable.
+One that runs alone at replication factor 1 stays writable. A third independent test showed both once on real processes. Neither has a test yet.
 
 **Test.** `LostMembershipTest.removedNodeAloneDoesNotStopARepairedCluster` and `removedNodeWithLaterNodesStopsARepairedCluster`.
 `removedMajorityOfAnotherHistoryStopsAForcedCluster` covers the second test's case.
