@@ -4,9 +4,8 @@ An independent model-run test of text streams committed `a` C3, and then A9 A9 A
 
 **Cause.** `TextValidator` ignored every incomplete committed character, so that it [could not block later attempts](text-split-characters.md).
 
-**Fix.** The committed character applies if the attempt's first byte, after any empty records, is a continuation byte. Text that is valid by itself never starts with one.
-The boundary is still unchecked while another attempt is undecided.
+**Tried.** The committed character applied if the attempt's first byte, after any empty records, is a continuation byte. Text that is valid by itself never starts with one.
 
-**Cost.** After an incomplete committed character, each replica copies the next attempt's first append once more.
+**Undone.** That check [refused valid text](early-continuation.md): even these bytes are valid if another attempt commits A9 F1 first. The bug is open.
 
-**Test.** `AttemptTextTest`.
+**Test.** `AttemptTextTest.strayContinuationBytesDoNotCommit`, an expected failure.

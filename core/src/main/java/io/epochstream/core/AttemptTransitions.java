@@ -97,12 +97,8 @@ final class AttemptTransitions {
     }
     long offset = stream.header.nextOffset;
     stream.header.nextOffset += attempt.recordCount;
-    // An empty record stages one byte, its length. In a legacy row, any record leaves the suffix
-    // unknown.
-    boolean changesSuffix =
-        shard.isLegacyEntry() ? attempt.recordCount > 0 : attempt.stagedBytes > attempt.recordCount;
-    if (stream.getContentKind() == ContentKind.TEXT && changesSuffix) {
-      stream.header.textSuffix = attempt.textSuffix;
+    if (stream.getContentKind() == ContentKind.TEXT && attempt.recordCount > 0) {
+      stream.header.textSuffix = Utf8Suffix.UNKNOWN;
     }
     producer.setFences(producer.getFences().withFinishedTask(epoch));
     removeAttempt(stream, producer, attempt, offset);

@@ -178,7 +178,7 @@ final class AttemptWrites {
       return Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
     }
     if (stream.getContentKind() == ContentKind.TEXT) {
-      recordStagedText(stream, attempt, records);
+      recordStagedText(attempt, records);
     }
     effects.onRecordsStaged(stream, attempt, nextSequence, records);
     return new Response.Appended(attempt.recordCount);
@@ -201,15 +201,10 @@ final class AttemptWrites {
     return true;
   }
 
-  void recordStagedText(StreamState stream, Attempt attempt, RecordBatch records) {
+  void recordStagedText(Attempt attempt, RecordBatch records) {
     // The text of a legacy entry was not validated, so its suffix stays unknown.
     if (!shard.isLegacyEntry()) {
-      long sequence = attempt.recordCount - records.getRecordCount();
-      long precedingBytes = attempt.stagedBytes - records.getSizeBytes();
-      attempt.textSuffix =
-          Utf8Suffix.appendRecords(
-              TextValidator.getPrecedingSuffix(stream, attempt, sequence, precedingBytes, records),
-              records);
+      attempt.textSuffix = Utf8Suffix.appendRecords(attempt.textSuffix, records);
     }
   }
 

@@ -28,16 +28,7 @@ public final class RecordValidator {
         return validateJson(append.records());
       }
       TextValidator text = findTextValidator(stream);
-      return text == null
-          ? null
-          : text.validateAppend(append, stream, findWritableAttempt(append, stream));
-    }
-    if (command instanceof Command.Prepare prepare && prepare.close()) {
-      TextValidator text = findTextValidator(stream);
-      Attempt attempt = text == null ? null : findWritableAttempt(prepare, stream);
-      return text == null || attempt == null || attempt.recordCount != prepare.recordCount()
-          ? null
-          : text.validateRecords(attempt.textSuffix, RecordBatch.EMPTY, /* endsStream= */ true);
+      return text == null ? null : text.validateAppend(append, findWritableAttempt(append, stream));
     }
     if (command instanceof Command.PlainAppend append) {
       return validatePlainAppend(append, stream);

@@ -46,7 +46,7 @@ final class StreamHeader {
   long firstOffset;
   long nextOffset;
 
-  /** For a text stream, the {@link Utf8Suffix} of its committed records. */
+  /** For a text stream, the {@link Utf8Suffix} of its records, if all are plain. */
   int textSuffix = Utf8Suffix.EMPTY;
 
   long highestStartedAtMs;

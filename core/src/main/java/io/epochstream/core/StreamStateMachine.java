@@ -124,8 +124,8 @@ public final class StreamStateMachine {
   }
 
   /** Keeps the last bytes of {@code records}, which {@link #tryAppend} has just staged. */
-  public void recordStagedText(StreamState stream, Attempt attempt, RecordBatch records) {
-    attemptWrites.recordStagedText(stream, attempt, records);
+  public void recordStagedText(Attempt attempt, RecordBatch records) {
+    attemptWrites.recordStagedText(attempt, records);
   }
 
   /**

@@ -73,53 +73,25 @@ public final class TextValidator {
         : null;
   }
 
-  /** Returns the refusal of {@code append} to {@code attempt}, or null if its records are valid. */
-  public @Nullable Refused validateAppend(
-      Command.Append append, StreamState stream, @Nullable Attempt attempt) {
-    if (attempt != null
-        && append.sequence() <= attempt.recordCount - append.records().getRecordCount()) {
+  /**
+   * Returns the refusal of {@code append} to {@code attempt}, or null if its new records are valid.
+   * The committed text is no constraint, because any other attempt, even one that has not opened
+   * yet, may commit first.
+   */
+  public @Nullable Refused validateAppend(Command.Append append, @Nullable Attempt attempt) {
+    RecordBatch records = append.records();
+    if (attempt == null || append.sequence() > attempt.recordCount) {
+      return validateRecords(Utf8Suffix.UNKNOWN, records, /* endsStream= */ false);
+    }
+    if (append.sequence() <= attempt.recordCount - records.getRecordCount()) {
       // A resend stores nothing, and may repeat unvalidated text.
       return null;
     }
+    int storedCount = (int) (attempt.recordCount - append.sequence());
     return validateRecords(
-        attempt != null && append.sequence() == attempt.recordCount
-            ? getPrecedingSuffix(
-                stream, attempt, append.sequence(), attempt.stagedBytes, append.records())
-            : Utf8Suffix.UNKNOWN,
-        append.records(),
+        attempt.textSuffix,
+        records.slice(storedCount, records.getRecordCount()),
         /* endsStream= */ false);
-  }
-
-  /**
-   * Returns the {@link Utf8Suffix} that {@code records} of {@code attempt}, at {@code sequence},
-   * continue. Another undecided attempt may or may not commit before the first record. An
-   * incomplete committed character applies only to an attempt whose first byte is a continuation
-   * byte, because it would block the valid text of every other attempt.
-   *
-   * @param precedingBytes the staged bytes before {@code records}, of which an empty record has one
-   */
-  static int getPrecedingSuffix(
-      StreamState stream,
-      Attempt attempt,
-      long sequence,
-      long precedingBytes,
-      RecordBatch records) {
-    if (precedingBytes > sequence) {
-      return attempt.textSuffix;
-    }
-    int committedSuffix =
-        stream.getUndecidedAttemptCount() == 1 ? stream.header.textSuffix : Utf8Suffix.UNKNOWN;
-    if (Utf8Suffix.isIncomplete(committedSuffix)) {
-      return startsWithContinuation(records) ? committedSuffix : Utf8Suffix.UNKNOWN;
-    }
-    return sequence > 0 ? attempt.textSuffix : committedSuffix;
-  }
-
-  private static boolean startsWithContinuation(RecordBatch records) {
-    return records.toList().stream()
-        .filter(record -> record.length > 0)
-        .limit(1)
-        .anyMatch(record -> isContinuation(record[0]));
   }
 
   /** Checks the characters that are split between records. */

@@ -66,8 +66,7 @@ public final class AttemptHandle {
             && (!requiresJson
                 || isValidatedJson
                 || RecordValidator.validateJson(append.records()) == null)
-            && (textValidator == null
-                || textValidator.validateAppend(append, getView(), attempt) == null)
+            && (textValidator == null || textValidator.validateAppend(append, attempt) == null)
             && machine.tryAppend(
                 getView(),
                 getAttempt(),
@@ -76,7 +75,7 @@ public final class AttemptHandle {
                 append.records().getSizeBytes(),
                 nowMs);
     if (isStaged && textValidator != null) {
-      machine.recordStagedText(getView(), getAttempt(), append.records());
+      machine.recordStagedText(getAttempt(), append.records());
     }
     return isStaged;
   }

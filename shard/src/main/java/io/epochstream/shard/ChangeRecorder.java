@@ -87,7 +87,7 @@ final class ChangeRecorder implements StreamEffects {
         append.attemptNumber,
         append.sequence);
     if (active.streamState.getContentKind() == ContentKind.TEXT) {
-      machine.recordStagedText(active.streamState, attempt, append.records.unpack());
+      machine.recordStagedText(attempt, append.records.unpack());
     }
     active.addRecords(append.records);
     if (append.callback != null) {

@@ -31,10 +31,15 @@ class AttemptTextTest {
   }
 
   @Test
-  void refusesOtherTextAndAClose() {
+  void refusesOtherText() {
     assertThat(shard.getErrorCode(attempt.append(1, "b"))).isEqualTo(ErrorCode.INVALID_REQUEST);
-    assertThat(shard.getErrorCode(new Command.Prepare(attempt.id(), 1, true)))
-        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void preparedAttemptMayCompleteTheCharacterOfAClosingAttempt() {
+    shard.execute(new Command.Prepare(attempt.id(), 1, true));
+
+    shard.execute(attempt.commit(), new Command.Commit(prepareOtherAttempt("8080")));
   }
 
   @Test
@@ -48,13 +53,14 @@ class AttemptTextTest {
   }
 
   @Test
-  void newRecordsOfAPartialResendMustContinueTheCharacter() throws Exception {
+  void newRecordsOfAPartialResendMustContinueTheCharacter() {
     shard.execute(createAppend(1, "80"));
 
-    Response response = shard.call(createAppend(1, "80", "62"));
-
-    KnownIssues.expectFailure(
-        ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
+    assertThat(shard.getErrorCode(createAppend(1, "80", "62")))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(shard.getErrorCode(createAppend(1, "80", "808062")))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(shard.call(createAppend(1, "80", "8062"))).isEqualTo(new Response.Appended(3));
   }
 
   @Test
@@ -78,15 +84,12 @@ class AttemptTextTest {
   }
 
   @Test
-  void attemptMayContinueAnAttemptThatOpensLater() throws Exception {
+  void attemptMayContinueAnAttemptThatOpensLater() {
     shard.execute(attempt.prepare(1), attempt.commit(), next.open());
 
-    // An attempt that opens later would commit the second byte of the character first.
-    Response response = shard.call(createNextAppend(0, "8062"));
+    shard.execute(createNextAppend(0, "8062"), next.prepare(1));
 
-    KnownIssues.expectFailure(
-        "A continuation byte is refused before its preceding attempt opens",
-        () -> assertThat(response).isEqualTo(new Response.Appended(1)));
+    shard.execute(new Command.Commit(prepareOtherAttempt("80")), next.commit());
   }
 
   @Test
@@ -98,19 +101,18 @@ class AttemptTextTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void continuationInTheNextAttemptIsValidated(int emptyRecordCount) {
+  void textAfterTheFirstCharacterOfAnAttemptIsValidated(int emptyRecordCount) {
     shard.execute(attempt.prepare(1), attempt.commit(), next.open());
     if (emptyRecordCount > 0) {
       shard.execute(next.append(0, ""));
     }
 
-    assertThat(shard.getErrorCode(createNextAppend(emptyRecordCount, "80808062")))
+    assertThat(shard.getErrorCode(createNextAppend(emptyRecordCount, "8080808062")))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
-    shard.execute(createNextAppend(emptyRecordCount, "80"));
+    shard.execute(createNextAppend(emptyRecordCount, "808062"));
     shard.electLeader(1);
-    assertThat(shard.getErrorCode(createNextAppend(emptyRecordCount + 1, "8080")))
+    assertThat(shard.getErrorCode(createNextAppend(emptyRecordCount + 1, "80")))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
-    shard.execute(createNextAppend(emptyRecordCount + 1, "8062"));
   }
 
   @ParameterizedTest
@@ -136,26 +138,17 @@ class AttemptTextTest {
   void abortedTextDoesNotConstrainTheNextAttempt() {
     shard.execute(attempt.prepare(1), attempt.abort(), next.open());
 
-    assertThat(shard.getErrorCode(createContinuation())).isEqualTo(ErrorCode.INVALID_REQUEST);
     shard.execute(next.append(0, "b"));
   }
 
   @Test
-  void textAfterAnEmptyRecordMayContinueAPreparedAttempt() throws Exception {
-    AttemptId otherId = new AttemptId("chat", "other", next.id().epoch(), "w");
-    RecordBatch records = RecordBatch.of(List.of(HexFormat.of().parseHex("61c3")));
+  void textAfterAnEmptyRecordMayContinueAPreparedAttempt() {
     shard.execute(attempt.abort(), next.open(), next.append(0, ""));
-    shard.execute(
-        new Command.Open(
-            otherId, ((Command.Open) next.open()).startedAtMs(), List.of(), 0, "text/plain", ""),
-        new Command.Append(otherId, 0, records),
-        new Command.Prepare(otherId, 1, false));
+    AttemptId otherId = prepareOtherAttempt("61c3");
 
-    Response response = shard.call(createNextAppend(1, "a9"));
+    shard.execute(createNextAppend(1, "a9"));
 
-    KnownIssues.expectFailure(
-        "A continuation byte is refused before its preceding attempt opens",
-        () -> assertThat(response).isEqualTo(new Response.Appended(2)));
+    shard.execute(new Command.Commit(otherId), next.prepare(2), next.commit());
   }
 
   @Test
@@ -163,15 +156,20 @@ class AttemptTextTest {
     shard.execute(attempt.prepare(1), next.open(), createContinuation());
   }
 
-  @Test
-  void textAfterAnEmptyRecordMustContinueTheCommittedText() throws Exception {
-    shard.execute(createAppend(1, "8080"), attempt.prepare(2));
+  @ParameterizedTest
+  @ValueSource(strings = {"", "80", "8080"})
+  void strayContinuationBytesDoNotCommit(String hexRecord) throws Exception {
+    shard.execute(createAppend(1, hexRecord), attempt.prepare(2));
     shard.execute(next.open(), next.append(0, ""), attempt.commit());
 
-    Response response = shard.call(createNextAppend(1, "8062"));
+    List<Response> responses =
+        Stream.of(createNextAppend(1, "80808062"), next.prepare(2), next.commit())
+            .map(shard::call)
+            .toList();
 
     KnownIssues.expectFailure(
-        ISSUE_TITLE, () -> assertThat(response).isInstanceOf(Response.Refused.class));
+        ISSUE_TITLE,
+        () -> assertThat(responses).hasAtLeastOneElementOfType(Response.Refused.class));
   }
 
   @Test
@@ -207,6 +205,16 @@ class AttemptTextTest {
     KnownIssues.expectFailure(
         ISSUE_TITLE,
         () -> assertThat(responses).hasAtLeastOneElementOfType(Response.Refused.class));
+  }
+
+  private AttemptId prepareOtherAttempt(String hexRecord) {
+    AttemptId id = new AttemptId("chat", "other", next.id().epoch(), "w");
+    shard.execute(
+        new Command.Open(
+            id, ((Command.Open) next.open()).startedAtMs(), List.of(), 0, "text/plain", ""),
+        new Command.Append(id, 0, RecordBatch.of(List.of(HexFormat.of().parseHex(hexRecord)))),
+        new Command.Prepare(id, 1, false));
+    return id;
   }
 
   private Command createContinuation() {
