@@ -123,7 +123,10 @@ final class EventsResponse {
           tails.openCursor(
               exchange,
               stream,
-              new StreamListener(index, cursors.size(), entry.position()),
+              new StreamListener(
+                  index,
+                  cursors.size(),
+                  entry.skipsTrimmedCharacter() ? TailPosition.START : entry.position()),
               (hub, listener) ->
                   lastEventId == null
                       ? hub.openCursor(stream, view, entry.position(), listener)
@@ -212,11 +215,12 @@ final class EventsResponse {
               textAligner
                   .getCommittedAligner()
                   .seekToOffset(
-                      exchange,
-                      stream,
-                      startPosition,
-                      position.offset(),
-                      EventsResponse.this::onStreamReady));
+                      exchange, stream, startPosition, position.offset(), this::onSeekCompleted));
+    }
+
+    private void onSeekCompleted() {
+      updateEventId(/* ended= */ false);
+      onStreamReady();
     }
 
     @Override
@@ -230,6 +234,8 @@ final class EventsResponse {
       TailPosition position = cursor.getPosition();
       if (position.incarnation() == 0) {
         eventId.setAbsentEntry(streamIndex, cursor.getMaxDeletedIncarnation());
+      } else if (!ended && textAligner.getCommittedAligner().skipsTrimmedCharacter()) {
+        eventId.setTrimPointEntry(streamIndex, position);
       } else {
         eventId.setEntry(streamIndex, position, ended);
       }

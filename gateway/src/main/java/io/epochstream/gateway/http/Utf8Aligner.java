@@ -28,7 +28,7 @@ final class Utf8Aligner {
   private static final Response.Refused PREFIX_CHANGED =
       new Response.Refused(
           ErrorCode.UNAVAILABLE,
-          "a UTF-8 character is split between overlapping attempts; resume from the last event id");
+          "a UTF-8 character is split or incomplete between two attempts; resume from the last event id");
 
   private static final int MAX_INCOMPLETE_BYTES = 3;
   private static final int MAX_PAGE_BYTES = 16 << 10;
@@ -45,11 +45,18 @@ final class Utf8Aligner {
   /** Whether an attempt's aligner has received a record that is not empty. */
   private boolean hasText;
 
+  /** The committed bytes that were prepended to an attempt's leading continuation bytes. */
+  private byte[] assumedPrefix = incomplete;
+
   /**
-   * For an attempt whose first byte is a continuation byte, the committed bytes that were prepended
-   * to it. Otherwise null.
+   * Whether an attempt's leading continuation bytes were skipped as part of a trimmed character.
    */
-  private byte @Nullable [] assumedPrefix;
+  private boolean assumedTrimPoint;
+
+  /** Returns whether this reader skips the continuation bytes at its position. */
+  boolean skipsTrimmedCharacter() {
+    return atTrimPoint && !hasExplicitOffset;
+  }
 
   boolean hasText() {
     return hasText;
@@ -76,6 +83,7 @@ final class Utf8Aligner {
       if (startsWithContinuation(records)) {
         assumedPrefix = committed.incomplete;
         incomplete = committed.incomplete;
+        assumedTrimPoint = committed.atTrimPoint;
         atTrimPoint = committed.atTrimPoint;
       }
     }
@@ -87,11 +95,11 @@ final class Utf8Aligner {
    * delivered records correctly continue {@code committed}.
    */
   Response.@Nullable Refused findCommitRefusal(Utf8Aligner committed) {
-    if (assumedPrefix == null) {
+    if (!hasText) {
       return null;
     }
-    if (committed.atTrimPoint && committed.hasExplicitOffset) {
-      return CHARACTER_TRIMMED;
+    if (assumedTrimPoint && !committed.skipsTrimmedCharacter()) {
+      return committed.atTrimPoint ? CHARACTER_TRIMMED : PREFIX_CHANGED;
     }
     return Arrays.equals(assumedPrefix, committed.incomplete) ? null : PREFIX_CHANGED;
   }

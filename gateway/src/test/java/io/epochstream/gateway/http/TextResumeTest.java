@@ -110,18 +110,40 @@ class TextResumeTest extends HttpConnectionFixture {
   }
 
   @Test
-  void provisionalViewReportsAnIncompleteCharacter() throws Exception {
+  void provisionalViewDoesNotOmitAnIncompleteCharacter() {
     startReader(PROVISIONAL_TARGET, 0);
     stageRecord(1, "61c3");
     commitAttempt(1, 0);
     stageRecord(2, "62");
-    commitAttempt(2, 1);
-    String response = readText();
-    assertThat(response).contains("[\"a\"]", "event: commit");
+    assertThat(readText()).contains("[\"a\"]", "event: commit");
 
-    KnownIssues.expectFailure(
-        "Event streams alter stored text that is not UTF-8",
-        () -> assertThat(response).containsAnyOf("[\"\ufffdb\"]", "UNAVAILABLE"));
+    commitAttempt(2, 1);
+
+    assertThat(readText()).contains("UNAVAILABLE").doesNotContain("event: commit");
+  }
+
+  @Test
+  void provisionalViewCommitsTextThatWasStagedInsideAnotherCharacter() {
+    startReader(PROVISIONAL_TARGET, 0);
+    stageRecord(1, "61c3");
+    commitAttempt(1, 0);
+    stageRecord(3, "62");
+    stageRecord(2, "a9");
+    commitAttempt(2, 1);
+    commitAttempt(3, 2);
+
+    assertThat(readText()).contains("[\"b\"]", "[\"\u00e9\"]").doesNotContain("event: failure");
+  }
+
+  @Test
+  void provisionalViewSkipsContinuationBytesOnlyAtTheTrimPoint() {
+    startReader(PROVISIONAL_TARGET, "-1", createInfo(OFFSET, OFFSET));
+    stageRecord(2, "8062");
+    stageRecord(1, "61");
+    commitAttempt(1, OFFSET);
+    commitAttempt(2, OFFSET + 1);
+
+    assertThat(readText()).contains("UNAVAILABLE").containsOnlyOnce("event: commit");
   }
 
   @Test
@@ -169,10 +191,11 @@ class TextResumeTest extends HttpConnectionFixture {
         TRIM_ISSUE_TITLE, () -> assertThat(response).startsWith("HTTP/1.1 200"));
   }
 
-  @Test
-  void newReaderResumesBeforeTheRestOfATrimmedCharacter() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyANewReaderResumesBeforeTheRestOfATrimmedCharacter(boolean isNewReader) {
     StreamInfo info = createInfo(OFFSET, OFFSET);
-    startReader(EVENTS_TARGET, "-1", info);
+    startReader(EVENTS_TARGET, isNewReader ? "-1" : TextValues.formatOffset(1, OFFSET), info);
     String eventId = parseLastEventId(readText());
     EmbeddedChannel resumedSocket = new EmbeddedChannel();
     gateway.installHandlers(resumedSocket.pipeline());
@@ -181,15 +204,12 @@ class TextResumeTest extends HttpConnectionFixture {
     cluster.runUntilIdle();
     cluster.sendResponse(new Response.Described(info));
     cluster.runUntilIdle();
-    assertThat(commitRecords(OFFSET, CONTINUATION)).contains("event: records");
+    String expectedText = isNewReader ? "[\"\",\"x\"]" : "OFFSET_TRIMMED";
+    assertThat(commitRecords(OFFSET, CONTINUATION)).contains(expectedText);
     socket.outboundMessages().addAll(resumedSocket.outboundMessages());
     resumedSocket.outboundMessages().clear();
     resumedSocket.finishAndReleaseAll();
-    String response = readText();
-    assertThat(response).startsWith("HTTP/1.1 200");
-
-    KnownIssues.expectFailure(
-        TRIM_ISSUE_TITLE, () -> assertThat(response).doesNotContain("OFFSET_TRIMMED"));
+    assertThat(readText()).startsWith("HTTP/1.1 200").contains(expectedText);
   }
 
   @Test
