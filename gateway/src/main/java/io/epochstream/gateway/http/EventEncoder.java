@@ -29,6 +29,7 @@ final class EventEncoder {
   private static final byte[] OFFSET = encodeFieldStart("offset");
   private static final byte[] RECORDS = encodeFieldStart("records");
   private static final byte[] RECORD_COUNT = encodeFieldStart("recordCount");
+  private static final byte[] EVENT_END = "}\n".getBytes(UTF_8);
   private static final byte[] DEFAULT_PRODUCER = JsonReplies.serialize(AttemptId.DEFAULT_PRODUCER);
 
   private final EventLoop loop;
@@ -92,15 +93,16 @@ final class EventEncoder {
   private void encodeEvent(TailEvent event, byte[] quotedName, ContentKind kind) {
     output.clear();
     writeFields(event, quotedName, kind);
-    output.writeAscii('}').writeAscii('\n');
-    if (output.getSize() >= MIN_LARGE_ENCODING_BYTES) {
+    output.writeRaw(EVENT_END);
+    int sizeBytes = output.getSize();
+    if (sizeBytes >= MIN_LARGE_ENCODING_BYTES) {
       if (largeEncodings.isEmpty()) {
         loop.execute(this::releaseLargeEncodings);
       }
-      sharedEncoding = output.toByteArray();
+      sharedEncoding = output.removeBytes();
       largeEncodings.put(event, sharedEncoding);
     }
-    if (output.getSize() > MAX_RETAINED_BYTES) {
+    if (sizeBytes > MAX_RETAINED_BYTES) {
       output = new JsonOutput(0);
     }
   }
@@ -158,7 +160,12 @@ final class EventEncoder {
   }
 
   private void writeRecords(RecordBatch records, ContentKind kind) {
-    RecordFormats.writeSingleLineArray(output.writeRaw(RECORDS), records, kind);
+    output.writeRaw(RECORDS);
+    if (kind == ContentKind.TEXT && records.getSizeBytes() >= MIN_LARGE_ENCODING_BYTES) {
+      // Escapes multiply the size by up to 6, so the array must be neither doubled nor copied.
+      output.reserveBytes(RecordFormats.computeTextArraySize(records) + EVENT_END.length);
+    }
+    RecordFormats.writeSingleLineArray(output, records, kind);
   }
 
   private static byte[] encodeEventStart(String name) {

@@ -1,11 +1,15 @@
 package io.epochstream.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import com.google.common.base.Utf8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A growing array of JSON text. Jackson's generator cannot embed raw UTF-8 without decoding it, and
@@ -15,6 +19,12 @@ final class JsonOutput {
   private static final int MAX_LONG_BYTES = 20;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /** The form of each ASCII character inside a JSON string. */
+  private static final byte[][] ESCAPES =
+      IntStream.range(0, 128)
+          .mapToObj(value -> JsonStringEncoder.getInstance().quoteAsUTF8(Character.toString(value)))
+          .toArray(byte[][]::new);
 
   private byte[] bytes;
   private int size;
@@ -56,6 +66,40 @@ final class JsonOutput {
         .writeAscii('"');
   }
 
+  /** Writes UTF-8 {@code text} as a JSON string, with U+FFFD for malformed bytes. */
+  JsonOutput writeString(byte[] text, int offset, int length) {
+    if (!Utf8.isWellFormed(text, offset, length)) {
+      byte[] wellFormed = new String(text, offset, length, UTF_8).getBytes(UTF_8);
+      return writeString(wellFormed, 0, wellFormed.length);
+    }
+    writeAscii('"');
+    int startIndex = offset;
+    for (int index = offset; index < offset + length; index++) {
+      if (getEscapedSize(text[index]) > 1) {
+        writeRaw(text, startIndex, index - startIndex).writeRaw(ESCAPES[text[index]]);
+        startIndex = index + 1;
+      }
+    }
+    return writeRaw(text, startIndex, offset + length - startIndex).writeAscii('"');
+  }
+
+  /** Returns the number of bytes that {@link #writeString(byte[], int, int)} writes. */
+  static int computeStringSize(byte[] text, int offset, int length) {
+    if (!Utf8.isWellFormed(text, offset, length)) {
+      byte[] wellFormed = new String(text, offset, length, UTF_8).getBytes(UTF_8);
+      return computeStringSize(wellFormed, 0, wellFormed.length);
+    }
+    int byteCount = 2;
+    for (int index = offset; index < offset + length; index++) {
+      byteCount += getEscapedSize(text[index]);
+    }
+    return byteCount;
+  }
+
+  private static int getEscapedSize(byte value) {
+    return value < 0 ? 1 : ESCAPES[value].length;
+  }
+
   /** Valid JSON has a raw line break only as whitespace, so a space means the same. */
   void replaceLineBreaks(int startIndex) {
     int index = startIndex;
@@ -81,6 +125,24 @@ final class JsonOutput {
 
   byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  /** Returns the text and empties this output. A full array is returned without a copy. */
+  byte[] removeBytes() {
+    boolean isFull = size == bytes.length;
+    byte[] text = isFull ? bytes : toByteArray();
+    if (isFull) {
+      bytes = new byte[0];
+    }
+    size = 0;
+    return text;
+  }
+
+  /** Makes room for {@code byteCount} more bytes. If the array grows, they fill it exactly. */
+  void reserveBytes(int byteCount) {
+    if (byteCount > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, size + byteCount);
+    }
   }
 
   void clear() {

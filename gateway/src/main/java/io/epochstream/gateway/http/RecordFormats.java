@@ -1,7 +1,5 @@
 package io.epochstream.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.RecordBatch;
 import java.io.ByteArrayOutputStream;
@@ -34,6 +32,15 @@ final class RecordFormats {
     output.replaceLineBreaks(startIndex);
   }
 
+  /** Returns the number of bytes that {@link #writeSingleLineArray} writes for text records. */
+  static int computeTextArraySize(RecordBatch records) {
+    int[] byteCount = {2 + Math.max(0, records.getRecordCount() - 1)};
+    records.forEachRecord(
+        (array, offset, length) ->
+            byteCount[0] += JsonOutput.computeStringSize(array, offset, length));
+    return byteCount[0];
+  }
+
   private static void writeArray(JsonOutput output, RecordBatch records, ContentKind kind) {
     int firstElementIndex = output.writeAscii('[').getSize();
     records.forEachRecord(
@@ -43,7 +50,7 @@ final class RecordFormats {
           }
           switch (kind) {
             case JSON -> output.writeRaw(array, offset, length);
-            case TEXT -> output.writeString(new String(array, offset, length, UTF_8));
+            case TEXT -> output.writeString(array, offset, length);
             case BINARY ->
                 output
                     .writeAscii('"')

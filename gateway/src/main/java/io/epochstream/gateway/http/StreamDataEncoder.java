@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.EventLoop;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamDataEncoder {
   private static final byte[] NEXT_FIELD = "\ndata:".getBytes(UTF_8);
+  private static final byte[] SPACE = {' '};
 
   private record Encoding(RecordBatch records, ContentKind kind, byte[] bytes) {}
 
@@ -44,29 +46,39 @@ final class StreamDataEncoder {
         RecordFormats.writeSingleLineArray(array, records, kind);
         yield array.toByteArray();
       }
-      // The conversion replaces invalid UTF-8.
-      case TEXT ->
-          encodeLines(new String(RecordFormats.concatenate(records), UTF_8).getBytes(UTF_8));
+      case TEXT -> {
+        byte[] text = RecordFormats.concatenate(records);
+        // The conversion replaces invalid UTF-8.
+        yield encodeLines(Utf8.isWellFormed(text) ? text : new String(text, UTF_8).getBytes(UTF_8));
+      }
       case BINARY -> Base64.getEncoder().encode(RecordFormats.concatenate(records));
     };
   }
 
-  /** Gives each line its own data field. A parser drops one leading space, so that is doubled. */
+  /** Allocates the result once, because line breaks multiply the size by up to 6. */
   private static byte[] encodeLines(byte[] text) {
-    JsonOutput output = new JsonOutput(text.length + 1);
+    int[] byteCount = {0};
+    writeLines(text, (array, offset, length) -> byteCount[0] += length);
+    JsonOutput output = new JsonOutput(byteCount[0]);
+    writeLines(text, output::writeRaw);
+    return output.removeBytes();
+  }
+
+  /** Gives each line its own data field. A parser drops one leading space, so that is doubled. */
+  private static void writeLines(byte[] text, RecordBatch.RecordVisitor output) {
     for (int start = 0; ; ) {
       int end = start;
       while (end < text.length && text[end] != '\r' && text[end] != '\n') {
         end++;
       }
       if (end > start && text[start] == ' ') {
-        output.writeAscii(' ');
+        output.visitRecord(SPACE, 0, SPACE.length);
       }
-      output.writeRaw(text, start, end - start);
+      output.visitRecord(text, start, end - start);
       if (end == text.length) {
-        return output.toByteArray();
+        return;
       }
-      output.writeRaw(NEXT_FIELD);
+      output.visitRecord(NEXT_FIELD, 0, NEXT_FIELD.length);
       boolean isCrLf = text[end] == '\r' && end + 1 < text.length && text[end + 1] == '\n';
       start = end + (isCrLf ? 2 : 1);
     }

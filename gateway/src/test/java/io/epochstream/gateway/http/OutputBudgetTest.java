@@ -15,7 +15,6 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.shard.overload.SaturationMonitor;
-import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -131,19 +130,18 @@ class OutputBudgetTest {
   }
 
   /** Scales a record of 4,000,000 bytes and a loop's limit of 16 MiB down by a factor of 16. */
-  @Test
-  void encodingOfAnEscapedRecordFitsTheHeapShareOfItsLoop() throws Exception {
-    long heapShareBytes = 4L * LIMIT_BYTES;
+  @ParameterizedTest
+  @ValueSource(strings = {EVENTS, STREAM_SSE})
+  void encodingOfAnEscapedRecordFitsTheHeapShareOfItsLoop(String target) {
+    // Half of the loop's share, which holds one encoding of 1,500,000 bytes.
+    long maxBytes = 2L * LIMIT_BYTES;
     contentType = "text/plain";
-    Reader tail = openReader(EVENTS, 0);
+    Reader tail = openReader(target, 0);
     measureCommitAllocation(tail, 0, "x"); // Loads the classes.
-    assertThat(measureCommitAllocation(tail, 1, "x")).isLessThan(heapShareBytes);
+    assertThat(measureCommitAllocation(tail, 1, "x")).isLessThan(maxBytes);
 
-    long allocatedBytes = measureCommitAllocation(tail, 2, "\u0001");
-
-    KnownIssues.expectFailure(
-        "A record of control characters can exhaust a small heap",
-        () -> assertThat(allocatedBytes).isLessThan(heapShareBytes));
+    assertThat(measureCommitAllocation(tail, 2, "\u0001")).isLessThan(maxBytes);
+    assertThat(measureCommitAllocation(tail, 3, "\n")).isLessThan(maxBytes);
   }
 
   /** Returns the bytes allocated to encode a record of 250,000 times {@code character}. */
