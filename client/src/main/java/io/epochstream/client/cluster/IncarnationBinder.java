@@ -5,8 +5,10 @@ import com.google.common.cache.CacheBuilder;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
 import java.util.Objects;
 
 /**
@@ -21,6 +23,12 @@ import java.util.Objects;
 final class IncarnationBinder {
   private static final int MAX_CACHED_STREAMS = 16_384;
 
+  /** A lookup keeps records of up to this size, which fit its packet. */
+  private static final int MAX_LOOKUP_PAYLOAD_BYTES = 1 << 10;
+
+  /** An append needs a record, and this one is valid for every content type. */
+  private static final RecordBatch PLACEHOLDER_RECORDS = RecordBatch.ofStrings("0");
+
   /** Saves plain appends the additional round trip. */
   private final Cache<String, Long> incarnations =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_STREAMS).build();
@@ -34,6 +42,35 @@ final class IncarnationBinder {
     Long cached =
         command instanceof Command.PlainAppend ? incarnations.getIfPresent(command.stream()) : null;
     return command.withIncarnation(Objects.requireNonNullElse(cached, IncarnationCommand.UNKNOWN));
+  }
+
+  /**
+   * Replaces the large payload of a command with the incarnation {@code UNKNOWN}, which never
+   * applies.
+   */
+  static Request stripPayload(Request lookup) {
+    if (WireProtocol.getPayloadBytes(lookup) <= MAX_LOOKUP_PAYLOAD_BYTES) {
+      return lookup;
+    }
+    if (lookup instanceof Command.PlainAppend append) {
+      return new Command.PlainAppend(
+          append.stream(),
+          IncarnationCommand.UNKNOWN,
+          append.contentType(),
+          PLACEHOLDER_RECORDS,
+          append.close(),
+          append.streamSequence(),
+          append.producer());
+    }
+    return lookup instanceof Command.Create create
+        ? new Command.Create(
+            create.stream(),
+            IncarnationCommand.UNKNOWN,
+            create.contentType(),
+            create.expiry(),
+            RecordBatch.EMPTY,
+            create.close())
+        : lookup;
   }
 
   void onWritten(Response.Written written) {

@@ -131,7 +131,7 @@ final class PendingRequest {
           new Command.Append(first.attempt(), first.sequence(), RecordBatch.concat(mergedBatches));
       mergedBatches = null;
     }
-    return request;
+    return isLookup() ? IncarnationBinder.stripPayload(request) : request;
   }
 
   String describeRequest() {

@@ -15,7 +15,9 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.wire.WireProtocol;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,29 @@ class ResendSafetyTest {
 
   private static IncarnationCommand createAppend(String producer, long epoch, long sequence) {
     return createAppend("a", new PlainProducer(producer, epoch, sequence));
+  }
+
+  static Stream<IncarnationCommand> listLargeWrites() {
+    RecordBatch records = RecordBatch.ofStrings("a".repeat(100_000));
+    return Stream.of(
+        new Command.PlainAppend(STREAM, "text/plain", records, false, null, null),
+        new Command.Create(STREAM, "text/plain", Expiry.NEVER, records, false));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listLargeWrites")
+  void firstWriteUploadsItsRecordsOnce(IncarnationCommand command) {
+    shard.sendRequests(command);
+    ScriptedNode leader = shard.getLeader();
+    assertThat(WireProtocol.getPayloadBytes(leader.getUnansweredRequests().get(0))).isLessThan(100);
+
+    leader.sendResponses(
+        command instanceof Command.Create
+            ? new Response.NotCreated(INCARNATION)
+            : new Response.Refused(ErrorCode.STREAM_REPLACED, "", List.of(), INFO, null));
+
+    assertThat(leader.getUnansweredRequests())
+        .containsExactly(command.withIncarnation(INCARNATION));
   }
 
   static Stream<Arguments> listPairsThatLeaderDoesNotOrder() {
