@@ -14,4 +14,6 @@ Smaller steps do not move the bound, so one slow clock cannot lower it gradually
 other clock 30 minutes behind. Bounding the forward step would admit zombies after longer downtime, so it was not done. The fix left to try is to fence with
 the substitute clock without ever confirming it. That needs a new kind of log entry, and only shortens the effect.
 
-**Test.** `UnknownVoterClockTest.fastClockDoesNotReplaceALoggedCorrection`. `fastClockDoesNotReplaceAnUnloggedCorrection` is the expected failure.
+**Undone.** The fix [admitted zombies](slow-clock-after-majority-error.md), so the whole bug is open again.
+
+**Test.** `UnknownVoterClockTest.fastClockDoesNotReplaceALoggedCorrection` and `fastClockDoesNotReplaceAnUnloggedCorrection`, both expected failures.

@@ -12,8 +12,10 @@ unknown ones form a majority. Logged entries apply as before.
 
 **Cost.** If a majority's clocks were ahead when the offset was confirmed, and one voter's clock is unknown, both other clocks must be corrected before the shard follows.
 
-**Still open.** A clock that is behind by less than the uncounted time since the confirmation passes the bound, and so does one that was itself confirmed at the founding.
+**Left open.** A clock that is behind by less than the uncounted time since the confirmation passes the bound, and so does one that was itself confirmed at the founding.
 No rule on these readings can be right: 120 s of downtime with one clock 60 s behind gives the same ones as 60 s of downtime with the other clock 60 s ahead.
 Always taking the higher clock would instead let one fast clock fence valid attempts, without any downtime.
 
-**Test.** `UnknownVoterClockTest`, which has the open case as an expected failure.
+**Replaced.** The shard now [takes the higher clock](slow-clock-after-majority-error.md), which closes that case.
+
+**Test.** `UnknownVoterClockTest`.

@@ -35,7 +35,7 @@ public record WallClockEstimate(
   static final long CONFIRMATION_MS = TimeUnit.HOURS.toMillis(1);
 
   /** Exceeds the 1.8 s by which a clock that is slewed at 500 ppm moves in one hour. */
-  private static final long MAX_DRIFT_MS = 2_000;
+  public static final long MAX_DRIFT_MS = 2_000;
 
   /** A larger backward step counts only once confirmed, or a boot in 1970 would stop expiries. */
   private static final long MAX_CORRECTION_MS = TimeUnit.HOURS.toMillis(1);

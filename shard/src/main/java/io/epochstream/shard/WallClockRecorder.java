@@ -13,9 +13,6 @@ final class WallClockRecorder {
   /** A smaller change of the offset between the two clocks is measurement noise. */
   private static final long TOLERANCE_MS = 10;
 
-  /** Bounds the drift of a correct wall clock from shard time between two confirmations. */
-  private static final long MAX_DRIFT_MS = 2_000;
-
   private final ShardClock clock;
   private final ReplicaGroup group;
   private final Proposer proposer;
@@ -33,52 +30,53 @@ final class WallClockRecorder {
 
   /** Must run before the leader's first operation, and on every tick. */
   void recordIfDue() {
-    long wallClockMs = Math.max(1, readWallClockMs());
+    long majorityClockMs = Math.max(1, group.getMajorityWallClockMs());
+    long wallClockMs = Math.max(majorityClockMs, computeUpperBoundMs(group.getVoterWallClocksMs()));
     if (speculativeShard.getTimeMs() == 0) {
       // A shard without entries has no deadline yet, so its time may start at any positive value.
-      clock.setTimeMs(wallClockMs);
+      clock.setTimeMs(majorityClockMs);
     }
     long timeMs = clock.getTimeMs();
+    if (!speculativeShard.getWallClock().hasReading()) {
+      // The first reading is confirmed at once, so it needs a majority.
+      recordedAtMs = timeMs;
+      recordReading(majorityClockMs);
+      recordEarliestClock(majorityClockMs);
+    }
     WallClockEstimate estimate = speculativeShard.getWallClock();
-    if (!estimate.hasReading()
-        || Math.abs(wallClockMs - timeMs - estimate.latestOffsetMs()) > TOLERANCE_MS
+    if (Math.abs(wallClockMs - timeMs - estimate.latestOffsetMs()) > TOLERANCE_MS
         || timeMs - recordedAtMs >= MAX_INTERVAL_MS) {
       recordedAtMs = timeMs;
-      proposer.addWallClockEntry(wallClockMs).applyHeader(speculativeShard);
-    }
-    if (!estimate.hasReading()) {
-      recordEarliestClock(wallClockMs);
+      long supportedClockMs = Math.max(majorityClockMs, timeMs + estimate.confirmedOffsetMs());
+      if (wallClockMs - supportedClockMs > WallClockEstimate.MAX_DRIFT_MS) {
+        // Only a minority has reached wallClockMs. A step restarts its confirmation period, so it
+        // never purges a tombstone or advances a fixed expiry.
+        recordReading(supportedClockMs);
+      }
+      recordReading(wallClockMs);
     }
   }
 
   /**
-   * Returns the majority's wall clock. {@link ReplicaGroup#getMajorityWallClockMs} counts an
-   * unknown clock as the earliest, so a single clock that is behind can decide it. Shard time never
-   * runs fast, so a clock below {@code minClockMs} is behind. The unknown clocks then count as
-   * later ones, as far as that yields a known clock of at least {@code minClockMs}.
+   * Returns the latest known clock that a majority has reached if the unknown clocks, which are 0,
+   * count as the latest. Returns 0 if all are known. A slow clock beside an unknown one cannot be
+   * distinguished from a fast one, and only a wall clock that is behind admits a zombie.
    */
-  private long readWallClockMs() {
-    long majorityClockMs = group.getMajorityWallClockMs();
-    WallClockEstimate estimate = speculativeShard.getWallClock();
-    long marginMs = MAX_DRIFT_MS + speculativeShard.getSettings().clockSkewMarginMs();
-    long minOffsetMs = estimate.confirmedOffsetMs() - marginMs;
-    if (estimate.latestOffsetMs() < minOffsetMs - TOLERANCE_MS) {
-      // A majority of the clocks was below minOffsetMs, so confirmedOffsetMs may be ahead.
-      minOffsetMs = estimate.latestOffsetMs() - marginMs;
+  private static long computeUpperBoundMs(long[] clocksMs) {
+    int unknownCount = 0;
+    for (long clockMs : clocksMs) {
+      unknownCount += clockMs == 0 ? 1 : 0;
     }
-    long minClockMs = clock.getTimeMs() + minOffsetMs;
-    if (!estimate.hasReading() || majorityClockMs >= minClockMs) {
-      return majorityClockMs;
+    if (unknownCount == 0) {
+      return 0;
     }
-    long[] clocksMs = group.getVoterWallClocksMs();
-    long[] plausibleClocksMs =
-        Arrays.stream(clocksMs).filter(clockMs -> clockMs == 0 || clockMs >= minClockMs).toArray();
-    return plausibleClocksMs.length > clocksMs.length / 2
-        ? Arrays.stream(plausibleClocksMs)
-            .filter(clockMs -> clockMs != 0)
-            .min()
-            .orElse(majorityClockMs)
-        : majorityClockMs;
+    Arrays.sort(clocksMs);
+    int lastIndex = clocksMs.length - 1;
+    return clocksMs[Math.min(lastIndex / 2 + unknownCount, lastIndex)];
+  }
+
+  private void recordReading(long wallClockMs) {
+    proposer.addWallClockEntry(wallClockMs).applyHeader(speculativeShard);
   }
 
   /**
@@ -95,8 +93,8 @@ final class WallClockRecorder {
     long earliestMs =
         Arrays.stream(clocksMs).filter(clockMs -> clockMs > 0).reduce(majorityClockMs, Math::min);
     if (agreeingCount <= clocksMs.length / 2 && majorityClockMs - earliestMs > marginMs) {
-      proposer.addWallClockEntry(earliestMs).applyHeader(speculativeShard);
-      proposer.addWallClockEntry(majorityClockMs).applyHeader(speculativeShard);
+      recordReading(earliestMs);
+      recordReading(majorityClockMs);
     }
   }
 }
