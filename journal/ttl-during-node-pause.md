@@ -1,6 +1,6 @@
-# A stream expires under a reader with a backlog while its node is paused
+# A stream expired under a reader with a backlog while its node was paused
 
-Open. An independent model-run test of TTL renewals found it.
+An independent model-run test of TTL renewals found it.
 
 **Trigger.** A reader has a backlog from each of three nodes. Its streams are created with a TTL of 8 s, and one node pauses for 14 s. In both runs, streams
 expired (10 of 24). None did without the backlog, or if the reader already had the snapshots.
@@ -8,7 +8,13 @@ expired (10 of 24). None did without the backlog, or if the reader already had t
 **Cause, by reading.** Only the paused node renews for the reader. Its kernel accepts the heartbeats, so they draw no reset, and its buffered output keeps arriving,
 so it does not look silent. The new leader's announcement waits behind the other backlogs.
 
-**Fix left to try.** A client whose ping stays unanswered while bytes arrive also subscribes at a second replica, whose node then renews the TTL. That adds
-traffic to a link that is already saturated, and changes failover, so it was not attempted.
+**Fix.** A reader holds a standby subscription at each other replica. It carries no changes, and makes that node
+[renew a TTL that is due](ttl-behind-small-appends.md). That also covers a leader that stops while the other replicas send small frames.
+Only a create sets a TTL, so a reader needs standbys only if its stream is absent, may be unconfigured, or has a TTL of up to two hours, or if a backlog or an
+outage delays its first snapshot by 500 ms. Starting them once a backlog is detected was rejected: behind an upload, they would arrive too late.
 
-**Test.** `TtlRenewalTest.streamOutlivesALongPauseOfItsLeaderUnderABacklog`, an expected failure.
+**Cost.** Such a reader takes a subscription's memory, about 0.5 KB, on every replica's node. A node whose replica has stopped serving follows the stream
+at the leader until the reader ends, and so receives its records again. Neither was measured. A refused standby is retried at the next route change, or after a minute.
+
+**Tests.** `TtlRenewalTest.streamOutlivesALongPauseOfItsLeaderUnderABacklog`, `streamOutlivesItsLeaderUnderABacklogOfSmallFrames` and
+`streamOutlivesAPauseOfItsLeaderBeforeTheFirstSnapshotArrives`. On real processes, 24 of 24 streams remained.

@@ -15,4 +15,6 @@ A client that pauses within a slow frame postpones the expiry by up to 5 s.
 **Limits, by reading.** The node starts about 350 ms into a frame, which can be too late for a TTL below 1 s. It does not start for a long queue of frames
 that each take under 250 ms, or for a subscription on another connection than the upload's.
 
+**Replaced** by [renewals that depend on the remaining TTL](ttl-behind-small-appends.md).
+
 **Tests.** `TtlRenewalTest.nodeRenewsUntilTheUploadOfTheReaderCompletes` and `nodeStopsRenewingWhenTheUploadStalls`.

@@ -32,7 +32,6 @@ Clients of earlier releases do not mark their subscriptions.
 **Cost.** One frame per 1.5 s on a busy subscribed connection. One query per second for each ended subscription whose end is delayed by over a second, or
 three per TTL if that is more. Neither was measured under load. A reader that pauses before it has the snapshot postpones the expiry by up to 5 s.
 
-**Open.** A connection whose responses wait behind a backlog of small frames counts as stalled, so the reader does not use that follower after the leader
-has stopped. The same rule detects a lost outbound direction, and was not changed. `TtlRenewalTest` has the expected failure.
+**Replaced.** The second and third fix gave way to [one rule](ttl-behind-small-appends.md), which closed their remaining gaps.
 
 **Tests.** `ReadTtlTest.tailRenewsWhileEarlierRenewalsAreUnanswered` and `TtlRenewalTest`.

@@ -243,6 +243,11 @@ public final class StreamState {
     return hasEnded() ? Math.min(header.retentionDeadlineMs, getExpiryDeadlineMs()) : NO_DEADLINE;
   }
 
+  /** Returns the part of the TTL that is left at the shard time {@code nowMs}. Requires a TTL. */
+  public long getRemainingTtlMs(long nowMs) {
+    return header.expiry.ttlMs() - Math.max(0, nowMs - ttlRenewedAtMs);
+  }
+
   long getExpiryDeadlineMs() {
     return header.getExpiryDeadlineMs(ttlRenewedAtMs);
   }

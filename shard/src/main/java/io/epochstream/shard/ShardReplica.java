@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
+import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -20,6 +21,7 @@ import io.epochstream.shard.store.SnapshotPageReader;
 import io.epochstream.shard.store.SnapshotPageWriter;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -235,6 +237,20 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     }
     subscriber.onNotLeader();
     return () -> {};
+  }
+
+  @Override
+  public OptionalLong findRemainingTtlMs(String name) {
+    if (!storeReady
+        || group == null
+        || state.isClosed()
+        || !getRoute().containsHash(StreamHash.hashName(name))) {
+      return OptionalLong.empty();
+    }
+    StreamState stream = state.cache.getStream(name, null).state;
+    return stream == null || !stream.hasTtl()
+        ? OptionalLong.empty()
+        : OptionalLong.of(stream.getRemainingTtlMs(state.clock.getTimeMs()));
   }
 
   private @Nullable FollowerReads findFollowerReads(long hash) {

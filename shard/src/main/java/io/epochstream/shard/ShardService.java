@@ -6,6 +6,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,15 @@ public interface ShardService {
    */
   default void submitToAnyReplica(Query.StreamQuery query, Consumer<Response> callback) {
     submit(query, callback);
+  }
+
+  /**
+   * Returns the remaining TTL of {@code stream} in this replica's applied state, which may be
+   * stale. The result is empty if the stream has no TTL or is not in memory, in which case its load
+   * starts.
+   */
+  default OptionalLong findRemainingTtlMs(String stream) {
+    return OptionalLong.empty();
   }
 
   /** Follows {@code stream} on the leader, or on a follower that is in contact with it. */

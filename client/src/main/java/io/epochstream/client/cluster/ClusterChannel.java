@@ -74,8 +74,8 @@ public interface ClusterChannel {
     void onChange(StreamChange change);
 
     /**
-     * Returns whether this subscriber renews the TTL that a snapshot reports. The node then renews
-     * it while that snapshot is in transit.
+     * Returns whether this subscriber renews the TTL that a snapshot reports. The nodes then renew
+     * it whenever that snapshot or a renewal is delayed.
      */
     default boolean renewsTtl() {
       return false;

@@ -1,7 +1,6 @@
 package io.epochstream.client.cluster;
 
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -11,6 +10,7 @@ import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.ServerMessageDecoder;
+import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -20,6 +20,8 @@ import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final Long2ObjectMap<PendingRequest> requests = new Long2ObjectOpenHashMap<>(16);
 
   private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>(0);
+  private final LongSet standbyIds = new LongOpenHashSet(0);
   private long nextRequestId;
   private long nextUnsentId;
   private long nextSubscriptionId;
@@ -180,11 +183,38 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   long addSubscription(Subscription subscription, String stream, boolean provisional) {
     long id = nextSubscriptionId++;
     subscriptions.put(id, subscription);
-    if (!encoder.writeSubscribe(id, stream, provisional, subscription.renewsTtl())) {
+    sendSubscribe(
+        id,
+        stream,
+        provisional,
+        subscription.renewsTtl() ? SubscriptionKind.READER : SubscriptionKind.OBSERVER);
+    return id;
+  }
+
+  long addStandby(String stream) {
+    long id = nextSubscriptionId++;
+    standbyIds.add(id);
+    sendSubscribe(id, stream, /* provisional= */ false, SubscriptionKind.STANDBY);
+    return id;
+  }
+
+  /** Returns false once the standby subscription is removed or refused. */
+  boolean hasStandby(long id) {
+    return standbyIds.contains(id);
+  }
+
+  void removeStandby(long id) {
+    if (standbyIds.remove(id) && isReady()) {
+      encoder.writeUnsubscribe(id);
+      flushTimer.scheduleImmediateFlush();
+    }
+  }
+
+  private void sendSubscribe(long id, String stream, boolean provisional, SubscriptionKind kind) {
+    if (!encoder.writeSubscribe(id, stream, provisional, kind)) {
       loop.execute(() -> onSubscriptionEnd(id, createOversizeRefusal()));
     }
     flushTimer.scheduleImmediateFlush();
-    return id;
   }
 
   Collection<Subscription> getSubscriptions() {
@@ -247,17 +277,21 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
    * it.
    *
    * @param awaitsPushes whether silence matters even if no request is in flight
-   * @param maxPingDelayNanos shortens the silence before a ping, unless there are subscriptions
+   * @param maxPingDelayNanos shortens the silence before a ping
    */
   void checkLiveness(boolean awaitsPushes, long subscriptionTimeoutNanos, long maxPingDelayNanos) {
     liveness.runTick(
         !requests.isEmpty() || !subscriptions.isEmpty(),
         awaitsPushes || inFlightCount > 0,
         largestInFlightBytes,
-        subscriptions.isEmpty() ? maxPingDelayNanos : subscriptionTimeoutNanos / 4);
+        subscriptions.isEmpty()
+            ? maxPingDelayNanos
+            : Math.min(maxPingDelayNanos, subscriptionTimeoutNanos / 4));
     // The node renews TTLs only for a live client. Unlike a ping, a heartbeat has no response that
     // a backlog could delay. It also draws a TCP reset from a node that has stopped.
-    if (!subscriptions.isEmpty() && isReady() && ++ticksSinceHeartbeat >= HEARTBEAT_AFTER_TICKS) {
+    if ((!subscriptions.isEmpty() || !standbyIds.isEmpty())
+        && isReady()
+        && ++ticksSinceHeartbeat >= HEARTBEAT_AFTER_TICKS) {
       ticksSinceHeartbeat = 0;
       encoder.writeHeartbeat();
       flushTimer.scheduleImmediateFlush();
@@ -393,18 +427,13 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onChange(long subscriptionId, StreamChange change) {
     Subscription subscription = subscriptions.get(subscriptionId);
     if (subscription != null) {
-      if (change instanceof StreamChange.Snapshot snapshot
-          && snapshot.getTtlMs() != Expiry.UNSET
-          && subscription.renewsTtl()) {
-        encoder.writeSnapshotAck(subscriptionId);
-        flushTimer.scheduleImmediateFlush();
-      }
       subscription.onChange(change);
     }
   }
 
   @Override
   public void onSubscriptionEnd(long subscriptionId, Response cause) {
+    standbyIds.remove(subscriptionId);
     Subscription subscription = subscriptions.remove(subscriptionId);
     if (subscription != null) {
       if (cause instanceof Response.NotLeader && subscription.renewsTtl()) {

@@ -8,12 +8,16 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.wire.LogLabels;
 import io.epochstream.runtime.Cancellable;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription, which follows its shard's leader from connection to connection. */
 final class Subscription implements Cancellable {
+  /** After this long without a first snapshot, the stream is assumed to have a TTL. */
+  private static final long STANDBY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final SubscriptionTracker tracker;
   private final String stream;
   private final long hash;
@@ -21,6 +25,8 @@ final class Subscription implements Cancellable {
   private final ClusterChannel.Subscriber subscriber;
   private final Consumer<StreamChange> changeCallback;
   private @Nullable NodeConnection connection;
+  private @Nullable StandbySubscriptions standbys;
+  private boolean hasReceivedSnapshot;
   private long id;
   private boolean established;
   private long waitingSinceNanos;
@@ -52,13 +58,33 @@ final class Subscription implements Cancellable {
   void updateRoute() {
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
     tracker.topology.watchShard(hash);
-    if (leader == connection) {
-      return;
+    if (leader != connection) {
+      leaveConnection();
+      if (leader != null) {
+        connection = leader;
+        id = leader.addSubscription(this, stream, provisional);
+      }
     }
-    leaveConnection();
-    if (leader != null) {
-      connection = leader;
-      id = leader.addSubscription(this, stream, provisional);
+    updateStandbys();
+  }
+
+  private void startStandbys() {
+    if (standbys == null && renewsTtl()) {
+      standbys = new StandbySubscriptions(stream);
+      updateStandbys();
+    }
+  }
+
+  private void updateStandbys() {
+    if (standbys != null) {
+      standbys.setConnections(tracker.topology.listReplicaConnections(hash, connection));
+    }
+  }
+
+  private void stopStandbys() {
+    if (standbys != null) {
+      standbys.setConnections(List.of());
+      standbys = null;
     }
   }
 
@@ -86,6 +112,14 @@ final class Subscription implements Cancellable {
       earlierWaitNanos = 0;
       tracker.setWaiting(this, false);
     }
+    if (change instanceof StreamChange.Snapshot snapshot) {
+      hasReceivedSnapshot = true;
+      if (StandbySubscriptions.areNeededFor(snapshot.stream())) {
+        startStandbys();
+      } else {
+        stopStandbys();
+      }
+    }
     RoutingChannel.invokeCallback(tracker.loop, changeCallback, change);
   }
 
@@ -105,6 +139,11 @@ final class Subscription implements Cancellable {
   void checkProgress(long nowNanos) {
     long waitNanos = nowNanos - waitingSinceNanos;
     reportWait(nowNanos, waitNanos - earlierWaitNanos);
+    if (!hasReceivedSnapshot
+        && waitNanos - earlierWaitNanos >= STANDBY_DELAY_NANOS
+        && isRouteBlocked()) {
+      startStandbys();
+    }
     if (connection != null && connection.isReceivingFrame()) {
       // The snapshot is in that frame or behind it. The silence timeout bounds a stalled transfer.
       return;
@@ -117,6 +156,13 @@ final class Subscription implements Cancellable {
       tracker.topology.searchLeader(hash, waitNanos - earlierWaitNanos);
       updateRoute();
     }
+  }
+
+  /** Returns false if the leader is only overloaded, which standby subscriptions would worsen. */
+  private boolean isRouteBlocked() {
+    return connection == null
+        ? tracker.topology.findLeaderConnection(hash) == null
+        : connection.isReceivingFrame();
   }
 
   /** Applies the timeout to a subscription that has its snapshot. */
@@ -152,6 +198,7 @@ final class Subscription implements Cancellable {
 
   void failSubscription(Response.Refused refusal) {
     leaveConnection();
+    stopStandbys();
     if (tracker.removeSubscription(this)) {
       RoutingChannel.invokeCallback(tracker.loop, subscriber::onFailure, refusal);
     }
@@ -160,6 +207,7 @@ final class Subscription implements Cancellable {
   @Override
   public void cancel() {
     leaveConnection();
+    stopStandbys();
     tracker.removeSubscription(this);
   }
 }

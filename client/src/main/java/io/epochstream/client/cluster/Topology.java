@@ -144,6 +144,19 @@ final class Topology {
     return connection.isReady() ? connection : null;
   }
 
+  /** Returns the ready connections to the replicas for {@code hash}, except {@code excluded}. */
+  List<NodeConnection> listReplicaConnections(long hash, @Nullable NodeConnection excluded) {
+    CachedShard shard = routes.findShardByHash(hash);
+    List<NodeConnection> result = new ArrayList<>();
+    for (Endpoint replica : shard == null ? List.<Endpoint>of() : shard.replicas) {
+      NodeConnection connection = replica.getConnection();
+      if (connection != null && connection != excluded && connection.isReady()) {
+        result.add(connection);
+      }
+    }
+    return result;
+  }
+
   OptionalLong findShardEnd(long hash) {
     return routes.findShardEnd(hash);
   }

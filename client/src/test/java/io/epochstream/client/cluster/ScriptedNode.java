@@ -6,6 +6,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.runtime.Connection;
 import io.epochstream.testsupport.ManualLoop;
 import io.netty.buffer.ByteBuf;
@@ -79,10 +80,7 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
 
   @Override
   public void onSubscribe(
-      long subscriptionId, String stream, boolean provisional, boolean renewsTtl) {}
-
-  @Override
-  public void onSnapshotAck(long subscriptionId) {}
+      long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {}
 
   @Override
   public void onUnsubscribe(long subscriptionId) {}

@@ -17,6 +17,7 @@ import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
+import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
@@ -48,9 +49,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
   private static final long HELLO_TIMEOUT_MS = 30_000;
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** A frame that takes longer to arrive is slow: it delays the client's later TTL renewals. */
-  private static final long SLOW_FRAME_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
 
@@ -85,15 +83,11 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private @Nullable RoutingTable pushedTable;
   private long frameReceivedNanos;
   private long bytesReceivedNanos;
-  private long partialFrameStartNanos;
-  private boolean hasPartialFrame;
-  private boolean slowFrameInTransit;
   private boolean frameUrgent;
   private boolean handshakeComplete;
   private boolean closed;
 
-  private record ChargedSubscription(
-      ReplicaSubscription subscription, @Nullable SnapshotTtlRenewer ttlRenewer, int sizeBytes) {}
+  private record ChargedSubscription(Cancellable subscription, int sizeBytes) {}
 
   ClientSession(
       SessionGroup group, Connection connection, Function<String, Permissions> authenticator) {
@@ -127,8 +121,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     }
     frameReceivedNanos = group.ioLoop.nanoTime();
     bytesReceivedNanos = frameReceivedNanos;
-    hasPartialFrame = false;
-    setSlowFrameInTransit(false);
     frameUrgent = false;
     group.adaptToLoad(frameReceivedNanos);
     try {
@@ -146,24 +138,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   @Override
   public void onFrameProgress() {
     bytesReceivedNanos = group.ioLoop.nanoTime();
-    if (!hasPartialFrame) {
-      hasPartialFrame = true;
-      partialFrameStartNanos = bytesReceivedNanos;
-    } else if (bytesReceivedNanos - partialFrameStartNanos > SLOW_FRAME_NANOS) {
-      setSlowFrameInTransit(true);
-    }
-  }
-
-  private void setSlowFrameInTransit(boolean inTransit) {
-    if (slowFrameInTransit == inTransit) {
-      return;
-    }
-    slowFrameInTransit = inTransit;
-    for (ChargedSubscription entry : subscriptions.values()) {
-      if (entry.ttlRenewer() != null) {
-        entry.ttlRenewer().setSlowFrameInTransit(inTransit);
-      }
-    }
   }
 
   /** Ends the decoding of a frame, whose remaining messages would take memory. */
@@ -256,7 +230,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onSubscribe(
-      long subscriptionId, String stream, boolean provisional, boolean renewsTtl) {
+      long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {
     if (subscriptions.containsKey(subscriptionId)) {
       throw new MalformedDataException("subscription id " + subscriptionId + " is in use");
     }
@@ -280,14 +254,22 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       endSubscription(subscriptionId, refusal);
       return;
     }
-    SnapshotTtlRenewer ttlRenewer =
-        renewsTtl ? new SnapshotTtlRenewer(group, stream, this::isClientSilent) : null;
+    if (kind == SubscriptionKind.STANDBY) {
+      var standby = new SubscriptionTtlRenewer(group, stream, this::isClientSilent);
+      subscriptions.put(subscriptionId, new ChargedSubscription(standby, sizeBytes));
+      standby.subscribe();
+      return;
+    }
+    SubscriptionTtlRenewer ttlRenewer =
+        kind == SubscriptionKind.READER
+            ? new SubscriptionTtlRenewer(group, stream, this::isClientSilent)
+            : null;
     ReplicaSubscription subscription =
         new ReplicaSubscription(group) {
           @Override
           void deliverChange(StreamChange change) {
-            if (change instanceof StreamChange.Snapshot snapshot && ttlRenewer != null) {
-              ttlRenewer.onSnapshotSent(snapshot.getTtlMs());
+            if (ttlRenewer != null) {
+              ttlRenewer.onChange(change);
             }
             pushChange(subscriptionId, change);
           }
@@ -299,7 +281,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
               endSubscription(subscriptionId, NOT_LEADER);
             } else {
               // The entry stays until the client's UNSUBSCRIBE, which stops the renewals.
-              ttlRenewer.onEndSent();
+              ttlRenewer.scheduleSubscription();
               output.getUrgentEncoder().writeSubscriptionEnd(subscriptionId, NOT_LEADER);
             }
           }
@@ -308,11 +290,11 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
           public void cancel() {
             super.cancel();
             if (ttlRenewer != null) {
-              ttlRenewer.stopRenewals();
+              ttlRenewer.cancel();
             }
           }
         };
-    subscriptions.put(subscriptionId, new ChargedSubscription(subscription, ttlRenewer, sizeBytes));
+    subscriptions.put(subscriptionId, new ChargedSubscription(subscription, sizeBytes));
     subscription.start(stream, provisional);
   }
 
@@ -321,22 +303,14 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   @Override
-  public void onSnapshotAck(long subscriptionId) {
-    ChargedSubscription entry = subscriptions.get(subscriptionId);
-    if (entry != null && entry.ttlRenewer() != null) {
-      entry.ttlRenewer().onSnapshotAck();
-    }
-  }
-
-  @Override
   public void onUnsubscribe(long subscriptionId) {
-    ReplicaSubscription subscription = removeSubscription(subscriptionId);
+    Cancellable subscription = removeSubscription(subscriptionId);
     if (subscription != null) {
       subscription.cancel();
     }
   }
 
-  private @Nullable ReplicaSubscription removeSubscription(long subscriptionId) {
+  private @Nullable Cancellable removeSubscription(long subscriptionId) {
     ChargedSubscription entry = subscriptions.remove(subscriptionId);
     if (entry == null) {
       return null;

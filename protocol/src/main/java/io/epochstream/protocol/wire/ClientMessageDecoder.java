@@ -27,10 +27,8 @@ public final class ClientMessageDecoder {
     /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
     void onRequest(long requestId, Request request, int handle, boolean relayed);
 
-    void onSubscribe(long subscriptionId, String stream, boolean provisional, boolean renewsTtl);
-
-    /** A subscription with {@code renewsTtl} has received one more snapshot that has a TTL. */
-    void onSnapshotAck(long subscriptionId);
+    void onSubscribe(
+        long subscriptionId, String stream, boolean provisional, SubscriptionKind kind);
 
     void onUnsubscribe(long subscriptionId);
 
@@ -85,7 +83,6 @@ public final class ClientMessageDecoder {
               requestId, request, requestHandle, type == WireProtocol.RELAYED_REQUEST);
         }
         case WireProtocol.SUBSCRIBE -> decodeSubscribe(frame);
-        case WireProtocol.SNAPSHOT_ACK -> handler.onSnapshotAck(readVarLong(frame));
         case WireProtocol.UNSUBSCRIBE -> handler.onUnsubscribe(readVarLong(frame));
         case WireProtocol.HEARTBEAT -> {} // Only the arrival of its frame matters.
         case WireProtocol.PING -> handler.onPing();
@@ -117,14 +114,14 @@ public final class ClientMessageDecoder {
     long subscriptionId = readVarLong(frame);
     String stream = readString(frame);
     int flags = readVarInt(frame);
-    if ((flags & ~(WireProtocol.PROVISIONAL_FLAG | WireProtocol.RENEWS_TTL_FLAG)) != 0) {
-      throw new MalformedDataException("unknown subscription flags " + flags);
+    for (SubscriptionKind kind : SubscriptionKind.values()) {
+      if (kind.flags == (flags & ~WireProtocol.PROVISIONAL_FLAG)) {
+        handler.onSubscribe(
+            subscriptionId, stream, (flags & WireProtocol.PROVISIONAL_FLAG) != 0, kind);
+        return;
+      }
     }
-    handler.onSubscribe(
-        subscriptionId,
-        stream,
-        (flags & WireProtocol.PROVISIONAL_FLAG) != 0,
-        (flags & WireProtocol.RENEWS_TTL_FLAG) != 0);
+    throw new MalformedDataException("unknown subscription flags " + flags);
   }
 
   private void decodeRouteRequest(ByteBuf frame) {

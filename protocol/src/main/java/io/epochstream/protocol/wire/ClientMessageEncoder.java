@@ -91,18 +91,12 @@ public final class ClientMessageEncoder {
 
   /** Returns false if the subscription exceeds the message limit and was not written. */
   public boolean writeSubscribe(
-      long subscriptionId, String stream, boolean provisional, boolean renewsTtl) {
+      long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {
     ByteBuf output = frames.startMessage(WireProtocol.SUBSCRIBE);
     writeVarLong(output, subscriptionId);
     writeString(output, stream);
-    output.writeByte(
-        (provisional ? WireProtocol.PROVISIONAL_FLAG : 0)
-            | (renewsTtl ? WireProtocol.RENEWS_TTL_FLAG : 0));
+    output.writeByte((provisional ? WireProtocol.PROVISIONAL_FLAG : 0) | kind.flags);
     return !frames.discardOversizedMessage(maxMessageBytes);
-  }
-
-  public void writeSnapshotAck(long subscriptionId) {
-    writeVarLong(frames.startMessage(WireProtocol.SNAPSHOT_ACK), subscriptionId);
   }
 
   public void writeHeartbeat() {

@@ -42,12 +42,10 @@ public final class WireProtocol {
   static final int UNSUBSCRIBE = 6;
   static final int PING = 7;
   static final int ROUTE_REQUEST = 8;
-  static final int SNAPSHOT_ACK = 9;
-  static final int HEARTBEAT = 10;
+  static final int HEARTBEAT = 9;
 
-  // The flags of SUBSCRIBE.
+  // SubscriptionKind has the other flags of SUBSCRIBE.
   static final int PROVISIONAL_FLAG = 1;
-  static final int RENEWS_TTL_FLAG = 2;
 
   // Message types from the server.
   static final int WELCOME = 65;

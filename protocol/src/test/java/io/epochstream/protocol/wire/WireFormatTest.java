@@ -192,17 +192,17 @@ class WireFormatTest {
       encodeRequest(id, values.createValue(Request.class), 0);
     }
     encodeRequest(8, values.createValue(Command.Append.class), 0);
-    client.writeSubscribe(5, "s", true, false);
-    client.writeSubscribe(6, "s", false, true);
-    client.writeSnapshotAck(6);
+    client.writeSubscribe(5, "s", true, SubscriptionKind.OBSERVER);
+    client.writeSubscribe(6, "s", false, SubscriptionKind.READER);
+    client.writeSubscribe(7, "s", false, SubscriptionKind.STANDBY);
     client.writeUnsubscribe(5);
     client.writePing();
     client.writeRouteRequest(255);
     expectedCalls.addAll(
         List.of(
-            List.of("onSubscribe", 5L, "s", true, false),
-            List.of("onSubscribe", 6L, "s", false, true),
-            List.of("onSnapshotAck", 6L),
+            List.of("onSubscribe", 5L, "s", true, SubscriptionKind.OBSERVER),
+            List.of("onSubscribe", 6L, "s", false, SubscriptionKind.READER),
+            List.of("onSubscribe", 7L, "s", false, SubscriptionKind.STANDBY),
             List.of("onUnsubscribe", 5L),
             List.of("onPing"),
             List.of("onRouteRequest", 255)));

@@ -18,6 +18,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.MemoryAccount;
@@ -247,7 +248,7 @@ class SessionGuardTest implements Connection {
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 100; id++) {
-      encoder.writeSubscribe(id, "s".repeat(1000), false, false);
+      encoder.writeSubscribe(id, "s".repeat(1000), false, SubscriptionKind.OBSERVER);
     }
     encoder.flush();
     cluster.runForMillis(100);
@@ -308,7 +309,7 @@ class SessionGuardTest implements Connection {
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 20_000; id++) {
-      encoder.writeSubscribe(id, "s".repeat(1000), false, false);
+      encoder.writeSubscribe(id, "s".repeat(1000), false, SubscriptionKind.OBSERVER);
       encoder.writeUnsubscribe(id);
     }
     encoder.flush();

@@ -20,7 +20,6 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Flow;
@@ -32,6 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TtlRenewalTest {
   private static final String EXPIRING = "expiring";
+
+  /** A node renews for a client until it has been silent for this long. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
 
   private final SimulatedCluster cluster = ClusterFixture.startCluster(1);
   private final ScriptedClient client = new ScriptedClient(cluster);
@@ -95,7 +97,7 @@ class TtlRenewalTest {
         .isInstanceOf(Response.Described.class);
 
     cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(HEARTBEAT_TIMEOUT.plusSeconds(1));
 
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
@@ -157,7 +159,7 @@ class TtlRenewalTest {
 
   /** Unanswered renewals make the followers look stalled, so the reader no longer uses them. */
   @Test
-  void streamOutlivesItsLeaderUnderABacklogOfSmallFrames() throws Exception {
+  void streamOutlivesItsLeaderUnderABacklogOfSmallFrames() {
     client.createStream(EXPIRING, 8_000);
     startBackloggedReader(/* hasSmallFrames= */ true);
 
@@ -165,32 +167,47 @@ class TtlRenewalTest {
     cluster.runFor(Duration.ofSeconds(40));
     Response response = client.sendRequest(new Query.Describe(EXPIRING));
 
-    KnownIssues.expectFailure(
-        "A stream can expire under a reader with a backlog",
-        () -> assertThat(response).isInstanceOf(Response.Described.class));
+    assertThat(response).isInstanceOf(Response.Described.class);
   }
 
   @Test
-  void streamOutlivesALongPauseOfItsLeaderUnderABacklog() throws Exception {
+  void streamOutlivesALongPauseOfItsLeaderUnderABacklog() {
     createStreamUnderBacklog(/* hasSnapshot= */ false);
 
     getLeader().getProcess().setPaused(true);
     cluster.runFor(Duration.ofSeconds(14));
     Response response = client.sendRequest(new Query.Describe(EXPIRING));
 
-    KnownIssues.expectFailure(
-        "A stream can expire under a reader with a backlog",
-        () -> assertThat(response).isInstanceOf(Response.Described.class));
+    assertThat(response).isInstanceOf(Response.Described.class);
   }
 
   @Test
-  void shortTtlIsRenewedWhileTheSubscriptionEndIsInTransit() throws Exception {
+  void streamOutlivesAPauseOfItsLeaderBeforeTheFirstSnapshotArrives() {
+    SimulatedClient host = cluster.addClient("reader");
+    BackloggedNetwork network = new BackloggedNetwork(host, /* hasSmallFrames= */ false);
+    ClusterChannel channel =
+        new RoutingChannel(host.loop, network, cluster.seeds, ChannelOptions.DEFAULT);
+    startReader(host, channel, "other");
+    cluster.runFor(Duration.ofSeconds(5));
+    network.startBacklog();
+    client.createStream(EXPIRING, 8_000);
+    startReader(host, channel, EXPIRING);
+    cluster.runFor(Duration.ofMillis(100));
+
+    getLeader().getProcess().setPaused(true);
+    cluster.runFor(Duration.ofSeconds(14));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+  }
+
+  @Test
+  void shortTtlIsRenewedWhileTheSubscriptionEndIsInTransit() {
     List<String> streams = List.of(EXPIRING, "other");
     startBackloggedReaders(/* hasSmallFrames= */ false, streams);
     disconnectPeers(cluster.nodes);
     cluster.runFor(Duration.ofSeconds(5));
 
-    // The node queries once per second, so at least one TTL passes between two queries.
     for (String stream : streams) {
       client.createStream(stream, 200);
       cluster.runFor(Duration.ofMillis(1_500));
@@ -198,15 +215,13 @@ class TtlRenewalTest {
     List<Response> responses =
         streams.stream().map(stream -> client.sendRequest(new Query.Describe(stream))).toList();
 
-    KnownIssues.expectFailure(
-        "A stream can expire under a reader with a backlog",
-        () -> assertThat(responses).hasOnlyElementsOfType(Response.Described.class));
+    assertThat(responses).hasOnlyElementsOfType(Response.Described.class);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nodeRenewsUntilTheUploadOfTheReaderCompletes(boolean hasSnapshot) {
-    createStreamDuringUpload(hasSnapshot);
+    createStreamDuringUpload(hasSnapshot, 2_000);
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Described.class);
 
@@ -216,14 +231,56 @@ class TtlRenewalTest {
         .isInstanceOf(Response.Described.class);
 
     cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
-    cluster.runFor(Duration.ofSeconds(3));
+    cluster.runFor(HEARTBEAT_TIMEOUT.plusSeconds(2));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  /** A queue of small frames delays the renewals although no frame is slow. */
+  @Test
+  void streamOutlivesDelayedRenewals() {
+    client.createStream(EXPIRING, 3_000);
+    startReader(cluster.addClient("reader"));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    for (SimulatedNode node : cluster.nodes) {
+      cluster
+          .network
+          .getLink("reader", node.getHost())
+          .setConditions(0, Duration.ofSeconds(3).toNanos());
+    }
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+  }
+
+  @Test
+  void slowUploadDoesNotRenewATtlThatIsNotDue() {
+    // The reader renews 17 s before this returns.
+    createStreamDuringUpload(/* hasSnapshot= */ true, 60_000);
+
+    cluster.runFor(Duration.ofSeconds(45));
+
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
   }
 
   @Test
+  void nodesDoNotRepeatPunctualRenewals() {
+    client.createStream(EXPIRING, 2_000);
+    startReader(cluster.addClient("reader"));
+    cluster.runFor(Duration.ofMillis(5_500));
+    long startIndex = getCommitIndex();
+
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(getCommitIndex() - startIndex).isEqualTo(20);
+  }
+
+  @Test
   void nodeStopsRenewingWhenTheUploadStalls() {
-    createStreamDuringUpload(/* hasSnapshot= */ true);
+    createStreamDuringUpload(/* hasSnapshot= */ true, 2_000);
 
     cluster.runFor(Duration.ofSeconds(8));
 
@@ -307,6 +364,10 @@ class TtlRenewalTest {
         .isInstanceOf(Response.Refused.class);
   }
 
+  private long getCommitIndex() {
+    return getLeader().getGroupStatuses().stream().mapToLong(GroupStatus::commitIndex).sum();
+  }
+
   private SimulatedNode getLeader() {
     return cluster.nodes.stream()
         .filter(node -> node.hasRole(GroupStatus.Role.LEADER))
@@ -330,12 +391,12 @@ class TtlRenewalTest {
   }
 
   /** Returns after 12 s in which the reader's client has sent bytes, but no complete frame. */
-  private void createStreamDuringUpload(boolean hasSnapshot) {
+  private void createStreamDuringUpload(boolean hasSnapshot, long ttlMs) {
     SimulatedClient host = cluster.addClient("reader");
     ClusterChannel channel = host.openChannel(ChannelOptions.DEFAULT);
     startReader(host, channel, EXPIRING);
     if (hasSnapshot) {
-      client.createStream(EXPIRING, 2_000);
+      client.createStream(EXPIRING, ttlMs);
     }
     cluster.runFor(Duration.ofSeconds(5));
     cluster.nodes.forEach(node -> cluster.network.getLink("reader", node.getHost()).holdPackets());
@@ -344,7 +405,7 @@ class TtlRenewalTest {
         new Command.PlainAppend("bulk", "application/octet-stream", records, false, null, null);
     host.loop.execute(() -> channel.send(append, response -> {}));
     if (!hasSnapshot) {
-      client.createStream(EXPIRING, 2_000);
+      client.createStream(EXPIRING, ttlMs);
     }
     for (int elapsedMs = 0; elapsedMs < 12_000; elapsedMs += 100) {
       cluster.network.deliverPartialFrames("reader");
