@@ -10,7 +10,6 @@
 one producer stores nothing twice.
 
 **Cost.** Row format 6, with one more byte in an open stream's row, and up to 8 outcomes if it has several producers. Rows of earlier
-versions are read unchanged. They hold no list across producers, so a close keeps outcomes from before the upgrade only for
-the owner and [the first other producer that has a new one](upgrade-closing-outcomes.md), within the last 8 of both.
+versions are read unchanged. They hold no list across producers, so such a stream [keeps its producer rows](close-drops-legacy-outcomes.md).
 
 **Test.** `ClosedStreamOutcomesTest`.

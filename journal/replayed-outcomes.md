@@ -11,7 +11,6 @@ read the old rows had none.
 **Fix.** An entry of version 6 or earlier keeps the outcomes that its release kept, at a decision, a closing commit and an expiry.
 A second test found the same mistake in a plain close with a producer.
 
-**Cost.** All replicas now have the limit of the old rows: a close after the upgrade drops the earlier outcomes of a producer other than the
-owner, unless it has a new one. A fix would have to read every producer row at the close, and was not tried.
+**Cost.** All replicas then had the limit of the old rows, until [a close kept those outcomes](close-drops-legacy-outcomes.md).
 
 **Test.** `LegacyEntryTest`.

@@ -40,6 +40,9 @@ final class AttemptTransitions {
 
   private void markProducerChanged(StreamState stream, ProducerState producer) {
     stream.producers.markChanged(producer);
+    if (shard.isLegacyEntry()) {
+      stream.header.detectLegacyOutcomes(stream.getProducerRowCount());
+    }
     effects.onProducerChanged(stream, producer);
   }
 

@@ -53,7 +53,7 @@ public interface StreamEffects {
 
   /**
    * The end marker was placed. All producer rows of the incarnation can be deleted, including
-   * unwritten ones.
+   * unwritten ones, unless {@link StreamState#getProducerRowCount} is still positive.
    */
   default void onEnded(StreamState stream, long offset, String reason) {}
 

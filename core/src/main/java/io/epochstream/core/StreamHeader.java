@@ -67,9 +67,20 @@ final class StreamHeader {
    */
   ImmutableList<AttemptDecision> finalOutcomes = ImmutableList.of();
 
+  /**
+   * Whether producer rows of an earlier release may have outcomes that {@link #finalOutcomes}
+   * lacks. The producers then stay until the stream is deleted.
+   */
+  boolean hasLegacyOutcomes;
+
   StreamHeader(long incarnation, StartThreshold startThreshold) {
     this.incarnation = incarnation;
     this.startThreshold = startThreshold;
+  }
+
+  /** Gives a legacy row and the replay of its entries the same {@link #hasLegacyOutcomes}. */
+  void detectLegacyOutcomes(long producerRowCount) {
+    hasLegacyOutcomes = writeMode == WriteMode.ATTEMPTS && producerRowCount > 0;
   }
 
   StreamHeader copy() {
@@ -92,6 +103,7 @@ final class StreamHeader {
     copy.fixedExpiryDeadlineMs = fixedExpiryDeadlineMs;
     copy.closure = closure;
     copy.finalOutcomes = finalOutcomes;
+    copy.hasLegacyOutcomes = hasLegacyOutcomes;
     return copy;
   }
 

@@ -221,8 +221,14 @@ final class StreamLifecycle {
     if (retentionMs != Expiry.UNSET) {
       header.retentionDeadlineMs = LongMath.saturatedAdd(shard.getTimeMs(), retentionMs);
     }
+    if (shard.isLegacyEntry()) {
+      // The release that wrote the entry dropped the producers.
+      header.hasLegacyOutcomes = false;
+    }
+    if (!header.hasLegacyOutcomes) {
+      stream.producers.reset(0, 0, 0);
+    }
     effects.onEnded(stream, header.nextOffset, closure.reason());
-    stream.producers.reset(0, 0, 0);
   }
 
   Response executeDelete(Command.Delete command, StreamState stream) {

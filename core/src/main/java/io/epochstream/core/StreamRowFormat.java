@@ -68,6 +68,9 @@ final class StreamRowFormat {
     writeFinalOutcomes(output, header.finalOutcomes);
     writeVarLong(output, stream.getProducerRowCount());
     writeVarLong(output, stream.getActiveProducerCount());
+    if (stream.getProducerRowCount() > 0) {
+      output.writeBoolean(header.hasLegacyOutcomes);
+    }
     ProducerState owner = stream.producers.findOwner();
     if (owner == null || owner.isActive()) {
       output.writeBoolean(false);
@@ -121,8 +124,17 @@ final class StreamRowFormat {
     if (header.closure != null || version >= RowCodec.OPEN_STREAM_OUTCOMES_VERSION) {
       header.finalOutcomes = readFinalOutcomes(input);
     }
+    long producerRowCount = readVarLong(input);
+    // An ended stream has producer rows only if it has legacy outcomes.
     stream.producers.reset(
-        stream.hasEnded() ? 0 : header.incarnation, readVarLong(input), readVarInt(input));
+        stream.hasEnded() && producerRowCount == 0 ? 0 : header.incarnation,
+        producerRowCount,
+        readVarInt(input));
+    if (version < RowCodec.OPEN_STREAM_OUTCOMES_VERSION) {
+      header.detectLegacyOutcomes(producerRowCount);
+    } else if (producerRowCount > 0) {
+      header.hasLegacyOutcomes = readBoolean(input);
+    }
     if (readBoolean(input)) {
       stream.loadProducer(ProducerRowFormat.readProducer(input, version));
     }

@@ -86,6 +86,19 @@ class ClosedStreamOutcomesTest {
   }
 
   @Test
+  void rowOfVersion5KeepsItsProducerRowsAfterAClose() {
+    // The row count of other producers is 1 instead of 0.
+    String hexRow = OPEN_ROW_VERSION_5.replace("00000108776f", "01000108776f");
+    replica.stream = RowCodec.decodeStream(STREAM, HexFormat.of().parseHex(hexRow));
+    replica.closeStream();
+
+    StreamState reloaded = RowCodec.decodeStream(STREAM, RowCodec.encodeStream(replica.stream));
+
+    assertThat(reloaded.hasEnded()).isTrue();
+    assertThat(reloaded.findMissingProducer(new Command.Commit(CHILD))).isEqualTo("child");
+  }
+
+  @Test
   void closingCommitRetainsOutcomesThatItsProducerHadInVersion5() {
     AttemptId closer = withProducer(createId(1, 2, 1), "child");
     replica.writeCommitted(OWNER, "a");

@@ -221,7 +221,9 @@ final class ChangeRecorder implements StreamEffects {
 
   @Override
   public void onEnded(StreamState state, long offset, String reason) {
-    discardProducers(getStream().getId(), Garbage.Type.PRODUCERS);
+    if (state.getProducerRowCount() == 0) {
+      discardProducers(getStream().getId(), Garbage.Type.PRODUCERS);
+    }
     notifySubscribers(() -> new StreamChange.Ended(offset, reason));
   }
 

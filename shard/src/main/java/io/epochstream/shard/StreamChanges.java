@@ -81,7 +81,7 @@ final class StreamChanges {
     StreamId id = stream.getId();
     rows.putStream(stream.getHash(), state, stream.indexedDeadlineMs);
     stream.indexedDeadlineMs = state.getNextDeadlineMs();
-    if (state.exists() && !state.hasEnded()) {
+    if (state.exists() && (!state.hasEnded() || state.getProducerRowCount() > 0)) {
       captureProducers(stream, id, rows);
     }
     forEachCommitRow(commits -> commits.captureRows(id, rows));

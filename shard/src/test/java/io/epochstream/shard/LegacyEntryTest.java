@@ -12,10 +12,11 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 replays entries of version 6, as after an upgrade from 0.2.0, and then leads. */
 class LegacyEntryTest {
@@ -73,9 +74,10 @@ class LegacyEntryTest {
         .isInstanceOf(Response.Described.class);
   }
 
-  /** A row of 0.2.0 has no outcomes across producers, so a close drops those of "tool". */
-  @Test
-  void replayedCommitOfAnotherProducerIsDroppedAtAClose() throws Exception {
+  /** A row of 0.2.0 has no outcomes across producers, so only the row of "tool" has its commit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"never", "beforeClose", "afterClose"})
+  void replayedCommitOfAnotherProducerSurvivesAClose(String restartTime) {
     AttemptId id = new AttemptId("chat", "tool", new Epoch(0, 1, 1), "w");
     long startedAtMs = ((Command.Open) new TestAttempt("chat", 1, 1).open()).startedAtMs();
     shard.execute(
@@ -83,13 +85,21 @@ class LegacyEntryTest {
         new Command.Prepare(id, 0, false),
         new Command.Commit(id));
     replayAsVersion6();
+    if (restartTime.equals("beforeClose")) {
+      restartFromCheckpoint();
+    }
     shard.execute(new Command.Close("chat", 0, ""));
+    if (restartTime.equals("afterClose")) {
+      restartFromCheckpoint();
+    }
 
-    KnownIssues.expectFailure(
-        "A close drops another producer's outcomes from before the upgrade",
-        () ->
-            assertThat(shard.call(new Command.Commit(id))).isEqualTo(new Response.Committed(0, 0)));
-    assertThat(shard.getErrorCode(new Command.Commit(id))).isEqualTo(ErrorCode.ALREADY_RESOLVED);
+    assertThat(shard.call(new Command.Commit(id))).isEqualTo(new Response.Committed(0, 0));
+    assertThat(shard.getErrorCode(new TestAttempt("chat", 2, 1).open()))
+        .isEqualTo(ErrorCode.STREAM_CLOSED);
+    shard.execute(
+        new Command.Delete("chat", 0),
+        new Command.Create("chat", "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false));
+    assertThat(shard.getErrorCode(new Command.Commit(id))).isEqualTo(ErrorCode.NOT_OPEN);
   }
 
   @Test
@@ -123,6 +133,12 @@ class LegacyEntryTest {
 
     assertThat(shard.call(new Command.Commit(id))).isEqualTo(new Response.Committed(0, 0));
     assertThat(shard.getErrorCode(owner.commit())).isEqualTo(ErrorCode.ALREADY_RESOLVED);
+  }
+
+  private void restartFromCheckpoint() {
+    shard.writeCheckpoints();
+    shard.crashNode(1);
+    shard.electLeader(1);
   }
 
   private void replayAsVersion6() {
