@@ -1,5 +1,6 @@
 package io.epochstream.client.cluster;
 
+import java.util.ArrayDeque;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -10,12 +11,15 @@ import java.util.concurrent.TimeUnit;
  * <p>Only a window of the paced pipelines may send. A refusal halves the window, and a window's
  * worth of answered opens widens it by one. Pacing ends when no paced pipeline is left.
  *
- * <p>The queue is FIFO until its head has waited for {@link #MAX_FIFO_WAIT_NANOS}, and then LIFO. A
- * long FIFO queue would send only attempts that their engine has already timed out, and their
- * retries would keep it long.
+ * <p>The queue is LIFO while its head has waited for {@link #MAX_FIFO_WAIT_NANOS} and it is too
+ * long to drain within {@link #MAX_DRAIN_NANOS}, and otherwise FIFO. A long FIFO queue would send
+ * only attempts that their engine has already timed out, and their retries would keep it long.
  */
 final class OpenPacer {
   private static final long MAX_FIFO_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Well below 10 s, Temporal's default timeout of a workflow task. */
+  private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The pipelines outside the window, by {@link Entry#queueIndex}. */
   private final TreeMap<Long, Entry> waitingEntries = new TreeMap<>();
@@ -28,6 +32,9 @@ final class OpenPacer {
 
   /** Whether the latest response was a refusal. */
   private boolean refusing = true;
+
+  /** When entries left the queue, within the last {@link #MAX_DRAIN_NANOS}. */
+  private final ArrayDeque<Long> dequeueTimesNanos = new ArrayDeque<>();
 
   boolean isActive() {
     return sendingCount > 0;
@@ -59,14 +66,20 @@ final class OpenPacer {
   }
 
   private void fillWindow(long nowNanos) {
+    while (!dequeueTimesNanos.isEmpty()
+        && nowNanos - dequeueTimesNanos.getFirst() >= MAX_DRAIN_NANOS) {
+      dequeueTimesNanos.removeFirst();
+    }
     while (sendingCount + 1 <= windowSize && !waitingEntries.isEmpty()) {
       Entry head = waitingEntries.firstEntry().getValue();
       Entry next =
           nowNanos - head.startNanos < MAX_FIFO_WAIT_NANOS
+                  || waitingEntries.size() <= dequeueTimesNanos.size()
               ? head
               : waitingEntries.lastEntry().getValue();
       waitingEntries.remove(next.queueIndex);
       next.waiting = false;
+      dequeueTimesNanos.addLast(nowNanos);
       sendingCount++;
       next.scheduler.onWindowOpened();
     }

@@ -2,7 +2,6 @@ package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,13 +63,8 @@ class SimulationTest {
   /** Both seeds draw a disk latency of about 19 ms, and a shard memory budget below 28 KB. */
   @ParameterizedTest
   @ValueSource(longs = {66202686, 66208411})
-  void slowDiskWithASmallMemoryBudgetKeepsTheWaitBound(long seed) throws Exception {
-    String failure = Simulation.runSeed(seed, line -> {}).failure();
-
-    KnownIssues.expectFailure(
-        "An open can wait over 3.5 s with a slow disk and little memory",
-        () -> assertThat(failure).isNull());
-    assertThat(failure).contains("has waited over 3500 ms for Open");
+  void slowDiskWithASmallMemoryBudgetKeepsTheWaitBound(long seed) {
+    assertThat(Simulation.runSeed(seed, null).failure()).isNull();
   }
 
   /** A crash or a timeout does not count: a check must report a wrong or late answer. */
