@@ -15,6 +15,7 @@ outage delays its first snapshot by 500 ms. Starting them once a backlog is dete
 
 **Cost.** Such a reader takes a subscription's memory, about 0.5 KB, on every replica's node. A node whose replica has stopped serving follows the stream
 at the leader until the reader ends, and so receives its records again. Neither was measured. A refused standby is retried at the next route change, or after a minute.
+With 30,000 idle readers and a TTL of 20 s, three nodes together used 8.5 s of CPU time in 25 s instead of 6.4 s, in one run each on a shared machine.
 
 **Tests.** `TtlRenewalTest.streamOutlivesALongPauseOfItsLeaderUnderABacklog`, `streamOutlivesItsLeaderUnderABacklogOfSmallFrames` and
 `streamOutlivesAPauseOfItsLeaderBeforeTheFirstSnapshotArrives`. On real processes, 24 of 24 streams remained.
