@@ -199,6 +199,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
 | [close-and-reset](close-and-reset.md) | A close that races with a reset |
+| [close-drops-legacy-outcomes](close-drops-legacy-outcomes.md) | A close dropped another producer's outcomes from before the upgrade |
 | [closed-stream-outcomes](closed-stream-outcomes.md) | A close forgot recent outcomes |
 | [compaction-heap](compaction-heap.md) | Compaction of compressible records exhausted the heap |
 | [compaction-space](compaction-space.md) | Compaction used the last free byte |
@@ -222,13 +223,15 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [dot-segment-names](dot-segment-names.md) | The names `.` and `..` gave unrelated errors in TypeScript |
 | [downgrade-refusal](downgrade-refusal.md) | Release 0.2.0 took a newer directory for damaged |
 | [drain-without-target](drain-without-target.md) | A drain was accepted although only dead machines could take its replicas |
+| [early-continuation](early-continuation.md) | Valid text was refused before its preceding attempt opened |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [ended-child-lookups](ended-child-lookups.md) | Three open cases of an ended child's lookup |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
-| [escaped-record-heap](escaped-record-heap.md) | A record of control characters can exhaust a small heap |
+| [escaped-record-heap](escaped-record-heap.md) | A record of control characters exhausted a small heap |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
 | [fast-clock-beside-unknown-voter](fast-clock-beside-unknown-voter.md) | One fast clock beside a dead voter set the shard's wall clock |
+| [first-append-uploaded-twice](first-append-uploaded-twice.md) | A Java client's first plain append to a stream was uploaded twice |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
 | [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
@@ -273,6 +276,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [overtaken-open](overtaken-open.md) | A pipelined open overtakes a refused one |
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
 | [partial-removal](partial-removal.md) | A refused removal removed its first node |
+| [partial-resend-text](partial-resend-text.md) | A partial resend stored invalid UTF-8 |
 | [paused-catch-up](paused-catch-up.md) | One shard's catch-up blocked every shard |
 | [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
@@ -283,6 +287,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [prepare-request-timeout](prepare-request-timeout.md) | A prepare ignored a longer request timeout |
 | [prepare-total-timeout](prepare-total-timeout.md) | Slow queries for predecessors held a prepare for minutes |
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
+| [provisional-incomplete-character](provisional-incomplete-character.md) | The provisional view omitted an incomplete character |
 | [provisional-split-character](provisional-split-character.md) | The provisional view altered a character that two attempts split |
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [recover-ineffective-after-restore](recover-ineffective-after-restore.md) | `cluster recover` needed two runs after a restore across a forced recovery |
@@ -335,10 +340,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
 | [short-padding-upgrade](short-padding-upgrade.md) | The upgrade from 0.1.0 took intact segments for foreign ones |
 | [short-timeout-after-restore](short-timeout-after-restore.md) | Short timeouts kept the routes from before a restore |
-| [short-ttl-after-subscription-end](short-ttl-after-subscription-end.md) | A TTL below 1 s can pass while a subscription's end is in transit |
+| [short-ttl-after-subscription-end](short-ttl-after-subscription-end.md) | A TTL below 1 s could pass while a subscription's end was in transit |
 | [silent-connections](silent-connections.md) | Callers without a token could occupy all sockets |
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
-| [slow-link-and-clock-cases](slow-link-and-clock-cases.md) | Five open cases of slow links, slow disks and clocks |
+| [slow-clock-after-majority-error](slow-clock-after-majority-error.md) | A slow clock beside an unknown voter admitted zombies after a brief error of the majority |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |
@@ -349,6 +354,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
 | [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
 | [start-exit-code](start-exit-code.md) | A disk error at the start had the exit code of a wrong setting |
+| [starved-open](starved-open.md) | Newer opens starved the oldest of a short queue |
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
@@ -360,7 +366,6 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [sync-stall-timeout](sync-stall-timeout.md) | A sync above 500 ms counted as a stalled disk |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
 | [temporal-remaining-limits](temporal-remaining-limits.md) | Two limits of the Temporal plugins, and two unexplained events |
-| [text-boundary-cases](text-boundary-cases.md) | Five open cases of a character that is split between records |
 | [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
 | [text-resume-at-trim-point](text-resume-at-trim-point.md) | A false 410 at the trim point of a text stream |
 | [text-split-characters](text-split-characters.md) | ISO-8859-1 text passed as a split UTF-8 character |
@@ -371,12 +376,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [token-key-curves](token-key-curves.md) | A key on another curve invalidated a token without `kid` |
 | [tombstone-owner](tombstone-owner.md) | A deleted stream without records: a failed attempt |
 | [trim-inside-character](trim-inside-character.md) | A trim inside a split character corrupted a resume |
-| [ttl-during-node-pause](ttl-during-node-pause.md) | A stream expires under a reader with a backlog while its node is paused |
+| [ttl-behind-small-appends](ttl-behind-small-appends.md) | A stream expired while its reader's client queued many small appends |
+| [ttl-during-node-pause](ttl-during-node-pause.md) | A stream expired under a reader with a backlog while its node was paused |
 | [ttl-during-upload](ttl-during-upload.md) | A stream expired while its reader's client uploaded a large record |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
 | [ttl-renewal-timer](ttl-renewal-timer.md) | A stream expired under a reader on a slow link |
+| [ttl-renewals-per-slow-frame](ttl-renewals-per-slow-frame.md) | Each slow upload renewed the TTL of every reader on its connection |
 | [two-writable-histories](two-writable-histories.md) | Two halves of a cluster accepted writes after a lost removal |
 | [typescript-merged-appends](typescript-merged-appends.md) | The TypeScript writer merged appends past the request limit |
 | [typescript-slow-transfers](typescript-slow-transfers.md) | Large requests and pages failed on slow links |
