@@ -1,17 +1,29 @@
-# A reset run gets a child's result without its records
+# A reset run got a child's result without its records
 
-An independent model-run test of the Temporal plugins found this in both. The bug is open, and no fix was tried.
+An independent model-run test of the Temporal plugins found this in both.
 
 **Trigger.** A root starts an `ABANDON` child, ends, and is reset to a task after the child's start. Temporal delivers the child's result to the reset run.
 
-**Symptom.** The reset run's stream lacks the child's records. They are in the child's own stream, which `getStreamName` of the child returns.
-Release 0.2.0 does the same if the root's stream was closed before the reset. If the root had no stream, this is a regression from
+**Symptom.** The reset run's stream lacked the records that the child wrote after the reset. They were in the child's own stream.
+Release 0.2.0 does the same if the root's stream was closed before the reset. If the root had no stream, this was a regression from
 [ends-between-resets](ends-between-resets.md).
 
-**Cause.** A child's history names only its original root run. `getOwner` sees that run's end, and ignores whether the reset run's history contains the child.
+**Cause.** A child's history names only its original root run. `getOwner` saw that run's end, and ignored whether the reset run's history contains the child.
 
-**Fix left to try.** If a running child has no stream of its own, look for its top ancestor among the started children of the root's current run, and make that
-run the owner. A lookup of the ended child must find the same run, also after further resets, although Temporal keeps only a run's latest `reset_run_id`.
-Attempts that overlap the reset must agree on one stream. A child that claimed its own stream before the reset would still keep it.
+**Fix.** Before a child claims its own stream, it looks for its top ancestor among the children that the root's current run, or a predecessor,
+inherited by a reset. That run becomes the owner. The events before a reset point never change, unlike the pending children and `reset_run_id`.
+The [stamp names that run](continued-child-records.md), so a lookup of the ended child finds it after further resets.
 
-**Test.** `StreamOwnershipTest.resetRunGetsTheRecordsOfAChildInItsHistory` and its equivalent in `temporal-ownership.test.js` are expected failures.
+**Cost.** One `describe` before a child claims its own stream. Each attempt of an inherited child has that `describe` and a second search. A process
+also reads the start of each run since the reset once.
+
+**Records that stay elsewhere.** Committed records cannot move, and a stream that was returned may have readers.
+
+| Case | The child's stream |
+| --- | --- |
+| It wrote or was looked up between the root's end and the reset | Its own. If that claim races with the reset, an overlapping attempt can commit to the reset run's stream |
+| The reset preceded the close of the root's stream, and the reset run has neither written nor been looked up | The root's, until then |
+| A further reset goes to a task before the child's start | Its own, from then on |
+
+**Tests.** `resetRunGetsTheRecordsOfAChildInItsHistory` and the two tests after it in `StreamOwnershipTest`, and `temporal-ownership.test.js`. Two tests in that
+file expected a child's own stream after a reset that inherited the child. They now reset to a task before the child's start, as the Java tests do.

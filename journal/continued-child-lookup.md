@@ -8,6 +8,7 @@ root's ended stream, but the child then wrote to its own.
 **Cause.** `getOwner` asked whether the given run was running, and ignored its successors.
 
 **Fix.** A running successor counts too. A reset after the child's end does not, because that child's records may be in the root's stream.
+[continued-child-records](continued-child-records.md) restricts this to runs that wrote nothing.
 
 **Cost.** For a closed run of a child whose root has ended: one more `describe`, and up to 64 cached closing events if the child's execution is running.
 

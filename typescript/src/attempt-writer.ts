@@ -24,6 +24,8 @@ export interface AttemptOptions {
   startedAtMs: number;
   /** Default: `workflow`. */
   producer?: string;
+  /** @internal Follows the random part of the writer id. */
+  writerSuffix?: string;
   /** The lower tasks of this run that were pending when this task was scheduled. */
   concurrentTasks?: readonly number[];
   /** The attempt is withdrawn if it is unprepared this long after it opens. Default: one hour. */
@@ -58,12 +60,16 @@ export class AttemptWriter<T = unknown> {
   #listedAttempts: PreparedAttempt[] = [];
   #state: "open" | "failed" | "sealed" = "open";
 
-  private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
+  private constructor(
+    pool: NodePool,
+    batcher: AppendBatcher,
+    { writerSuffix = "", ...options }: AttemptOptions,
+  ) {
     this.#pool = pool;
     this.#batcher = batcher;
     this.#options = options;
     // Browsers have crypto.randomUUID only in secure contexts.
-    const writer = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const writer = crypto.getRandomValues(new Uint32Array(4)).join("-") + writerSuffix;
     const { stream, producer = DEFAULT_PRODUCER, epoch } = options;
     this.id = { stream, producer, epoch, writer };
   }

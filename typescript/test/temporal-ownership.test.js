@@ -5,6 +5,7 @@ import { CandidateSearch } from "../dist/temporal/candidate-search.js";
 import { HistoryReader } from "../dist/temporal/history-reader.js";
 import { write } from "../dist/temporal/index.js";
 import { StreamLocator } from "../dist/temporal/stream-locator.js";
+import { WorkflowStreams } from "../dist/temporal/workflow-streams.js";
 import { expectFailure } from "./support/known-issues.js";
 import { createFixture, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 import { followStream } from "./support/transcript.js";
@@ -18,8 +19,8 @@ async function createOwnershipFixture(context, namespace = "default") {
   const fixture = await createFixture(context, namespace);
   const { expect, temporalClient, testId } = fixture;
   const getHandle = (runId) => temporalClient.workflow.getHandle(testId, runId);
-  const findTask = async (runId, findMethod) =>
-    (await getHandle(runId).fetchHistory()).events[findMethod](
+  const findTask = async (runId, findMethod, workflowId) =>
+    (await temporalClient.workflow.getHandle(workflowId, runId).fetchHistory()).events[findMethod](
       (event) => event.workflowTaskCompletedEventAttributes,
     );
   return {
@@ -37,16 +38,21 @@ async function createOwnershipFixture(context, namespace = "default") {
         })
       ).firstExecutionRunId,
     /** Resets to the first task, or with `findLast` to the last, without the run's signals. Resolves to the new run's id. */
-    async resetRun(runId, findMethod = "find") {
-      await expect.poll(() => findTask(runId, findMethod)).toBeDefined();
+    async resetRun(runId, findMethod = "find", workflowId = testId) {
+      await expect.poll(() => findTask(runId, findMethod, workflowId)).toBeDefined();
       const reply = await temporalClient.workflowService.resetWorkflowExecution({
         namespace,
-        workflowExecution: { workflowId: testId, runId },
-        workflowTaskFinishEventId: (await findTask(runId, findMethod)).eventId,
+        workflowExecution: { workflowId, runId },
+        workflowTaskFinishEventId: (await findTask(runId, findMethod, workflowId)).eventId,
         resetReapplyExcludeTypes: [RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL],
         requestId: crypto.randomUUID(),
       });
       return reply.runId;
+    },
+    /** Signals after the first task, so that a reset to that task lacks the signal. */
+    async signalAfterFirstTask(runId) {
+      await expect.poll(() => findTask(runId, "find", testId)).toBeDefined();
+      await getHandle(runId).signal("resume");
     },
     waitForStream: (name, fields) => expect.poll(() => admin.describeStream(name)).toMatchObject(fields),
     expectTranscript: (name, ...items) =>
@@ -408,15 +414,14 @@ test.concurrent("an abandoned child does not write to the stream of a later rese
   const fixture = await createOwnershipFixture(context);
   const { expect, baseName, resetRun, getHandle, getStreamName, temporalClient } = fixture;
   const firstRunId = await fixture.startExecution([
+    ["waitForSignal"],
     ["abandonedChild", [["waitForSignal"], "child"]],
     "record",
-    ["waitForSignal"],
   ]);
-  await expect
-    .poll(async () => (await getHandle().fetchHistory()).events.at(-4)?.activityTaskCompletedEventAttributes)
-    .toBeTruthy();
-  await getHandle().terminate();
-  const laterName = await getStreamName(await resetRun(firstRunId, "findLast"));
+  await fixture.signalAfterFirstTask(firstRunId);
+  await getHandle().result();
+  // The reset point precedes the child's start.
+  const laterName = await getStreamName(await resetRun(firstRunId));
   await deleteStream(baseName);
 
   const child = temporalClient.workflow.getHandle(`${fixture.testId}#1`);
@@ -452,9 +457,14 @@ test.concurrent(
   },
 );
 
-test.concurrent.for(["lookup", "write"])(
-  "a child of an ended root without a stream uses one stream after a reset, starting with a %s",
-  async (firstOperation, context) => {
+test.concurrent.for([
+  ["before", "lookup"],
+  ["before", "write"],
+  ["after", "lookup"],
+  ["after", "write"],
+])(
+  "a child of an ended root without a stream uses one stream after a reset to a task %s its start, starting with a %s",
+  async ([resetPoint, firstOperation], context) => {
     const fixture = await createOwnershipFixture(context);
     const { expect, baseName, scripts, resetRun, getHandle, createLatch, temporalClient } = fixture;
     const [opened, resumed] = [createLatch(), createLatch()];
@@ -467,19 +477,21 @@ test.concurrent.for(["lookup", "write"])(
       await write("child").finally(resumed.release);
     };
     const runId = await fixture.startExecution([
-      ["abandonedChild", [["waitForSignal"], ["parallel", ["first"], ["second"]]]],
       ["waitForSignal"],
+      ["abandonedChild", [["waitForSignal"], ["parallel", ["first"], ["second"]]]],
+      ["activity", "blocked", { taskQueue: "without workers" }],
     ]);
+    await fixture.signalAfterFirstTask(runId);
     await expect
       .poll(
-        async () =>
-          (await getHandle().fetchHistory()).events.at(-4)?.childWorkflowExecutionStartedEventAttributes,
+        async () => (await getHandle().fetchHistory()).events.at(-1)?.activityTaskScheduledEventAttributes,
       )
       .toBeTruthy();
     await getHandle().terminate();
-    await resetRun(runId, "findLast");
+    const isInherited = resetPoint === "after";
+    await resetRun(runId, isInherited ? "findLast" : "find");
     const child = temporalClient.workflow.getHandle(`${fixture.testId}#1`);
-    const childName = STREAM_PREFIX + child.workflowId;
+    const childName = isInherited ? baseName : STREAM_PREFIX + child.workflowId;
     if (firstOperation === "lookup") {
       expect(await plugin.getStreamName(temporalClient, child)).toBe(childName);
     }
@@ -487,9 +499,14 @@ test.concurrent.for(["lookup", "write"])(
     await child.signal("resume");
     await child.result();
 
-    expect(await admin.describeStream(baseName)).toBeUndefined();
+    expect(
+      await admin.describeStream(isInherited ? STREAM_PREFIX + child.workflowId : baseName),
+    ).toBeUndefined();
     expect(await plugin.getStreamName(temporalClient, child)).toBe(childName);
-    await fixture.waitForStream(childName, { nextOffset: 2, endReason: "completed" });
+    await fixture.waitForStream(childName, {
+      nextOffset: 2,
+      ...(isInherited ? { closed: false } : { endReason: "completed" }),
+    });
   },
 );
 
@@ -652,10 +669,91 @@ test.concurrent("a reset run gets the records of a child in its history", async 
   await fixture.waitForStream(name, { endReason: "completed" });
 
   const { nextOffset } = await admin.describeStream(name);
-  await expectFailure("A reset run gets a child's result without its records", () =>
-    expect(nextOffset).toBe(2),
-  );
+  expect(nextOffset).toBe(2);
+  expect(await plugin.getStreamName(temporalClient, { workflowId: `${fixture.testId}#1` })).toBe(name);
 });
+
+/** Starts a root and its abandoned child, and ends the root after the child has written one record to its stream. */
+async function startChildWithRecord(fixture, laterSteps) {
+  const { baseName, temporalClient, waitForStream } = fixture;
+  await fixture.startExecution([["abandonedChild", ["first", ...laterSteps]], ["waitForSignal"]]);
+  await waitForStream(baseName, { nextOffset: 1 });
+  await fixture.getHandle().signal("resume");
+  await waitForStream(baseName, { closed: true });
+  const child = temporalClient.workflow.getHandle(`${fixture.testId}#1`);
+  const getChildName = (runId) =>
+    plugin.getStreamName(temporalClient, { workflowId: child.workflowId, runId });
+  return { child, runId: (await child.describe()).runId, getChildName };
+}
+
+test.concurrent("a closed run of a continued child gets the stream with its records", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, baseName } = fixture;
+  const { child, runId, getChildName } = await startChildWithRecord(fixture, [
+    ["waitForSignal"],
+    ["continueAsNew", [["waitForSignal"], "second"]],
+  ]);
+  await child.signal("resume");
+  await expect.poll(async () => (await child.describe()).runId).not.toBe(runId);
+
+  expect(await getChildName(runId)).toBe(baseName);
+
+  await child.signal("resume");
+  await fixture.expectTranscript(await getChildName(), "second", "end:completed");
+  expect(await getChildName(runId)).toBe(baseName);
+});
+
+test.concurrent("an ended child does not get the stream of its reset", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { child, runId, getChildName } = await startChildWithRecord(fixture, []);
+  await child.result();
+  const resetRunId = await fixture.resetRun(runId, "find", child.workflowId);
+  await child.result();
+
+  fixture.expect(await getChildName(runId)).toBe(fixture.baseName);
+  fixture.expect(await getChildName(resetRunId)).toBe(STREAM_PREFIX + child.workflowId);
+});
+
+test.concurrent.for([[[]], [[["continueAsNew", []]]]])(
+  "an ended child with the later steps %j whose stream was deleted does not get its root's stream",
+  async ([laterSteps], context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { child, getChildName } = await startChildWithRecord(fixture, [
+      ["waitForSignal"],
+      "second",
+      ...laterSteps,
+    ]);
+    await child.signal("resume");
+    await child.result();
+    await deleteStream(await getChildName());
+
+    await fixture.expect(getChildName()).rejects.toMatchObject({ code: "FENCED" });
+  },
+);
+
+test.concurrent(
+  "a child without output gets its root's stream if its latest run is not found",
+  async (context) => {
+    const { expect, baseName, startExecution, getHandle, temporalClient, testId } =
+      await createOwnershipFixture(context);
+    await startExecution([["child", []]]);
+    await getHandle().result();
+    const { workflowId, runId } = await temporalClient.workflow.getHandle(`${testId}#1`).describe();
+    const workflowService = Object.create(temporalClient.workflowService);
+    workflowService.describeWorkflowExecution = ({ namespace, execution }) => {
+      const isLatestChildRun = execution.workflowId === workflowId && !execution.runId;
+      return temporalClient.workflowService.describeWorkflowExecution({
+        namespace,
+        execution: isLatestChildRun ? { workflowId, runId: crypto.randomUUID() } : execution,
+      });
+    };
+    const streams = new WorkflowStreams(plugin.client, new HistoryReader(() => workflowService), {
+      streamPrefix: STREAM_PREFIX,
+    });
+
+    expect(await streams.getStreamName({ namespace: "default", workflowId, runId })).toBe(baseName);
+  },
+);
 
 test.concurrent(
   "a run whose stream was deleted before its end does not get the stream of a reset",

@@ -16,6 +16,10 @@ export interface RunInfo {
   previousRunId: string;
   /** The top-level ancestor of a child workflow. */
   root: Run | undefined;
+  /** The run that started a child workflow. */
+  parent: Run | undefined;
+  /** The first run ids of the children that a reset run's base run started before the reset point. */
+  inheritedChildRunIds: string[];
 }
 
 export interface RunStatus {
@@ -250,6 +254,64 @@ export class HistoryReader {
     return lastEnd?.nextRunId === "" && !lastEnd.isCausedByReset ? lastEnd : undefined;
   }
 
+  /**
+   * Resolves to the reset run that inherited `child` or its ancestor from `root`, if that run or one of its
+   * successors is running.
+   */
+  async findInheritingRun(root: Run, child: Run): Promise<Run | undefined> {
+    let run = await this.findCurrentRun(root);
+    const { runNumber: rootRunNumber } = await this.getRunInfo(root);
+    while (run !== undefined && (await this.getRunInfo(run)).runNumber > rootRunNumber) {
+      const { inheritedChildRunIds, previousRunId } = await this.getRunInfo(run);
+      if (
+        inheritedChildRunIds.length > 0 &&
+        inheritedChildRunIds.includes(await this.#getTopChildRunId(child))
+      ) {
+        return run;
+      }
+      run = previousRunId === "" ? undefined : { ...run, runId: previousRunId };
+    }
+    return undefined;
+  }
+
+  /** Resolves to the first run id of the root's child that is `child` or its ancestor. */
+  async #getTopChildRunId(child: Run): Promise<string> {
+    let info = await this.getRunInfo(child);
+    while (info.parent && (await this.getRunInfo(info.parent)).parent) {
+      info = await this.getRunInfo(info.parent);
+    }
+    return info.firstRunId;
+  }
+
+  /**
+   * Resolves to the last stamped writer id of the closed `run`. If it has none and its successors have ended,
+   * resolves to the last one in the `MAX_NEARBY_RUNS` runs that lead to that end.
+   */
+  async findLastWriter(run: Run): Promise<string | undefined> {
+    let writer = await this.#findLastWriterInRun(run);
+    if (writer !== undefined) {
+      return writer;
+    }
+    let runId = (await this.findEndBefore(run, Infinity, MAX_BASE_RUNS))?.runId ?? "";
+    for (let runCount = 0; writer === undefined && runId !== "" && runCount < MAX_NEARBY_RUNS; runCount++) {
+      if (runId !== run.runId) {
+        writer = await this.#findLastWriterInRun({ ...run, runId });
+      }
+      runId = (await this.getRunInfo({ ...run, runId })).previousRunId;
+    }
+    return writer;
+  }
+
+  async #findLastWriterInRun(run: Run): Promise<string | undefined> {
+    for await (const event of this.readEventsInReverse(run)) {
+      const writer = readStamp(event);
+      if (writer !== undefined && writer !== NO_WRITER) {
+        return writer;
+      }
+    }
+    return undefined;
+  }
+
   /** Resolves to `undefined` while `run` is running. */
   async #findRunEnd(run: Run): Promise<RunEnd | undefined> {
     const end = await this.#runEnds.getOrLoad(run.runId, async () =>
@@ -298,11 +360,16 @@ export class HistoryReader {
     let firstOwnEvent = (await events.next()).value!;
     const started = firstOwnEvent.workflowExecutionStartedEventAttributes!;
     const isReset = started.originalExecutionRunId !== run.runId;
+    const inheritedChildRunIds: string[] = [];
     if (isReset) {
       for await (const event of events) {
         if (event.workflowTaskFailedEventAttributes?.newRunId === run.runId) {
           firstOwnEvent = event;
           break;
+        }
+        const child = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
+        if (child) {
+          inheritedChildRunIds.push(child.runId!);
         }
       }
     }
@@ -310,13 +377,16 @@ export class HistoryReader {
     if (!(runNumber > 0)) {
       throw new Error(`the first event of run ${run.runId} has no task id`);
     }
-    const root = started.parentWorkflowExecution && started.rootWorkflowExecution;
+    const parent = started.parentWorkflowExecution;
+    const root = parent && started.rootWorkflowExecution;
     return {
       runNumber,
       firstRunId: started.firstExecutionRunId!,
       isReset,
       previousRunId: started.continuedExecutionRunId ?? "",
       root: root ? { namespace: run.namespace, workflowId: root.workflowId!, runId: root.runId! } : undefined,
+      parent: root ? { ...run, workflowId: parent.workflowId!, runId: parent.runId! } : undefined,
+      inheritedChildRunIds,
     };
   }
 }

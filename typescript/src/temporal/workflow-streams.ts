@@ -25,6 +25,9 @@ export interface NamingOptions {
 
 const MAX_CLAIM_RETRIES = 20;
 const CLAIM_RETRY_INTERVAL_MS = 500;
+/** In a child's writer id, precedes the run id of the stream's owner, or `SELF_OWNER`. */
+const OWNER_SEPARATOR = "@";
+const SELF_OWNER = "self";
 
 /** Maps Temporal runs to streams, producers and epochs. */
 export class WorkflowStreams {
@@ -47,7 +50,7 @@ export class WorkflowStreams {
    * own, which the other tasks of its run do not fence.
    */
   async openAttempt(run: Run, activity: Info, header: Payload | undefined): Promise<AttemptWriter> {
-    const { runNumber, firstRunId } = await this.#history.getRunInfo(run);
+    const { runNumber, firstRunId, root } = await this.#history.getRunInfo(run);
     const owner = await this.#getOwner(run);
     const { task, concurrentTasks, abandonedRange }: TaskPosition = header
       ? decodeHeader(header)
@@ -61,6 +64,10 @@ export class WorkflowStreams {
     return this.#client.openAttempt({
       stream: await this.#locator.locateStream(owner, startedAtMs),
       producer: header ? chainProducer : `${ACTIVITY_PRODUCER_PREFIX}${run.runId}/${task}`,
+      writerSuffix:
+        root && !this.#separateChildStreams
+          ? OWNER_SEPARATOR + (owner === run ? SELF_OWNER : owner.runId)
+          : "",
       epoch: [runNumber, task, attemptNumber],
       concurrentTasks: await this.#pendingActivities.removeClosedActivities(
         run,
@@ -76,9 +83,9 @@ export class WorkflowStreams {
 
   /** Returns the name of the stream that `execution` writes to, and creates that stream. */
   async getStreamName(execution: Run): Promise<string> {
-    const { runId } = await this.#history.describeRun(execution);
+    const { runId, isRunning } = await this.#history.describeRun(execution);
     const run = { ...execution, runId };
-    const owner = await this.#getOwner(run);
+    const owner = await (isRunning ? this.#getOwner(run) : this.#getOwnerOfClosedRun(run));
     const name = await this.#locateStreamWithRetries(owner);
     await this.#locator.checkStreamNotReplacedByReset(owner);
     // The workflow may have ended before its stream existed.
@@ -121,6 +128,29 @@ export class WorkflowStreams {
     }
   }
 
+  /** Prefers the owner in a stamp, because no later delete, end or reset changes it. */
+  async #getOwnerOfClosedRun(run: Run): Promise<Run> {
+    const { root } = await this.#history.getRunInfo(run);
+    if (this.#separateChildStreams || !root) {
+      return run;
+    }
+    const writer = await this.#history.findLastWriter(run).catch(ignoreNotFound);
+    if (writer === undefined) {
+      return this.#getOwner(run);
+    }
+    const ownerRunId = writer.split(OWNER_SEPARATOR)[1];
+    // The writer ids of releases up to 0.2.0 name no owner.
+    const ownStream = ownerRunId === undefined ? await this.#locator.findStream(run) : undefined;
+    if (
+      ownerRunId === SELF_OWNER ||
+      (ownStream !== undefined && (await this.#usesOwnStream(run, ownStream)))
+    ) {
+      return run;
+    }
+    const owner = { ...root, runId: ownerRunId ?? root.runId };
+    return (await this.#history.findRunInfo(owner)) ? owner : run;
+  }
+
   /** Returns the run whose stream `run` writes to. A child that outlives its root owns one. */
   async #getOwner(run: Run): Promise<Run> {
     const { root } = await this.#history.getRunInfo(run);
@@ -135,12 +165,21 @@ export class WorkflowStreams {
     if (ownStream !== undefined && (await this.#usesOwnStream(run, ownStream))) {
       return run;
     }
+    if (!(await this.#hasRootEnded(root, await rootRequest)) || !(await this.#isRunOrSuccessorRunning(run))) {
+      return root;
+    }
+    // Temporal delivers the result of an inherited child to the reset run.
+    const resetRun = await this.#history.findInheritingRun(root, run).catch(ignoreNotFound);
+    return resetRun && !(await this.#hasRootEnded(resetRun, await this.#locator.findStream(resetRun)))
+      ? resetRun
+      : run;
+  }
+
+  async #hasRootEnded(root: Run, rootStream: StreamDescription | undefined): Promise<boolean> {
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
-    const rootStream = await rootRequest;
-    const hasRootEnded = rootStream
+    return rootStream
       ? rootStream.closed || (await this.#locator.isStreamOfLaterReset(rootStream, root))
       : await this.#locator.hasReachedEnd(root);
-    return hasRootEnded && (await this.#isRunOrSuccessorRunning(run)) ? run : root;
   }
 
   /** A reset after the end of `run` and its successors does not count as a successor. */

@@ -38,6 +38,17 @@ final class CompletionStamp {
         : getIdentity(event).contains(SEPARATOR);
   }
 
+  /** Returns the writer id of the attempt that {@code event} completed, if that attempt wrote. */
+  static Optional<String> findWriter(HistoryEvent event) {
+    if (!hasWriter(event)) {
+      return Optional.empty();
+    }
+    String identity = getIdentity(event);
+    return identity.endsWith(RESULT_STAMP_SUFFIX)
+        ? findResultStamp(event)
+        : Optional.of(identity.substring(identity.lastIndexOf(SEPARATOR) + SEPARATOR.length()));
+  }
+
   private static String getIdentity(HistoryEvent event) {
     return event.hasActivityTaskCompletedEventAttributes()
         ? event.getActivityTaskCompletedEventAttributes().getIdentity()

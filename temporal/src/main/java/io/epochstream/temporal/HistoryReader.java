@@ -73,13 +73,18 @@ final class HistoryReader {
    * @param isReset whether a reset created the run
    * @param previousRunId the run that continued as this one or was retried by it, or empty
    * @param root the top-level ancestor of a child workflow, or null
+   * @param parent the run that started a child workflow, or null
+   * @param inheritedChildRunIds the first run ids of the children that a reset run's base run
+   *     started before the reset point
    */
   record RunInfo(
       long runNumber,
       String firstRunId,
       boolean isReset,
       String previousRunId,
-      @Nullable RunReference root) {}
+      @Nullable RunReference root,
+      @Nullable RunReference parent,
+      Set<String> inheritedChildRunIds) {}
 
   private record Page(History history, ByteString nextPageToken) {}
 
@@ -232,6 +237,60 @@ final class HistoryReader {
         .filter(end -> end.nextRunId().isEmpty() && !end.isCausedByReset());
   }
 
+  /**
+   * Returns the reset run that inherited {@code child} or its ancestor from {@code root}, if that
+   * run or one of its successors is running.
+   */
+  Optional<RunReference> findInheritingRun(RunReference root, RunReference child) {
+    RunReference run = findCurrentRun(root).orElse(null);
+    long rootRunNumber = getRunInfo(root).runNumber();
+    while (run != null && getRunInfo(run).runNumber() > rootRunNumber) {
+      RunInfo info = getRunInfo(run);
+      if (!info.inheritedChildRunIds().isEmpty()
+          && info.inheritedChildRunIds().contains(getTopChildRunId(child))) {
+        return Optional.of(run);
+      }
+      run = info.previousRunId().isEmpty() ? null : run.withRunId(info.previousRunId());
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the first run id of the root's child that is {@code child} or its ancestor. */
+  private String getTopChildRunId(RunReference child) {
+    RunInfo info = getRunInfo(child);
+    while (info.parent() != null && getRunInfo(info.parent()).parent() != null) {
+      info = getRunInfo(info.parent());
+    }
+    return info.firstRunId();
+  }
+
+  /**
+   * Returns the last stamped writer id of the closed {@code run}. If it has none and its successors
+   * have ended, returns the last one in the {@link #MAX_NEARBY_RUNS} runs that lead to that end.
+   */
+  Optional<String> findLastWriter(RunReference run) {
+    Optional<String> writer = findLastWriterInRun(run);
+    if (writer.isPresent()) {
+      return writer;
+    }
+    String runId = findEndBefore(run, Long.MAX_VALUE, MAX_BASE_RUNS).map(RunEnd::runId).orElse("");
+    for (int runCount = 0;
+        writer.isEmpty() && !runId.isEmpty() && runCount < MAX_NEARBY_RUNS;
+        runCount++) {
+      if (!runId.equals(run.runId())) {
+        writer = findLastWriterInRun(run.withRunId(runId));
+      }
+      runId = getRunInfo(run.withRunId(runId)).previousRunId();
+    }
+    return writer;
+  }
+
+  private Optional<String> findLastWriterInRun(RunReference run) {
+    return Streams.stream(readEventsInReverse(run))
+        .flatMap(event -> CompletionStamp.findWriter(event).stream())
+        .findFirst();
+  }
+
   /** Returns empty if {@code query} fails with {@code NOT_FOUND}. */
   static <T> Optional<T> findRetained(Supplier<T> query) {
     try {
@@ -284,16 +343,20 @@ final class HistoryReader {
     WorkflowExecutionStartedEventAttributes started =
         firstOwnEvent.getWorkflowExecutionStartedEventAttributes();
     boolean isReset = !started.getOriginalExecutionRunId().equals(run.runId());
-    if (isReset) {
-      firstOwnEvent =
-          Iterators.tryFind(
-                  events,
-                  event ->
-                      event
-                          .getWorkflowTaskFailedEventAttributes()
-                          .getNewRunId()
-                          .equals(run.runId()))
-              .or(firstOwnEvent);
+    Set<String> inheritedChildRunIds = new HashSet<>();
+    while (isReset && events.hasNext()) {
+      HistoryEvent event = events.next();
+      if (event.getWorkflowTaskFailedEventAttributes().getNewRunId().equals(run.runId())) {
+        firstOwnEvent = event;
+        break;
+      }
+      if (event.hasChildWorkflowExecutionStartedEventAttributes()) {
+        inheritedChildRunIds.add(
+            event
+                .getChildWorkflowExecutionStartedEventAttributes()
+                .getWorkflowExecution()
+                .getRunId());
+      }
     }
     checkState(firstOwnEvent.getTaskId() > 0, "the first event of %s has no task id", run);
     RunReference root =
@@ -305,7 +368,11 @@ final class HistoryReader {
         started.getFirstExecutionRunId(),
         isReset,
         started.getContinuedExecutionRunId(),
-        root);
+        root,
+        root == null
+            ? null
+            : new RunReference(run.namespace(), started.getParentWorkflowExecution()),
+        Set.copyOf(inheritedChildRunIds));
   }
 
   private Iterator<HistoryEvent> readEvents(RunReference run) {

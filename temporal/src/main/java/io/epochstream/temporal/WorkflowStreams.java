@@ -19,6 +19,7 @@ import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +42,11 @@ final class WorkflowStreams implements AutoCloseable {
   private static final int MAX_QUEUED_TASKS = 10_000;
   private static final int MAX_CLAIM_RETRIES = 20;
   private static final Duration CLAIM_RETRY_INTERVAL = Duration.ofMillis(500);
+
+  /** In a child's writer id, precedes the run id of the stream's owner, or {@link #SELF_OWNER}. */
+  private static final String OWNER_SEPARATOR = "@";
+
+  private static final String SELF_OWNER = "self";
 
   private final EpochStreamClient client;
   private final HistoryReader history;
@@ -84,10 +90,10 @@ final class WorkflowStreams implements AutoCloseable {
 
   /** Returns the name of the stream that {@code execution} writes to, and creates that stream. */
   String getStreamName(RunReference execution) {
-    RunReference run =
-        execution.withRunId(
-            history.describeRun(execution).getWorkflowExecutionInfo().getExecution().getRunId());
-    RunReference owner = getOwner(locator, run);
+    var description = history.describeRun(execution).getWorkflowExecutionInfo();
+    RunReference run = execution.withRunId(description.getExecution().getRunId());
+    RunReference owner =
+        description.hasCloseTime() ? getOwnerOfClosedRun(run) : getOwner(locator, run);
     String name = locateStreamWithRetries(owner);
     locator.checkStreamNotReplacedByReset(owner);
     // The workflow may have ended before its stream existed.
@@ -152,7 +158,7 @@ final class WorkflowStreams implements AutoCloseable {
     RunReference owner = getOwner(locator, run);
     String chainProducer =
         owner.equals(run) ? AttemptId.DEFAULT_PRODUCER : "child/" + info.firstRunId();
-    return client.openAttempt(
+    AttemptSpec.Builder attempt =
         AttemptSpec.builder(
                 locator.locateStream(owner, startedAtMs),
                 new Epoch(info.runNumber(), position.task(), attemptNumber),
@@ -161,8 +167,34 @@ final class WorkflowStreams implements AutoCloseable {
             .concurrentTasks(
                 pendingActivities.removeClosedActivities(run, position).listConcurrentTasks())
             .timeout(timeout)
-            .reference(history.getReference(run).toText())
-            .build());
+            .reference(history.getReference(run).toText());
+    if (info.root() != null && !separateChildStreams) {
+      attempt.writer(
+          UUID.randomUUID() + OWNER_SEPARATOR + (owner.equals(run) ? SELF_OWNER : owner.runId()));
+    }
+    return client.openAttempt(attempt.build());
+  }
+
+  /** Prefers the owner in a stamp, because no later delete, end or reset changes it. */
+  private RunReference getOwnerOfClosedRun(RunReference run) {
+    RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
+    if (root == null) {
+      return run;
+    }
+    String writer =
+        HistoryReader.findRetained(() -> history.findLastWriter(run))
+            .flatMap(found -> found)
+            .orElse(null);
+    if (writer == null) {
+      return getOwner(locator, run);
+    }
+    int separatorIndex = writer.indexOf(OWNER_SEPARATOR);
+    // The writer ids of releases up to 0.2.0 name no owner.
+    if (separatorIndex < 0) {
+      return history.findRunInfo(root).isEmpty() || usesOwnStream(locator, run) ? run : root;
+    }
+    RunReference owner = root.withRunId(writer.substring(separatorIndex + 1));
+    return owner.runId().equals(SELF_OWNER) || history.findRunInfo(owner).isEmpty() ? run : owner;
   }
 
   /**
@@ -174,15 +206,24 @@ final class WorkflowStreams implements AutoCloseable {
     if (root == null || history.findRunInfo(root).isEmpty() || usesOwnStream(locator, run)) {
       return run;
     }
+    if (!hasRootEnded(locator, root) || !isRunOrSuccessorRunning(locator, run)) {
+      return root;
+    }
+    // Temporal delivers the result of an inherited child to the reset run.
+    return HistoryReader.findRetained(() -> history.findInheritingRun(root, run))
+        .flatMap(found -> found)
+        .filter(resetRun -> !hasRootEnded(locator, resetRun))
+        .orElse(run);
+  }
+
+  private boolean hasRootEnded(StreamLocator locator, RunReference root) {
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
-    boolean hasRootEnded =
-        locator
-            .findStream(root)
-            .map(stream -> stream.closed() || locator.isStreamOfLaterReset(stream, root))
-            .or(() -> HistoryReader.findRetained(() -> locator.hasReachedEnd(root)))
-            .orElseGet(
-                () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
-    return hasRootEnded && isRunOrSuccessorRunning(locator, run) ? run : root;
+    return locator
+        .findStream(root)
+        .map(stream -> stream.closed() || locator.isStreamOfLaterReset(stream, root))
+        .or(() -> HistoryReader.findRetained(() -> locator.hasReachedEnd(root)))
+        .orElseGet(
+            () -> outcomes.getEndReason("", history.getReference(root).toText()).isPresent());
   }
 
   /** A reset after the end of {@code run} and its successors does not count as a successor. */

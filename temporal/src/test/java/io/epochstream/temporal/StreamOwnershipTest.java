@@ -629,13 +629,17 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(readStream(name)).containsExactly("child", "end:terminated");
   }
 
-  @Test
-  void resetRunGetsTheRecordsOfAChildInItsHistory() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetRunGetsTheRecordsOfAChildInItsHistory(boolean hasRootStream) {
     startWorker(IDLE_RESOLVER);
     startExecution();
     WorkflowExecution child = startAbandonedChild();
     // Guarantees a completed task after the start of the abandoned child.
     runChildWithoutOutput();
+    if (hasRootStream) {
+      writeRecord(ACTIVITY, "first run");
+    }
     endRun("terminated");
     String name = worker.getStreamName(resetCurrentRun(/* usesLastTask= */ true));
 
@@ -650,11 +654,44 @@ class StreamOwnershipTest extends OwnershipTestBase {
     writeRecord(ACTIVITY, "parent");
     endRun("completed");
 
-    var records = readStream(name);
-    assertThat(records).endsWith("parent", "end:completed");
-    KnownIssues.expectFailure(
-        "A reset run gets a child's result without its records",
-        () -> assertThat(records).containsExactly("child", "parent", "end:completed"));
+    assertThat(readStream(name)).containsExactly("child", "parent", "end:completed");
+    assertThat(worker.getStreamName(resetCurrentRun())).isNotEqualTo(name);
+    assertThat(worker.getStreamName(child)).isEqualTo(name);
+  }
+
+  @Test
+  void inheritedGrandchildUsesTheStreamOfTheResetRunUntilItsSuccessorEnds() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution grandchild = startAbandonedChild(startAbandonedChild().getWorkflowId());
+    runChildWithoutOutput();
+    endRun("terminated");
+    resetCurrentRun(/* usesLastTask= */ true);
+    endRun("continued");
+
+    writeChildRecord(grandchild);
+    endRun("completed");
+
+    assertThat(readStream(worker.getStreamName(currentRun)))
+        .containsExactly("child", "end:completed");
+    assertThat(worker.getStreamName(grandchild))
+        .isEqualTo(streamNamer.apply(grandchild.getWorkflowId()));
+  }
+
+  @Test
+  void childKeepsTheStreamThatItClaimedBeforeAResetOfItsRoot() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    runChildWithoutOutput();
+    endRun("terminated");
+    String name = worker.getStreamName(child);
+    resetCurrentRun(/* usesLastTask= */ true);
+
+    writeRecordAndTerminate(child);
+
+    assertThat(worker.getStreamName(child)).isEqualTo(name);
+    assertThat(readStream(name)).containsExactly("child", "end:terminated");
   }
 
   @ParameterizedTest
@@ -686,7 +723,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
   }
 
   @Test
-  void continuedChildRunGetsTheRootStreamThatHasItsRecords() throws Exception {
+  void continuedChildRunGetsTheRootStreamThatHasItsRecords() {
     startWorker(IDLE_RESOLVER);
     startExecution();
     WorkflowExecution child = startAbandonedChild();
@@ -703,13 +740,11 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
     childStub.terminate("test");
     assertThat(worker.getStreamName(child)).isEqualTo(baseName);
-    KnownIssues.expectFailure(
-        "A closed run of a continued child gets a stream without its records",
-        () -> assertThat(name).isEqualTo(baseName));
+    assertThat(name).isEqualTo(baseName);
   }
 
   @Test
-  void endedChildDoesNotGetTheStreamOfItsReset() throws Exception {
+  void endedChildDoesNotGetTheStreamOfItsReset() {
     startWorker(IDLE_RESOLVER);
     startExecution();
     WorkflowExecution child = startAbandonedChild();
@@ -722,17 +757,24 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
     String name = worker.getStreamName(child);
 
-    KnownIssues.expectFailure(
-        "An ended child with records gets the stream of its later reset",
-        () -> assertThat(name).isEqualTo(baseName));
+    assertThat(name).isEqualTo(baseName);
+    assertThat(readStream(worker.getStreamName(resetChild)))
+        .containsExactly("child", "end:terminated");
   }
 
-  @Test
-  void endedChildWhoseStreamWasDeletedDoesNotGetTheRootStream() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endedChildWhoseStreamWasDeletedDoesNotGetTheRootStream(boolean writesInSuccessor) {
     startWorker(IDLE_RESOLVER);
     startExecution();
     WorkflowExecution child = startAbandonedChild();
     endRun("completed");
+    if (writesInSuccessor) {
+      worker.addScript("continue", () -> Workflow.continueAsNew("main"));
+      var childStub = worker.getClient().newUntypedWorkflowStub(child.getWorkflowId());
+      childStub.signal("runInSignal", "continue");
+      poll().until(() -> !childStub.describe().getExecution().equals(child));
+    }
     writeRecordAndTerminate(child);
     String name = worker.getStreamName(child);
     assertThat(readStream(name)).containsExactly("child", "end:terminated");
@@ -741,9 +783,7 @@ class StreamOwnershipTest extends OwnershipTestBase {
     Throwable failure =
         catchThrowableOfType(FencedException.class, () -> worker.getStreamName(child));
 
-    KnownIssues.expectFailure(
-        "An ended child whose stream was deleted gets its root's stream",
-        () -> assertThat(failure).isNotNull());
+    assertThat(failure).isNotNull();
   }
 
   private void writeRecordAndTerminate(WorkflowExecution child) {
@@ -766,6 +806,10 @@ class StreamOwnershipTest extends OwnershipTestBase {
   }
 
   private WorkflowExecution startAbandonedChild() {
+    return startAbandonedChild(workflowId);
+  }
+
+  private WorkflowExecution startAbandonedChild(String parentWorkflowId) {
     CompletableFuture<WorkflowExecution> child = new CompletableFuture<>();
     worker.addScript(
         "start child",
@@ -779,7 +823,10 @@ class StreamOwnershipTest extends OwnershipTestBase {
           stub.executeAsync(Void.class, "main");
           child.complete(stub.getExecution().get());
         });
-    worker.getClient().newUntypedWorkflowStub(workflowId).signal("runInSignal", "start child");
+    worker
+        .getClient()
+        .newUntypedWorkflowStub(parentWorkflowId)
+        .signal("runInSignal", "start child");
     poll().until(child::isDone);
     return child.join();
   }
