@@ -1,5 +1,5 @@
 /** `setTimeout` fires at once for a longer delay. */
-const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+export const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 /**
  * Waits for the result of a call into the application. Rejects with `createError()` after `timeoutMs`,

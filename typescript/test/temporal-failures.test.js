@@ -252,6 +252,62 @@ test.concurrent.for([
   await reader.expectTranscript("end:completed");
 });
 
+function extendTimeout(temporalClient, seconds) {
+  const { namespace, workflowExecution: execution, activityId: id } = Context.current().info;
+  return temporalClient.workflowService.updateActivityOptions({
+    namespace,
+    execution,
+    id,
+    activityOptions: { startToCloseTimeout: { seconds } },
+    updateMask: { paths: ["start_to_close_timeout"] },
+  });
+}
+
+test.concurrent("an attempt outlasts its original timeout after an extension", async (context) => {
+  const { scripts, startWorkflow, temporalClient } = await createFixture(context);
+  scripts.model = async (attempt) => {
+    if (attempt > 1) {
+      return write("retry");
+    }
+    await extendTimeout(temporalClient, 120);
+    await write("before");
+    await Context.current().sleep(Context.current().info.startToCloseTimeoutMs + 2_000);
+    await write("after");
+  };
+  const { reader } = await startWorkflow([
+    ["activity", "model", { startToCloseTimeout: FAULTY_ACTIVITY_TIMEOUT }],
+  ]);
+  await reader.expectTranscript("before", "after", "end:completed");
+});
+
+// The retry writes nothing and the stream stays open, so only the timeout can fence.
+test.concurrent.for(["original", "extended"])(
+  "an attempt that keeps writing is fenced after its %s timeout",
+  async (timeoutKind, context) => {
+    const { expect, scripts, startWorkflow, createLatch, temporalClient } = await createFixture(context);
+    const refused = createLatch();
+    let refusal;
+    scripts.model = async (attempt) => {
+      if (attempt > 1) {
+        return refused;
+      }
+      if (timeoutKind === "extended") {
+        await extendTimeout(temporalClient, 11);
+      }
+      while (refusal === undefined) {
+        await write("record").catch((error) => (refusal = error));
+        await new Promise((resolve) => setTimeout(resolve, 50));
+      }
+      refused.release();
+    };
+    const { reader } = await startWorkflow([
+      ["activity", "model", { startToCloseTimeout: FAULTY_ACTIVITY_TIMEOUT }],
+    ]);
+    await reader.expectTranscript("end:completed");
+    expect(refusal.code).toBe("FENCED");
+  },
+);
+
 test.for([2, 33, 600])(
   "a reset can still complete attempt 1 of an activity whose pending attempt is %i",
   async (pendingAttempt, { expect }) => {

@@ -2,6 +2,7 @@ import { asyncLocalStorage, CompleteAsyncError, type Context } from "@temporalio
 import { ApplicationFailure, type Payload, type SerializationContext } from "@temporalio/common";
 import type { ActivityExecuteInput, ActivityInboundCallsInterceptor } from "@temporalio/worker";
 import { type AttemptWriter, serializeRecord } from "../attempt-writer.js";
+import { EpochStreamError } from "../error.js";
 import { HEADER_NAME } from "./header.js";
 import type { OutcomeDelivery } from "./outcome-delivery.js";
 import type { Run } from "./reference.js";
@@ -49,6 +50,8 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
   /** Opens at the first write, so an activity without output does not depend on the cluster. */
   #writer: Promise<AttemptWriter> | undefined;
   #hasReturned = false;
+  #hasTimedOut = false;
+  #cancelTimeout: (() => void) | undefined;
   #stamp: ResultStamp | undefined;
 
   constructor(context: Context, streams: WorkflowStreams, delivery: OutcomeDelivery) {
@@ -66,10 +69,12 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
     try {
       const result = await next(input);
       this.#hasReturned = true;
+      this.#cancelTimeout?.();
       this.#stamp = await this.#prepareOutput();
       return result;
     } catch (error) {
       this.#hasReturned = true;
+      this.#cancelTimeout?.();
       if (this.#writer === undefined) {
         throw error;
       }
@@ -93,7 +98,7 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
     }
     // The caller may change the record while the attempt opens.
     const json = serializeRecord(record);
-    this.#writer ??= this.#streams.openAttempt(run, this.#context.info, this.#header);
+    this.#writer ??= this.#openAttempt(run);
     const written = this.#writer.then((writer) => writer.appendJson(json));
     // `prepare` rejects with the same error.
     written.catch(() => {});
@@ -112,10 +117,29 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
     return isOwnPayload && !info.isLocal ? this.#stamp : undefined;
   }
 
+  async #openAttempt(run: Run): Promise<AttemptWriter> {
+    const { info } = this.#context;
+    const writer = await this.#streams.openAttempt(run, info, this.#header);
+    if (!this.#hasReturned) {
+      this.#cancelTimeout = this.#delivery.scheduleTimeout(
+        run,
+        info,
+        writer.id,
+        () => (this.#hasTimedOut = true),
+      );
+    }
+    return writer;
+  }
+
   /** Returns the stamp for the completion. */
   async #prepareOutput(): Promise<ResultStamp> {
     if (this.#writer === undefined) {
       return new ResultStamp(NO_WRITER);
+    }
+    // A `prepare` could overtake the abort.
+    if (this.#hasTimedOut) {
+      const detail = "the attempt exceeded its start-to-close timeout";
+      throw new EpochStreamError({ status: 409, code: "FENCED", detail });
     }
     const writer = await this.#writer;
     await this.#delivery.checkAttemptIsCurrent(this.#getRun(), this.#context.info);

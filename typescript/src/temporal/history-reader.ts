@@ -116,6 +116,18 @@ export class HistoryReader {
     );
   }
 
+  /** Resolves to the current start-to-close timeout, or to 0 unless this attempt is the pending one. */
+  async readActivityTimeoutMs(
+    run: Run,
+    { activityId, attempt }: { activityId: string; attempt: number },
+  ): Promise<number> {
+    const { pendingActivities } = await this.describeRun(run);
+    const timeout = pendingActivities.find(
+      (pending) => pending.activityId === activityId && pending.attempt === attempt,
+    )?.activityOptions?.startToCloseTimeout;
+    return timeout ? toMilliseconds(timeout) : 0;
+  }
+
   async getReference(run: Run, state: ClaimState = "confirmed"): Promise<string> {
     const [namespaceId, { firstRunId }] = await Promise.all([
       this.#namespaceIdsByRun.getOrLoad(run.runId, () => this.getNamespaceId(run.namespace)),

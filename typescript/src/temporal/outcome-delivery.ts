@@ -2,6 +2,7 @@ import type { Info } from "@temporalio/activity";
 import { hasCode } from "../error.js";
 import { waitForBackoff } from "../node-pool.js";
 import type { StreamAdmin, WriterId } from "../stream-admin.js";
+import { MAX_TIMER_DELAY_MS } from "../timeout.js";
 import type { HistoryReader } from "./history-reader.js";
 import { getOutcome } from "./outcome-reader.js";
 import type { Run } from "./reference.js";
@@ -52,6 +53,40 @@ export class OutcomeDelivery {
         `attempt ${activity.attempt} of the activity ${activity.activityType} returned after its timeout or a reset`,
       );
     }
+  }
+
+  /**
+   * Calls `onTimeout` and aborts the unprepared `attempt` after its start-to-close timeout, which an operator
+   * can extend meanwhile. Returns a function that cancels both. A failed read counts as no extension.
+   */
+  scheduleTimeout(run: Run, activity: Info, attempt: WriterId, onTimeout: () => void): () => void {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    let isCanceled = false;
+    const scheduleCheck = (elapsedMs: number, timeoutMs: number) => {
+      const delayMs = Math.min(timeoutMs - elapsedMs, MAX_TIMER_DELAY_MS);
+      timer = setTimeout(
+        () => this.#startTask(run, () => checkTimeout(elapsedMs + delayMs)),
+        delayMs,
+      ).unref();
+    };
+    const checkTimeout = async (elapsedMs: number) => {
+      const timeoutMs = await this.#history
+        .readActivityTimeoutMs(run, activity)
+        .catch(() => activity.startToCloseTimeoutMs);
+      if (isCanceled) {
+        return;
+      }
+      if (timeoutMs > elapsedMs) {
+        return scheduleCheck(elapsedMs, timeoutMs);
+      }
+      onTimeout();
+      await this.#admin.deliverOutcome(attempt, "failed");
+    };
+    scheduleCheck(0, activity.startToCloseTimeoutMs);
+    return () => {
+      isCanceled = true;
+      clearTimeout(timer);
+    };
   }
 
   /** Commits or aborts a prepared attempt, once the state of `run` decides it. */

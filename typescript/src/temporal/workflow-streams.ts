@@ -25,6 +25,8 @@ export interface NamingOptions {
 
 const MAX_CLAIM_RETRIES = 20;
 const CLAIM_RETRY_INTERVAL_MS = 500;
+/** The cluster cannot extend a timeout, so the worker applies that of an activity. */
+const ACTIVITY_ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000;
 /** In a child's writer id, precedes the run id of the stream's owner, or `SELF_OWNER`. */
 const OWNER_SEPARATOR = "@";
 const SELF_OWNER = "self";
@@ -75,7 +77,7 @@ export class WorkflowStreams {
         abandonedRange,
       ),
       startedAtMs,
-      timeoutMs: activity.startToCloseTimeoutMs,
+      timeoutMs: ACTIVITY_ATTEMPT_TIMEOUT_MS,
       reference: await this.#history.getReference(run),
       getOutcome: (attempt) => getListedOutcome(this.#history, attempt),
     });

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.epochstream.client.AttemptWriter;
+import io.epochstream.client.EpochStreamException;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
 import io.temporal.activity.ActivityExecutionContext;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
@@ -12,6 +15,7 @@ import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
 import io.temporal.common.interceptors.ActivityInboundCallsInterceptorBase;
 import io.temporal.failure.ApplicationFailure;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   // Guarded by this.
   private @Nullable AttemptWriter writer;
   private @Nullable RuntimeException writeFailure;
-  private boolean returned;
+  private final CompletableFuture<Void> returned = new CompletableFuture<>();
 
   ActivityInterceptor(
       ActivityInboundCallsInterceptor next,
@@ -79,13 +83,13 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
           record -> writeRecord(sink, serializer.apply(record)), () -> super.execute(input));
     } finally {
       synchronized (this) {
-        returned = true;
+        returned.complete(null);
       }
     }
   }
 
   private synchronized void writeRecord(Consumer<byte[]> sink, byte[] record) {
-    checkState(!returned, "write after the activity method returned");
+    checkState(!returned.isDone(), "write after the activity method returned");
     try {
       sink.accept(record);
     } catch (RuntimeException e) {
@@ -106,8 +110,20 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
               + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
 
       writer = streams.openActivityAttempt(getRun(info), info, header, attemptNumber);
+      streams.scheduleActivityTimeout(getRun(info), info, returned, this::abortAfterTimeout);
     }
     return writer;
+  }
+
+  /** Sets {@link #writeFailure}, so that no {@code prepare} can overtake the abort. */
+  private synchronized void abortAfterTimeout() {
+    if (!returned.isDone()) {
+      writeFailure =
+          EpochStreamException.fromRefusal(
+              new Response.Refused(
+                  ErrorCode.FENCED, "the attempt exceeded its start-to-close timeout"));
+      abortOutput();
+    }
   }
 
   /** Throws if a record was lost, even if the activity caught the exception from its write. */

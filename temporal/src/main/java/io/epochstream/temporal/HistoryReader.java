@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
@@ -427,6 +428,20 @@ final class HistoryReader {
   DescribeNamespaceResponse describeNamespace(String namespace) {
     var request = DescribeNamespaceRequest.newBuilder().setNamespace(namespace).build();
     return callService(stub -> stub.describeNamespace(request));
+  }
+
+  /** Returns the current start-to-close timeout, or zero unless this attempt is the pending one. */
+  Duration readActivityTimeout(RunReference run, String activityId, int attempt) {
+    return describeRun(run).getPendingActivitiesList().stream()
+        .filter(
+            pending ->
+                pending.getActivityId().equals(activityId) && pending.getAttempt() == attempt)
+        .map(
+            pending ->
+                Duration.ofMillis(
+                    Durations.toMillis(pending.getActivityOptions().getStartToCloseTimeout())))
+        .findFirst()
+        .orElse(Duration.ZERO);
   }
 
   boolean isRunning(RunReference run) {

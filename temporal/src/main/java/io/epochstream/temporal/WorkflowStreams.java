@@ -43,6 +43,9 @@ final class WorkflowStreams implements AutoCloseable {
   private static final int MAX_CLAIM_RETRIES = 20;
   private static final Duration CLAIM_RETRY_INTERVAL = Duration.ofMillis(500);
 
+  /** The cluster cannot extend a timeout, so {@link ActivityTimer} applies that of an activity. */
+  private static final Duration ACTIVITY_ATTEMPT_TIMEOUT = Duration.ofDays(3650);
+
   /** In a child's writer id, precedes the run id of the stream's owner, or {@link #SELF_OWNER}. */
   private static final String OWNER_SEPARATOR = "@";
 
@@ -136,7 +139,24 @@ final class WorkflowStreams implements AutoCloseable {
         position,
         attemptNumber,
         activity.getStartedTimestamp(),
-        activity.getStartToCloseTimeout());
+        ACTIVITY_ATTEMPT_TIMEOUT);
+  }
+
+  /**
+   * Runs {@code onTimeout} after the start-to-close timeout of {@code activity} and its extensions,
+   * unless {@code returned} completes first.
+   */
+  void scheduleActivityTimeout(
+      RunReference run,
+      ActivityInfo activity,
+      CompletableFuture<Void> returned,
+      Runnable onTimeout) {
+    new ActivityTimer(
+            () -> history.readActivityTimeout(run, activity.getActivityId(), activity.getAttempt()),
+            task -> runInBackground(run, task),
+            returned,
+            onTimeout)
+        .scheduleCheck(Duration.ZERO, activity.getStartToCloseTimeout());
   }
 
   AttemptWriter openWorkflowTaskAttempt(

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.FieldMask;
 import com.google.protobuf.util.Durations;
 import io.epochstream.client.EpochStreamException;
+import io.epochstream.client.FencedException;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.Activity;
@@ -19,9 +20,12 @@ import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases in which an attempt has a lower limit than Temporal has. */
 @EnabledIf(
@@ -31,7 +35,7 @@ class AttemptLimitsTest extends TemporalTestBase {
   private static final Duration ORIGINAL_TIMEOUT = Duration.ofSeconds(5);
 
   @Test
-  void attemptOutlastsItsOriginalTimeoutAfterAnExtension() throws Exception {
+  void attemptOutlastsItsOriginalTimeoutAfterAnExtension() {
     worker.addScript(
         "activity",
         () -> {
@@ -39,7 +43,7 @@ class AttemptLimitsTest extends TemporalTestBase {
             EpochStream.write("retry");
             return;
           }
-          extendTimeout(Activity.getExecutionContext().getInfo());
+          extendTimeout(Activity.getExecutionContext().getInfo(), Duration.ofMinutes(2));
           EpochStream.write("before");
           Uninterruptibles.sleepUninterruptibly(ORIGINAL_TIMEOUT.multipliedBy(2));
           EpochStream.write("after");
@@ -48,9 +52,38 @@ class AttemptLimitsTest extends TemporalTestBase {
 
     var items = readStream();
 
-    expectFailure(
-        "An extended activity timeout does not apply to a running attempt",
-        () -> assertThat(items).containsExactly("before", "after", "end:completed"));
+    assertThat(items).containsExactly("before", "after", "end:completed");
+  }
+
+  /** The retry writes nothing and the stream stays open, so only the timeout can fence. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attemptThatKeepsWritingIsFencedAfterItsTimeout(boolean isExtended) {
+    CompletableFuture<Throwable> refusal = new CompletableFuture<>();
+    worker.addScript(
+        "activity",
+        () -> {
+          if (TestWorker.getActivityAttempt() > 1) {
+            refusal.join();
+            return;
+          }
+          if (isExtended) {
+            extendTimeout(
+                Activity.getExecutionContext().getInfo(), ORIGINAL_TIMEOUT.plusSeconds(3));
+          }
+          try {
+            while (true) {
+              EpochStream.write("record");
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+            }
+          } catch (RuntimeException e) {
+            refusal.complete(e);
+          }
+        });
+    startWorkflow(() -> TestWorker.runActivity("activity", ORIGINAL_TIMEOUT));
+
+    assertThat(refusal).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(FencedException.class);
+    assertThat(readStream()).containsExactly("end:completed");
   }
 
   @Test
@@ -80,14 +113,15 @@ class AttemptLimitsTest extends TemporalTestBase {
     }
   }
 
-  private void extendTimeout(ActivityInfo activity) {
+  private void extendTimeout(ActivityInfo activity, Duration timeout) {
     var request =
         UpdateActivityOptionsRequest.newBuilder()
             .setNamespace("default")
             .setExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
             .setId(activity.getActivityId())
             .setActivityOptions(
-                ActivityOptions.newBuilder().setStartToCloseTimeout(Durations.fromMinutes(2)))
+                ActivityOptions.newBuilder()
+                    .setStartToCloseTimeout(Durations.fromMillis(timeout.toMillis())))
             .setUpdateMask(FieldMask.newBuilder().addPaths("start_to_close_timeout"));
     worker
         .getClient()
