@@ -194,7 +194,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
 | [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
 | [chat-workflow-cancellation](chat-workflow-cancellation.md) | The manual's chat workflow did not complete after a cancellation |
-| [child-of-reset-run](child-of-reset-run.md) | A reset run gets a child's result without its records |
+| [child-of-reset-run](child-of-reset-run.md) | A reset run got a child's result without its records |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
@@ -209,6 +209,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [content-kind-cache-size](content-kind-cache-size.md) | A gateway's cache of content types ignored its names' length |
 | [continuation-between-attempts](continuation-between-attempts.md) | An attempt could follow an incomplete character with any continuation bytes |
 | [continued-child-lookup](continued-child-lookup.md) | A child that continued as new got its ended root's stream |
+| [continued-child-records](continued-child-records.md) | A closed run of a continued child got a stream without its records |
 | [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
 | [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
 | [damage-in-different-shards](damage-in-different-shards.md) | One damaged record on each of two nodes stops other shards |
@@ -217,6 +218,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [dead-non-voters](dead-non-voters.md) | A cold start waited for dead non-voters |
 | [delayed-proxy-requests](delayed-proxy-requests.md) | A request that a proxy delays changes the next stream |
 | [delete-before-end-and-reset](delete-before-end-and-reset.md) | A run whose stream was deleted while it ran got a later reset's records |
+| [deleted-child-stream](deleted-child-stream.md) | An ended child whose stream was deleted got its root's stream |
 | [deposed-leader-write](deposed-leader-write.md) | A deposed leader logs a superseded write |
 | [dev-damaged-map](dev-damaged-map.md) | `dev` did not restart with a damaged map on its first node |
 | [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
@@ -226,10 +228,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [early-continuation](early-continuation.md) | Valid text was refused before its preceding attempt opened |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
-| [ended-child-lookups](ended-child-lookups.md) | Three open cases of an ended child's lookup |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
 | [escaped-record-heap](escaped-record-heap.md) | A record of control characters exhausted a small heap |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
+| [extended-activity-timeout](extended-activity-timeout.md) | An extended activity timeout did not apply to a running attempt |
 | [fast-clock-beside-unknown-voter](fast-clock-beside-unknown-voter.md) | One fast clock beside a dead voter set the shard's wall clock |
 | [first-append-uploaded-twice](first-append-uploaded-twice.md) | A Java client's first plain append to a stream was uploaded twice |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
@@ -307,6 +309,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [replayed-predecessor](replayed-predecessor.md) | Replicas disagreed about a name's deleted stream after an upgrade |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
 | [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
+| [reset-child-lookup](reset-child-lookup.md) | An ended child with records got the stream of its later reset |
 | [resident-limit-restart](resident-limit-restart.md) | A restart reset the limit on undecided attempts |
 | [resolver-child-attempts](resolver-child-attempts.md) | A resolver ignored a child's attempts under a namer with two prefixes |
 | [resolver-stale-membership](resolver-stale-membership.md) | Resolvers kept leases for ranges that they could not serve |
