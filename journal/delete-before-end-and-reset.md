@@ -12,9 +12,13 @@ An independent model-run test of the Temporal plugins found this in both. Releas
 **Cost.** One more `describe` in that case. A tombstone has no owner, so a run that never had a stream gets `FENCED` instead of the reset's stream
 if another execution's stream was deleted after its start.
 
-**What remains.** The run still gets a reset's stream that ended empty, or whose first record is a child's, trimmed or unreadable for the token. Both runs may
-share such a stream. This is the known issue "A run that ended without a stream gets the stream of a later reset". The fix left to try is to store a stream's
-first run in its reference.
+**Second fix.** A reset's stream that ended empty, or whose first record is a child's, trimmed or unreadable, does not show when it started. The lookup then
+reads the time of the last stamp in the run, its successors up to their end, and their descendants. A delete of the name after that time proves that the
+stream has none of their records. That costs up to 64 whole histories in this case.
 
-**Test.** `StreamOwnershipTest.runWhoseStreamWasDeletedBeforeItsEndDoesNotGetTheStreamOfAReset`, whose `CHILD` case is an expected failure.
-`temporal-ownership.test.js` has the fixed case.
+**What remains.** A run still gets such a stream if those histories have no stamp, number over 64, or include an expired one. This is the known issue "A run
+that ended without a stream gets the stream of a later reset". The right answer for a run without output would be an empty stream of its own, which
+[was tried and removed](ends-between-resets.md#a-failed-attempt-an-empty-stream).
+
+**Tests.** `runWhoseStreamWasDeletedBeforeItsEndDoesNotGetTheStreamOfAReset` and `runKeepsASharedStreamThatItsChildWroteToAfterADelete` in
+`StreamOwnershipTest`. `temporal-ownership.test.js` has the first.

@@ -755,12 +755,12 @@ test.concurrent(
   },
 );
 
-test.concurrent(
-  "a run whose stream was deleted before its end does not get the stream of a reset",
-  async (context) => {
+test.concurrent.for([["record"], [["child", ["record"]]]])(
+  "a run with the step %j whose stream was deleted before its end does not get the stream of a reset",
+  async ([step], context) => {
     const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
       await createOwnershipFixture(context);
-    const runId = await startExecution(["record", ["waitForSignal"]]);
+    const runId = await startExecution([step, ["waitForSignal"]]);
     await waitForStream(baseName, { nextOffset: 1 });
     await deleteStream(baseName);
     await waitForDelay(FENCE_DURATION_MS);

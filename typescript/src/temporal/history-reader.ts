@@ -67,6 +67,8 @@ const PAGE_SIZE = 64;
 const MAX_BASE_RUNS = 64;
 /** Bounds the histories that a write reads in each direction, unless it finds a reset run. */
 const MAX_NEARBY_RUNS = 16;
+/** Bounds the histories that a lookup reads to find the time of a run's last output. */
+const MAX_OUTPUT_RUNS = 64;
 /** Shorter than it takes to delete a namespace and create it again, with another id. */
 const NAMESPACE_ID_LIFETIME_MS = 1_000;
 
@@ -312,6 +314,40 @@ export class HistoryReader {
       runId = (await this.getRunInfo({ ...run, runId })).previousRunId;
     }
     return writer;
+  }
+
+  /**
+   * Resolves to the time of the last stamp with a writer id in the runs from `run` to `end` and their
+   * descendants. Resolves to `undefined` if those are over `MAX_OUTPUT_RUNS` runs.
+   */
+  async findLastOutputTimeMs(run: Run, end: RunEnd): Promise<number | undefined> {
+    const runsById = new Map([[run.runId, run]]);
+    let lastTimeMs: number | undefined;
+    for (const next of runsById.values()) {
+      if (runsById.size > MAX_OUTPUT_RUNS) {
+        return undefined;
+      }
+      for await (const event of this.#readEvents(next, "getWorkflowExecutionHistory")) {
+        if (readStamp(event) !== NO_WRITER) {
+          lastTimeMs = Math.max(lastTimeMs ?? 0, toMilliseconds(event.eventTime!));
+        }
+        const child = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
+        if (child) {
+          runsById.set(child.runId!, { ...run, workflowId: child.workflowId!, runId: child.runId! });
+        }
+      }
+      const nextRunId = (await this.#findRunEnd(next))?.nextRunId;
+      for (const runId of [nextRunId, (await this.describeRun(next)).resetRunId]) {
+        if (
+          runId &&
+          (next.workflowId !== run.workflowId ||
+            (await this.getRunInfo({ ...next, runId })).runNumber < end.taskId)
+        ) {
+          runsById.set(runId, { ...next, runId });
+        }
+      }
+    }
+    return lastTimeMs;
   }
 
   async #findLastWriterInRun(run: Run): Promise<string | undefined> {

@@ -125,6 +125,13 @@ export class StreamLocator {
       }
       await this.#checkNotDeletedSince(name, sinceMs);
     }
+    // If the name was deleted after the run's last output, this incarnation has none of it.
+    const outputTimeMs = startsAfterEnd
+      ? undefined
+      : await this.#history.findLastOutputTimeMs(run, end).catch(ignoreNotFound);
+    if (outputTimeMs !== undefined) {
+      await this.#checkNotDeletedSince(stream.stream, outputTimeMs);
+    }
   }
 
   /** Resolves to the number of the run that wrote the first retained record of `stream`. */

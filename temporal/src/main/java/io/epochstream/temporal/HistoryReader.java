@@ -8,6 +8,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
@@ -52,6 +53,9 @@ final class HistoryReader {
 
   /** Bounds the histories that a write reads in each direction, unless it finds a reset run. */
   private static final int MAX_NEARBY_RUNS = 16;
+
+  /** Bounds the histories that a lookup reads to find the time of a run's last output. */
+  private static final int MAX_OUTPUT_RUNS = 64;
 
   private final Supplier<WorkflowServiceStubs> service;
   private final Cache<RunReference, RunInfo> runs =
@@ -284,6 +288,46 @@ final class HistoryReader {
       runId = getRunInfo(run.withRunId(runId)).previousRunId();
     }
     return writer;
+  }
+
+  /**
+   * Returns the time of the last stamp with a writer id in the runs from {@code run} to {@code end}
+   * and their descendants. Returns empty if those are over {@link #MAX_OUTPUT_RUNS} runs.
+   */
+  Optional<Long> findLastOutputTimeMs(RunReference run, RunEnd end) {
+    Queue<RunReference> pendingRuns = new ArrayDeque<>(List.of(run));
+    Set<RunReference> visitedRuns = new HashSet<>();
+    long lastTimeMs = 0;
+    while (!pendingRuns.isEmpty()) {
+      RunReference next = pendingRuns.remove();
+      if (next.runId().isEmpty() || !visitedRuns.add(next)) {
+        continue;
+      }
+      if (visitedRuns.size() > MAX_OUTPUT_RUNS) {
+        return Optional.empty();
+      }
+      for (Iterator<HistoryEvent> events = readEvents(next); events.hasNext(); ) {
+        HistoryEvent event = events.next();
+        if (CompletionStamp.hasWriter(event)) {
+          lastTimeMs = Math.max(lastTimeMs, Timestamps.toMillis(event.getEventTime()));
+        }
+        if (event.hasChildWorkflowExecutionStartedEventAttributes()) {
+          pendingRuns.add(
+              new RunReference(
+                  run.namespace(),
+                  event.getChildWorkflowExecutionStartedEventAttributes().getWorkflowExecution()));
+        }
+      }
+      pendingRuns.add(next.withRunId(findRunEnd(next).map(RunEnd::nextRunId).orElse("")));
+      RunReference resetRun =
+          next.withRunId(describeRun(next).getWorkflowExtendedInfo().getResetRunId());
+      if (!resetRun.runId().isEmpty()
+          && (!next.workflowId().equals(run.workflowId())
+              || getRunInfo(resetRun).runNumber() < end.taskId())) {
+        pendingRuns.add(resetRun);
+      }
+    }
+    return lastTimeMs == 0 ? Optional.empty() : Optional.of(lastTimeMs);
   }
 
   private Optional<String> findLastWriterInRun(RunReference run) {

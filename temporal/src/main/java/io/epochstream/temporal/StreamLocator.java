@@ -168,6 +168,12 @@ final class StreamLocator {
       }
       checkNotDeletedSince(name, sinceMs);
     }
+    // If the name was deleted after the run's last output, this incarnation has none of it.
+    if (!startsAfterEnd) {
+      HistoryReader.findRetained(() -> history.findLastOutputTimeMs(run, end))
+          .flatMap(found -> found)
+          .ifPresent(timeMs -> checkNotDeletedSince(stream.name(), timeMs));
+    }
   }
 
   /** Returns the number of the run that wrote the first retained record of {@code stream}. */

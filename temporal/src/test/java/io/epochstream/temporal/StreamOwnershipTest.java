@@ -713,13 +713,25 @@ class StreamOwnershipTest extends OwnershipTestBase {
     Throwable failure =
         catchThrowableOfType(FencedException.class, () -> worker.getStreamName(firstRun));
 
-    if (resetWriter == CHILD) {
-      KnownIssues.expectFailure(
-          "A run that ended without a stream gets the stream of a later reset",
-          () -> assertThat(failure).isNotNull());
-    } else {
-      assertThat(failure).isNotNull();
-    }
+    assertThat(failure).isNotNull();
+  }
+
+  /** No history links to the first reset's run, so the second reset's run continues its stream. */
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void runKeepsASharedStreamThatItsChildWroteToAfterADelete() throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    writeRecord(ACTIVITY, "before the delete");
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    writeRecord(CHILD, "after the delete");
+    WorkflowExecution secondRun = resetCurrentRun(/* usesLastTask= */ true);
+    endRun("terminated");
+    currentRun = firstRun;
+    assertThat(worker.getStreamName(resetCurrentRun())).isEqualTo(baseName);
+
+    assertThat(worker.getStreamName(secondRun)).isEqualTo(baseName);
   }
 
   @Test
