@@ -13,7 +13,7 @@ tool calls and started another workflow.
   open calls before this chunk. It comes too late for a page that reads live, which runs calls at their commit.
 
 Holding calls until the stream's end was rejected: it would stall a workflow that waits for the page's result. So a second page that reads
-live still runs the calls. If such a tool returns after the answer's end, the SDK continues the answer in that page.
+live still runs the calls.
 
 **Cost.** An application must adopt both lines of the manual. A stop runs one more activity.
 

@@ -1,6 +1,6 @@
 # A reload reports a call that the page completed as stopped
 
-Open. An independent model-run test of the chat transport completed a page's tool, stopped a later activity and reloaded.
+An independent model-run test of the chat transport completed a page's tool, stopped a later activity and reloaded.
 The call became `output-error` without `onToolCall`.
 
 **Cause.** The fix for [reload-runs-stopped-call](reload-runs-stopped-call.md) ends each open call before an `abort`. The stream lacks the
@@ -9,6 +9,12 @@ page's results, and is the same whether the Stop preceded the call's commit or f
 **Tried.** A build that does not apply a later attempt's `abort` restored the result on real processes, but ran a stopped call after a reload.
 That is worse, so it was discarded.
 
-**Not tried.** The workflow could record in the `abort` chunk which activities were running at the Stop.
+Recording the activities that ran at the Stop was rejected without a trial. A call can commit between the click and the signal, so a
+reload would run a call that the live page had ended.
 
-**Test.** `stopped-answers.test.js`, "a replay runs onToolCall for a call that the page completed before the stop", an expected failure.
+**Fix.** `markAnswerStopped` returns the page's results, and the manual's workflow writes them as the `abort` chunk's `toolResults`. A replay
+uses them instead of the stop's error, and still runs no call. Each names its call's offset, because a provider may reuse an id.
+
+**Cost.** The page, the backend and the workflow must pass `toolResults` on. Results from after the Stop or beyond 64 KiB are not restored.
+
+**Test.** `stopped-answers.test.js`, "a replay restores", `late-stop.test.js` and `ai-version-6.test.js`.

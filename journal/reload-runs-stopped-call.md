@@ -10,7 +10,7 @@ An independent model-run test of the chat transport reloaded stopped answers. `o
 That rule first covered only an `abort` in or directly after the call's attempt. A second independent model-run test let a parallel activity
 commit between them, and the reload ran the call. A replay now joins consecutive `records` events from the first call until `caught-up`.
 
-**Cost.** The parts after a call appear only once the replay has caught up. [reload-ends-completed-call](reload-ends-completed-call.md) now also
-occurs if a later activity has committed, because the two streams are equal.
+**Cost.** The parts after a call appear only once the replay has caught up. [reload-ends-completed-call](reload-ends-completed-call.md) then also
+occurred if a later activity had committed, because the two streams were equal.
 
 **Test.** `stopped-answers.test.js`, "a replay applies the workflow's abort chunk" and "a replay of a call, another attempt and abort".

@@ -7,7 +7,9 @@ The call became `output-denied`. Without the approval response, the chat failed.
 
 **Fix.** The denial is removed. Requests stay open with both versions of `ai`.
 
-**Still open.** A call that is approved while the answer streams stays `approval-responded` after a Stop, and `experimental_queue` sends that
-approval with the next question. The transport cannot distinguish it from a call with a result, and each result chunk overwrites the part.
+That left a call that was approved while the answer streamed `approval-responded` after a Stop, and `experimental_queue` sent the
+approval with the next question. The transport now reads the part with `getMessages`, and ends it only if it has a response and no result.
 
-**Test.** `stopped-answers.test.js`, "a stop keeps the page's result after an approval request". The next test shows the open part.
+**Cost.** The page must pass `getMessages`. A reload reopens the request, because the response never left the page.
+
+**Test.** `stopped-answers.test.js`, "a stop keeps the page's result after an approval request" and "a stop ends a call that was approved".

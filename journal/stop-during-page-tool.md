@@ -6,7 +6,10 @@ An independent model-run test of the chat transport pressed Stop while `onToolCa
 
 **Fix.** It converts chunks as the SDK reads them, and reads the flag for each. Only the calls that the page has not received are ended.
 
-**Still open.** A tool that is not awaited and returns after the stream's end continues the answer: with `ai` 7 if the Stop also follows the end,
-and with `ai` 6 after any Stop. That request equals one that the user makes, so the transport cannot refuse it.
+A tool that was not awaited and returned after the stream's end still continued the answer: with `ai` 7 if the Stop also followed the end,
+and with `ai` 6 after any Stop. That request equals one that the user makes, so the transport cannot refuse it. The manual's
+`sendAutomaticallyWhen` now asks `canContinueAnswer`, which is false from a Stop until the user responds to an approval request.
 
-**Test.** `stopped-answers.test.js`, "a stop during onToolCall". "a tool's result after a stop" shows the open part.
+**Cost.** The page must call `canContinueAnswer` and pass `getMessages`.
+
+**Test.** `stopped-answers.test.js`, "a stop during onToolCall" and "a tool's result after a stop".

@@ -101,6 +101,18 @@ test("with ai 6, a stop before the activity's start ends an approved call", asyn
   await expectModelCall(messages, expect.stringContaining("stopped"));
 });
 
+test("with ai 6, a reload restores the page's results from the abort chunk", async () => {
+  const result = { toolCallId: "call", output: "paid" };
+  await expectModelCall(
+    await replayAnswer([CALL, { type: "abort", toolResults: [{ ...result, offset: 0 }] }]),
+    "paid",
+  );
+  await expectModelCall(
+    await replayAnswer([{ type: "abort", toolResults: [result] }], createToolMessage(APPROVED)),
+    "paid",
+  );
+});
+
 test("with ai 6, a reload keeps an approval response", async () => {
   const [{ parts }] = await replayAnswer([OUTPUT, { type: "finish" }], createToolMessage(APPROVED));
   await expectFailure("With `ai` 6, a reload drops a continued message's approval responses", () =>

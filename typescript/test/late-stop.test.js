@@ -19,66 +19,74 @@ const OUTPUT = { type: "tool-output-available", toolCallId: "call", output: "pai
 const FINISH = { type: "finish" };
 
 test.for([
-  ["a stop", (handle) => handle.signal("stop")],
-  ["a cancellation", (handle) => handle.cancel()],
-])("%s that the activity does not learn of starts no other answer", async ([, stopWorkflow], context) => {
-  const server = await startTemporalServer(requireProgram(context, "temporal"));
-  context.onTestFinished(server.stop);
-  // Inside the package, so that the manual's imports resolve.
-  const directory = await mkdtemp(join(import.meta.dirname, "../.manual-"));
-  context.onTestFinished(() => rm(directory, { recursive: true }));
-  const manual = await readFile(join(import.meta.dirname, "../../docs/ai-sdk.md"), "utf8");
-  const workflowsPath = join(directory, "workflows.js");
-  await writeFile(workflowsPath, [...manual.matchAll(/```js\n(.*?)```/gs)][1][1]);
-  const plugins = [new EpochStreamPlugin({ urls })];
-  const workflowBundle = await bundleWorkflowCode({
-    workflowsPath,
-    plugins,
-    logger: new DefaultLogger("ERROR"),
-  });
-  const temporalClient = server.createClient();
-  const workflowIds = [];
-  let hasStopped = false;
-  const generateAnswer = async () => {
-    await write({ type: "start-step" });
-    if (hasStopped) {
-      await write({ type: "data-continued", data: true });
-    } else {
-      hasStopped = true;
-      await stopWorkflow(temporalClient.workflow.getHandle(workflowIds[0]));
-      await write(CALL);
-    }
-    await write({ type: "finish" });
-  };
-  const activities = { generateAnswer, writeAbort: () => write({ type: "abort" }) };
-  const workerOptions = { taskQueue: "late-stop", activities, plugins, workflowBundle };
-  context.onTestFinished(await server.startWorker(workerOptions));
-  const startAnswer = async ({ answerId, messages }) => {
-    workflowIds.push(answerId);
-    const options = { workflowId: answerId, taskQueue: "late-stop", args: [messages] };
-    const handle = await temporalClient.workflow.start("answerQuestion", options);
-    return { stream: await plugins[0].getStreamName(temporalClient, handle) };
-  };
-  const chat = createPlainChat(
-    { client, startAnswer },
-    {
-      sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls,
-      onToolCall: () => void chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" }),
-    },
-  );
+  ["a stop", (handle) => handle.signal("stop"), "output-error"],
+  [
+    "a stop with toolResults",
+    (handle) => handle.signal("stop", [{ toolCallId: "call", offset: 1, output: "paid" }]),
+    "output-available",
+  ],
+  ["a cancellation", (handle) => handle.cancel(), "output-error"],
+])(
+  "%s that the activity does not learn of starts no other answer",
+  async ([, stopWorkflow, expectedState], context) => {
+    const server = await startTemporalServer(requireProgram(context, "temporal"));
+    context.onTestFinished(server.stop);
+    // Inside the package, so that the manual's imports resolve.
+    const directory = await mkdtemp(join(import.meta.dirname, "../.manual-"));
+    context.onTestFinished(() => rm(directory, { recursive: true }));
+    const manual = await readFile(join(import.meta.dirname, "../../docs/ai-sdk.md"), "utf8");
+    const workflowsPath = join(directory, "workflows.js");
+    await writeFile(workflowsPath, [...manual.matchAll(/```js\n(.*?)```/gs)][1][1]);
+    const plugins = [new EpochStreamPlugin({ urls })];
+    const workflowBundle = await bundleWorkflowCode({
+      workflowsPath,
+      plugins,
+      logger: new DefaultLogger("ERROR"),
+    });
+    const temporalClient = server.createClient();
+    const workflowIds = [];
+    let hasStopped = false;
+    const generateAnswer = async () => {
+      await write({ type: "start-step" });
+      if (hasStopped) {
+        await write({ type: "data-continued", data: true });
+      } else {
+        hasStopped = true;
+        await stopWorkflow(temporalClient.workflow.getHandle(workflowIds[0]));
+        await write(CALL);
+      }
+      await write({ type: "finish" });
+    };
+    const activities = { generateAnswer, writeAbort: (toolResults) => write({ type: "abort", toolResults }) };
+    const workerOptions = { taskQueue: "late-stop", activities, plugins, workflowBundle };
+    context.onTestFinished(await server.startWorker(workerOptions));
+    const startAnswer = async ({ answerId, messages }) => {
+      workflowIds.push(answerId);
+      const options = { workflowId: answerId, taskQueue: "late-stop", args: [messages] };
+      const handle = await temporalClient.workflow.start("answerQuestion", options);
+      return { stream: await plugins[0].getStreamName(temporalClient, handle) };
+    };
+    const chat = createPlainChat(
+      { client, startAnswer },
+      {
+        sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls,
+        onToolCall: () => void chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" }),
+      },
+    );
 
-  await chat.sendMessage({ text: "?" });
+    await chat.sendMessage({ text: "?" });
 
-  expect(chat.error).toBeUndefined();
-  expect(workflowIds).toHaveLength(1);
+    expect(chat.error).toBeUndefined();
+    expect(workflowIds).toHaveLength(1);
 
-  const stream = await plugins[0].getStreamName(temporalClient, { workflowId: workflowIds[0] });
-  const onToolCall = vi.fn();
-  const reloadedChat = createPlainChat({ client, findAnswer: () => ({ stream }) }, { onToolCall });
-  await reloadedChat.resumeStream();
-  expect(onToolCall).not.toHaveBeenCalled();
-  expect(reloadedChat.lastMessage.parts.at(-1).state).toBe("output-error");
-});
+    const stream = await plugins[0].getStreamName(temporalClient, { workflowId: workflowIds[0] });
+    const onToolCall = vi.fn();
+    const reloadedChat = createPlainChat({ client, findAnswer: () => ({ stream }) }, { onToolCall });
+    await reloadedChat.resumeStream();
+    expect(onToolCall).not.toHaveBeenCalled();
+    expect(reloadedChat.lastMessage.parts.at(-1).state).toBe(expectedState);
+  },
+);
 
 test.each([
   ["provisional", [CALL], { state: "output-error", errorText: expect.stringContaining("stopped") }],

@@ -21,10 +21,24 @@ const OUTPUT = { type: "tool-output-available", toolCallId: "call", output: "pai
 const APPROVAL_REQUEST = { type: "tool-approval-request", toolCallId: "call", approvalId: "approval" };
 const FINISH_STEP = { type: "finish-step" };
 const FINISH = { type: "finish" };
+const STOPPED_PART = { state: "output-error", errorText: expect.stringContaining("stopped") };
+const APPROVED_MESSAGE = {
+  id: "answer",
+  role: "assistant",
+  parts: [
+    {
+      type: "tool-pay",
+      toolCallId: "call",
+      state: "approval-responded",
+      input: {},
+      approval: { id: "approval", approved: true },
+    },
+  ],
+};
 const FINAL_ANSWER = [START_STEP, { type: "text-start", id: "0" }, { type: "text-end", id: "0" }, FINISH];
 
 /** Returns a chat that continues answers automatically, and whose requests get `answers` in turn. */
-function createAutomaticChat(answers, chatOptions) {
+function createAutomaticChat(answers, { usesCanContinueAnswer, ...chatOptions } = {}) {
   const streams = [];
   const startAnswer = async () => {
     const stream = `stopped/${crypto.randomUUID()}`;
@@ -33,12 +47,11 @@ function createAutomaticChat(answers, chatOptions) {
     return { stream };
   };
   const sendAutomaticallyWhen = (state) =>
-    lastAssistantMessageIsCompleteWithToolCalls(state) ||
-    lastAssistantMessageIsCompleteWithApprovalResponses(state);
-  return {
-    chat: createPlainChat({ client, startAnswer }, { sendAutomaticallyWhen, ...chatOptions }),
-    streams,
-  };
+    (!usesCanContinueAnswer || chat.transport.canContinueAnswer(chat.id)) &&
+    (lastAssistantMessageIsCompleteWithToolCalls(state) ||
+      lastAssistantMessageIsCompleteWithApprovalResponses(state));
+  const chat = createPlainChat({ client, startAnswer }, { sendAutomaticallyWhen, ...chatOptions });
+  return { chat, streams };
 }
 
 /** Returns what `writeAnswer` writes if the user stops the answer while a tool runs. */
@@ -328,9 +341,11 @@ function blockTailRead(url, forwardRequest) {
   return url.searchParams.get("offset") === "now" ? new Promise(() => {}) : forwardRequest();
 }
 
-async function stopOpenAnswer({ stream, chat, answered }) {
-  chat.transport.markAnswerStopped(chat.id);
-  await commitRecords(client, stream, [0, 3, 1], [{ type: "abort" }], { close: true });
+async function stopOpenAnswer({ stream, chat, answered }, lateChunks = []) {
+  const toolResults = chat.transport.markAnswerStopped(chat.id);
+  await commitRecords(client, stream, [0, 3, 1], [...lateChunks, { type: "abort", toolResults }], {
+    close: true,
+  });
   await answered;
   expect(chat.error).toBeUndefined();
 }
@@ -355,9 +370,7 @@ test("a stop ends a call that was approved while the answer streamed", async () 
   await expect.poll(() => getToolStates(answer.chat)).toEqual(["approval-requested"]);
   await answer.chat.addToolApprovalResponse({ id: "approval", approved: true });
   await stopOpenAnswer(answer);
-  await expectFailure("A Stop does not end a call that was approved while the answer streamed", () =>
-    expect(getToolStates(answer.chat)).toEqual(["output-error"]),
-  );
+  expect(getToolStates(answer.chat)).toEqual(["output-error"]);
 });
 
 test("an approval between a stop and the stream's end is sent", async () => {
@@ -377,54 +390,143 @@ test("an approval between a stop and the stream's end is sent", async () => {
   await chat.addToolApprovalResponse({ id: "approval", approved: true });
   await commitRecords(client, stream, [0, 2, 1], [{ type: "abort" }], { close: true });
   await answered;
-  await expectFailure("An approval between a Stop and the stream's end is not sent", () =>
-    expect(startAnswer).toHaveBeenCalledTimes(2),
-  );
+  expect(startAnswer).toHaveBeenCalledTimes(2);
 });
 
 test("a stop keeps the page's result for a continued message's approved call", async () => {
   const stream = `stopped/${crypto.randomUUID()}`;
   await commitRecords(client, stream, [0, 1, 1], [{ type: "data-a", data: 1 }]);
-  const approval = { id: "approval", approved: true };
-  const part = { type: "tool-pay", toolCallId: "call", state: "approval-responded", input: {}, approval };
-  const chat = createPlainChat(
-    { client, startAnswer: () => ({ stream }) },
-    { messages: [{ id: "answer", role: "assistant", parts: [part] }] },
-  );
+  const chat = createPlainChat({ client, startAnswer: () => ({ stream }) }, { messages: [APPROVED_MESSAGE] });
   const answered = chat.sendMessage();
   await expect.poll(() => chat.lastMessage.parts.at(-1).type).toBe("data-a");
   await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
   expect(getToolStates(chat)).toEqual(["output-available"]);
   await stopOpenAnswer({ stream, chat, answered });
-  await expectFailure("A Stop overwrites the page's result for a continued message's approved call", () =>
-    expect(getToolStates(chat)).toEqual(["output-available"]),
-  );
+  expect(getToolStates(chat)).toEqual(["output-available"]);
+  expect(await replayToolParts(stream, APPROVED_MESSAGE)).toMatchObject([{ output: "paid" }]);
 });
 
-test("a replay runs onToolCall for a call that the page completed before the stop", async () => {
+/** Replays `stream` in a new page, checks that it runs no call, and returns its tool parts. */
+async function replayToolParts(stream, continuedMessage) {
+  const onToolCall = vi.fn();
+  const chat = createPlainChat({ client, findAnswer: () => ({ stream, continuedMessage }) }, { onToolCall });
+  await chat.resumeStream();
+  expect(chat.error).toBeUndefined();
+  expect(onToolCall).not.toHaveBeenCalled();
+  await validateUIMessages({ messages: chat.messages });
+  return chat.lastMessage.parts.filter((part) => part.toolCallId);
+}
+
+test.each([
+  { state: "output-available", output: "paid" },
+  { state: "output-error", errorText: "declined" },
+])("a replay restores the $state result that the page added before the stop", async (result) => {
+  const answer = await startOpenAnswer([CALL, { ...CALL, toolCallId: "next" }, FINISH_STEP]);
+  await expect.poll(() => answer.onToolCall.mock.calls.length).toBe(2);
+  await answer.chat.addToolOutput({ tool: "pay", toolCallId: "call", ...result });
+  await stopOpenAnswer(answer);
+  expect(getToolStates(answer.chat)[0]).toBe(result.state);
+  expect(await replayToolParts(answer.stream)).toMatchObject([{ ...result, input: {} }, STOPPED_PART]);
+});
+
+test("a replay does not give the page's result to a later call with the same id", async () => {
   const answer = await startOpenAnswer([CALL, FINISH_STEP]);
   await expect.poll(() => answer.onToolCall.mock.calls.length).toBe(1);
   await answer.chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
-  await stopOpenAnswer(answer);
-  expect(getToolStates(answer.chat)).toEqual(["output-available"]);
-  const onToolCall = vi.fn();
-  const chat = createPlainChat({ client, findAnswer: () => ({ stream: answer.stream }) }, { onToolCall });
-  await chat.resumeStream();
-  expect(chat.error).toBeUndefined();
-  await expectFailure("A reload reports a call that the page completed as stopped", () =>
-    expect(onToolCall).toHaveBeenCalledOnce(),
-  );
+  await stopOpenAnswer(answer, [START_STEP, CALL, FINISH_STEP]);
+  expect(await replayToolParts(answer.stream)).toMatchObject([{ output: "paid" }, STOPPED_PART]);
+});
+
+test("markAnswerStopped omits a result that exceeds the size limit", async () => {
+  const { chat, onToolCall } = await startOpenAnswer([CALL, { ...CALL, toolCallId: "next" }, FINISH_STEP]);
+  await expect.poll(() => onToolCall.mock.calls.length).toBe(2);
+  await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "x".repeat(65_536) });
+  await chat.addToolOutput({ tool: "pay", toolCallId: "next", output: "paid" });
+  expect(chat.transport.markAnswerStopped(chat.id)).toEqual([
+    { toolCallId: "next", offset: 2, output: "paid" },
+  ]);
+  await chat.stop();
+});
+
+test("markAnswerStopped omits a worker's provisional result", async () => {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  const writer = await client.openAttempt({ stream, epoch: [0, 1, 1], startedAtMs: Date.now() });
+  await writer.append(OUTPUT);
+  const chat = createPlainChat({ client, startAnswer: () => ({ stream }) }, { messages: [APPROVED_MESSAGE] });
+  void chat.sendMessage();
+  await expect.poll(() => getToolStates(chat)).toEqual(["output-available"]);
+  expect(chat.transport.markAnswerStopped(chat.id)).toEqual([]);
+  await chat.stop();
+  await writer.abort();
+});
+
+test.each([[null], ["text"], [[null, 1, {}]]])(
+  "a replay ignores the malformed toolResults %j",
+  async (toolResults) => {
+    const { chat } = await replayAttempts([[START_STEP, CALL], [{ type: "abort", toolResults }]]);
+    expect(chat.lastMessage.parts.at(-1)).toMatchObject(STOPPED_PART);
+  },
+);
+
+test.each([
+  [true, "output-error"],
+  [false, "output-denied"],
+])(
+  "a response after a stop does not send the response %s from before it",
+  async (approved, expectedState) => {
+    const stream = `stopped/${crypto.randomUUID()}`;
+    const nextCall = [
+      { ...CALL, toolCallId: "next" },
+      { ...APPROVAL_REQUEST, toolCallId: "next", approvalId: "next" },
+    ];
+    await commitRecords(
+      client,
+      stream,
+      [0, 1, 1],
+      [START_STEP, CALL, APPROVAL_REQUEST, ...nextCall, FINISH_STEP],
+    );
+    const startAnswer = vi
+      .fn()
+      .mockReturnValueOnce({ stream })
+      .mockRejectedValue(new Error("startAnswer has no second answer"));
+    const chat = createPlainChat(
+      { client, startAnswer },
+      { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithApprovalResponses },
+    );
+    const answered = chat.sendMessage({ text: "?" });
+    await expect.poll(() => getToolStates(chat)).toEqual(["approval-requested", "approval-requested"]);
+    await chat.addToolApprovalResponse({ id: "approval", approved });
+    chat.transport.markAnswerStopped(chat.id);
+    await chat.addToolApprovalResponse({ id: "next", approved: true });
+    await commitRecords(client, stream, [0, 2, 1], [{ type: "abort" }], { close: true });
+    await answered;
+    expect(startAnswer).toHaveBeenCalledTimes(2);
+    const { continuedMessage } = startAnswer.mock.lastCall[0];
+    expect(continuedMessage.parts.slice(1).map(({ state }) => state)).toEqual([
+      expectedState,
+      "approval-responded",
+    ]);
+    await validateUIMessages({ messages: [continuedMessage] });
+  },
+);
+
+test("canContinueAnswer is false after an abort chunk until the user responds to an approval request", async () => {
+  const { chat, streams } = createAutomaticChat([[START_STEP, CALL, APPROVAL_REQUEST, { type: "abort" }]], {
+    usesCanContinueAnswer: true,
+  });
+  await chat.sendMessage({ text: "?" });
+  expect(chat.transport.canContinueAnswer(chat.id)).toBe(false);
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await expect.poll(() => streams.length).toBe(2);
 });
 
 test("a tool's result after a stop and the stream's end starts no other answer", async () => {
-  const { chat } = createAutomaticChat([[START_STEP, CALL, FINISH]]);
+  const { chat } = createAutomaticChat([[START_STEP, CALL, FINISH]], { usesCanContinueAnswer: true });
   await chat.sendMessage({ text: "?" });
   const sendMessages = vi.spyOn(chat.transport, "sendMessages");
   chat.transport.markAnswerStopped(chat.id);
   await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
-  await expectFailure("A page's tool that returns after the stream's end continues a stopped answer", () =>
-    expect(sendMessages).not.toHaveBeenCalled(),
-  );
+  expect(sendMessages).not.toHaveBeenCalled();
   await chat.stop();
 });
 

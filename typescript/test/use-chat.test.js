@@ -57,8 +57,8 @@ function createPageScript(manualCode) {
 
     const client = new EpochStreamClient({ urls: "/" });
     ${manualCode}
-    function Chat() {
-      const { messages, status, sendMessage, setMessages } = useAgentChat("1", []);
+    function ChatPage() {
+      const { messages, status, sendMessage, setMessages, stopAnswer } = useAgentChat("1", []);
       const sendApproval = () => {
         setMessages(${JSON.stringify(MESSAGES_WITH_EARLIER_APPROVAL)});
         sendMessage();
@@ -69,9 +69,9 @@ function createPageScript(manualCode) {
         createElement("output", {}, [status, ...texts].join("|")),
         createElement("button", { onClick: () => sendMessage({ text: "Capital?" }) }, "Send"),
         createElement("button", { onClick: sendApproval }, "Approve"),
-        createElement("button", { onClick: () => stopAnswer("1") }, "Stop"));
+        createElement("button", { onClick: stopAnswer }, "Stop"));
     }
-    createRoot(document.body).render(createElement(Chat));`;
+    createRoot(document.body).render(createElement(ChatPage));`;
 }
 
 test("the manual's chat streams from Temporal to React through a failure, a shutdown, a reload, a stop and an approval", async (context) => {
@@ -125,7 +125,7 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
         args: [messages, continuedMessage],
       });
     } else if (route.request().method() === "DELETE") {
-      await handle.signal("stop");
+      await handle.signal("stop", route.request().postDataJSON().toolResults);
     }
     const answer = handle ? { stream: await plugins[0].getStreamName(temporalClient, handle) } : null;
     await route.fulfill({ body: JSON.stringify(answer) });

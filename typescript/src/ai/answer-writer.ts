@@ -92,7 +92,7 @@ export function createStoppedResults(chunks: UIMessageChunk[]): UIMessageChunk[]
   return [...closingChunks.values()].filter(({ type }) => type.startsWith("tool-output-"));
 }
 
-function createStoppedResult(toolCallId: string, isApproved = true): UIMessageChunk {
+export function createStoppedResult(toolCallId: string, isApproved = true): UIMessageChunk {
   return isApproved
     ? { type: "tool-output-error", toolCallId, errorText: STOPPED_TOOL_TEXT }
     : { type: "tool-output-denied", toolCallId };

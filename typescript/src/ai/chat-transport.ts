@@ -5,9 +5,16 @@ import { EpochStreamError } from "../error.js";
 import { isIntegerText } from "../json.js";
 import { waitForBackoff } from "../node-pool.js";
 import type { ReadOptions } from "../reader.js";
+import { createStoppedResult } from "./answer-writer.js";
 import { ChunkSequencer } from "./chunk-sequencer.js";
 import { type Chunk, convertMessage, mergeDeltas } from "./chunks.js";
 import { joinToolCallPages } from "./page-joiner.js";
+import {
+  collectPageResults,
+  getRespondedApprovalIds,
+  getToolParts,
+  type PageToolResult,
+} from "./page-results.js";
 import { Version6Adapter } from "./version-6.js";
 
 type SendRequest<Message extends UIMessage> = Parameters<ChatTransport<Message>["sendMessages"]>[0];
@@ -39,6 +46,11 @@ export interface ChatTransportOptions<Message extends UIMessage> extends Pick<
   /** Returns the chat's answer in progress, or null. `resumeStream()` needs it after a reload. */
   findAnswer?: (request: ReconnectRequest) => BackendResult<Answer | null>;
   /**
+   * Returns the current `messages` of the SDK's `Chat`, not those of a render. A stop needs the page's tool
+   * results and approval responses, and the SDK passes none to a transport during an answer.
+   */
+  getMessages?: (chatId: string) => UIMessage[];
+  /**
    * Default: `provisional`, which shows an answer as it is written and removes it on a withdrawal.
    * Version 6 of `ai` supports only `committed`.
    */
@@ -49,6 +61,10 @@ interface AnswerState {
   /** Absent until `startAnswer` has returned. */
   stream?: string;
   isStopRequested: boolean;
+  /** The approvals that had a response at the stop. Absent unless the answer is stopped. */
+  stoppedApprovalIds?: Set<string>;
+  /** Absent until the read has started. */
+  getPageResults?: () => PageToolResult[];
 }
 
 /** The errors of a failed `fetch`, and of `json()` on a proxy's error page. */
@@ -71,13 +87,30 @@ export class EpochStreamChatTransport<
   /**
    * Call it when the user stops the latest answer of `chatId`, beside the request to the backend. The page
    * reads on, but runs no further tool call of that answer and does not continue it, even if the worker
-   * finishes before it learns of the stop.
+   * finishes before it learns of the stop. Returns the `toolResults` for the workflow's `abort` chunk, from
+   * which a replay restores the calls that this page has completed.
    */
-  markAnswerStopped(chatId: string): void {
+  markAnswerStopped(chatId: string): PageToolResult[] {
     const state = this.#answerStates.get(chatId);
     if (state !== undefined) {
       state.isStopRequested = true;
+      state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
     }
+    return state?.getPageResults?.() ?? [];
+  }
+
+  /**
+   * A condition for `sendAutomaticallyWhen`. It is false from a stop of the latest answer of `chatId` until the
+   * user responds to an approval request, so that a tool's late result does not continue that answer.
+   */
+  canContinueAnswer(chatId: string): boolean {
+    if (this.#options.getMessages === undefined) {
+      throw new Error("canContinueAnswer needs the getMessages option");
+    }
+    const stoppedIds = this.#answerStates.get(chatId)?.stoppedApprovalIds;
+    return (
+      stoppedIds === undefined || this.#getRespondedApprovalIds(chatId).some((id) => !stoppedIds.has(id))
+    );
   }
 
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
@@ -90,7 +123,7 @@ export class EpochStreamChatTransport<
     );
     checkAnswer("startAnswer", answer);
     state.stream = answer.stream;
-    return this.#openAnswer({ ...answer, continuedMessage }, state, false, request.abortSignal);
+    return this.#openAnswer({ ...answer, continuedMessage }, state, false, request);
   }
 
   async reconnectToStream(request: ReconnectRequest): Promise<ReadableStream<Chunk> | null> {
@@ -105,7 +138,11 @@ export class EpochStreamChatTransport<
       state = { stream: answer.stream, isStopRequested: false };
       this.#answerStates.set(request.chatId, state);
     }
-    return this.#openAnswer(answer, state, true, request.abortSignal);
+    return this.#openAnswer(answer, state, true, request);
+  }
+
+  #getRespondedApprovalIds(chatId: string): string[] {
+    return getRespondedApprovalIds(this.#options.getMessages?.(chatId) ?? []);
   }
 
   async #callBackend(
@@ -138,13 +175,13 @@ export class EpochStreamChatTransport<
     answer: Answer,
     state: AnswerState,
     isReplay: boolean,
-    abortSignal: AbortSignal | undefined,
+    { chatId, abortSignal }: Pick<ReconnectRequest, "chatId" | "abortSignal">,
   ): ReadableStream<Chunk> {
     // Edge runtimes lack `AbortSignal.any`.
     const cancellation = new AbortController();
     abortSignal?.throwIfAborted();
     abortSignal?.addEventListener("abort", () => cancellation.abort(abortSignal.reason));
-    const chunks = this.#readChunks(answer, state, isReplay, cancellation.signal);
+    const chunks = this.#readChunks(chatId, answer, state, isReplay, cancellation.signal);
     return new ReadableStream(
       {
         async pull(controller) {
@@ -163,6 +200,7 @@ export class EpochStreamChatTransport<
   }
 
   async *#readChunks(
+    chatId: string,
     { stream, messageId, continuedMessage }: Answer,
     state: AnswerState,
     isReplay: boolean,
@@ -174,7 +212,11 @@ export class EpochStreamChatTransport<
     const adapter = (await isVersion6()) ? new Version6Adapter() : undefined;
     const adaptChunk = (chunk: Chunk) => adapter?.convertChunk(chunk) ?? chunk;
     const sequencer = new ChunkSequencer(continuedMessage ?? undefined);
-    yield { type: "start", messageId: continuedMessage?.id ?? messageId ?? stream };
+    const pageMessageId = continuedMessage?.id ?? messageId ?? stream;
+    const getPageMessage = () =>
+      this.#options.getMessages?.(chatId).findLast(({ id }) => id === pageMessageId);
+    state.getPageResults = () => collectPageResults(getPageMessage(), sequencer.getPageCalls());
+    yield { type: "start", messageId: pageMessageId };
     // The SDK starts a replay with an empty message.
     if (isReplay && continuedMessage) {
       const message = adapter?.removeApprovalResponses(continuedMessage) ?? continuedMessage;
@@ -202,8 +244,17 @@ export class EpochStreamChatTransport<
             errorText: `the answer in ${stream} is incomplete: the stream's end reason is ${event.reason}`,
           };
         } else if (event.type === "end" && sequencer.isStoppedAfterCalls) {
-          yield* sequencer.getApprovalResults().map(adaptChunk);
-          yield await interruptAnswer(sequencer.hasOpenApprovalRequest);
+          const { results, hasResponseAfterStop } = closeStoppedApprovals(
+            sequencer,
+            getPageMessage(),
+            state.stoppedApprovalIds,
+          );
+          yield* results.map(adaptChunk);
+          // The SDK sends a response from during the answer only after a normal end.
+          if (!hasResponseAfterStop) {
+            state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
+            yield await interruptAnswer(sequencer.hasOpenApprovalRequest);
+          }
         }
       }
     } catch (error) {
@@ -212,6 +263,34 @@ export class EpochStreamChatTransport<
       throw error;
     }
   }
+}
+
+/**
+ * Returns the results for the calls that the user approved or denied before a stop, and that have none in
+ * `pageMessage`. Without `stoppedApprovalIds`, the stop's time is unknown, so every response counts as earlier.
+ */
+function closeStoppedApprovals(
+  sequencer: ChunkSequencer,
+  pageMessage: UIMessage | undefined,
+  stoppedApprovalIds: Set<string> | undefined,
+): { results: Chunk[]; hasResponseAfterStop: boolean } {
+  const parts = getToolParts(pageMessage);
+  const results = sequencer
+    .getApprovalResults()
+    .filter(
+      (result) => !("toolCallId" in result && parts.get(result.toolCallId)?.state.startsWith("output-")),
+    );
+  let hasResponseAfterStop = false;
+  for (const [toolCallId, part] of parts) {
+    if (part.state === "approval-responded" && sequencer.isApprovalRequestOpen(toolCallId)) {
+      if (stoppedApprovalIds?.has(part.approval.id) ?? true) {
+        results.push(createStoppedResult(toolCallId, part.approval.approved));
+      } else {
+        hasResponseAfterStop = true;
+      }
+    }
+  }
+  return { results, hasResponseAfterStop };
 }
 
 /** Mirrors the SDK's choice of the message that it applies the answer's chunks to. */

@@ -11,6 +11,7 @@ import {
   isDataChunk,
 } from "./chunks.js";
 import { CommittedMessage } from "./committed-message.js";
+import { convertPageResult, type PageToolResult, readPageResults } from "./page-results.js";
 import { Preview } from "./preview.js";
 
 /**
@@ -26,6 +27,10 @@ export class ChunkSequencer {
   #hasUnusedStep = false;
   /** By part key, the results for the continued message's answered approvals that no chunk has updated. */
   readonly #approvalResults: Map<string, Chunk>;
+  /** By call id, the calls that `onToolCall` has received and that no chunk has updated. */
+  readonly #deliveredCalls = new Map<string, Chunk>();
+  /** The `toolResults` of the committed `abort` chunks. */
+  #pageResults: PageToolResult[] = [];
 
   constructor(continuedMessage?: UIMessage) {
     for (const chunk of continuedMessage ? convertMessage(continuedMessage) : []) {
@@ -42,9 +47,23 @@ export class ChunkSequencer {
     return this.#message.hasOpenApprovalRequest;
   }
 
+  isApprovalRequestOpen(toolCallId: string): boolean {
+    return this.#message.isApprovalRequestOpen(toolCallId);
+  }
+
+  /** Returns the calls for which a result in the SDK's message is the page's own. */
+  getPageCalls(): Pick<PageToolResult, "toolCallId" | "offset">[] {
+    const previewedKeys = new Set([...this.#state.provisional.values()].flat().map(getPartKey));
+    return [...this.#deliveredCalls.values(), ...this.#approvalResults.values()].flatMap((chunk) =>
+      "toolCallId" in chunk && !previewedKeys.has(getPartKey(chunk))
+        ? { toolCallId: chunk.toolCallId, offset: this.#findOffset((record) => record === chunk) }
+        : [],
+    );
+  }
+
   /** Returns the chunks that end the continued message's approved and denied calls after a stop. */
   getApprovalResults(): Chunk[] {
-    return [...this.#approvalResults.values()];
+    return [...this.#approvalResults.values()].map((result) => this.#restorePageResult(result));
   }
 
   /** Once `isStopRequested()` is true, the remaining calls of `event` are ended, as if the worker had seen the stop. */
@@ -61,8 +80,13 @@ export class ChunkSequencer {
       this.#preview = undefined;
     }
     const newChunks = this.#state.committed.slice(committedCount);
-    insertStoppedResults(newChunks, 0, newChunks.findLastIndex(({ type }) => type === "abort") + 1);
+    this.#pageResults = this.#pageResults.concat(newChunks.flatMap(readPageResults));
     const stoppedCalls = findStoppedCalls(newChunks);
+    for (const call of stoppedCalls) {
+      insertResultBeforeIdReuse(newChunks, call, (result) => this.#restorePageResult(result, call));
+    }
+    const abortIndex = newChunks.findLastIndex(({ type }) => type === "abort");
+    insertStoppedResults(newChunks, 0, abortIndex + 1, (result) => this.#restorePageResult(result));
     let isLateStop = false;
     for (const [index, chunk] of newChunks.entries()) {
       if (!isLateStop && isStopRequested()) {
@@ -86,6 +110,26 @@ export class ChunkSequencer {
     for (const [attemptKey, chunks] of this.#state.provisional) {
       yield* this.#preview?.addChunks(attemptKey, chunks) ?? [];
     }
+  }
+
+  #findOffset(predicate: (record: Chunk) => boolean): number | undefined {
+    const offset = this.#state.committed.findLastIndex(predicate);
+    return offset < 0 ? undefined : offset;
+  }
+
+  /** Replaces the error `stoppedResult` if an `abort` chunk has the page's result for `call`, by default the latest with its id. */
+  #restorePageResult(stoppedResult: Chunk, call?: Chunk): Chunk {
+    if (stoppedResult.type !== "tool-output-error") {
+      return stoppedResult;
+    }
+    const { toolCallId } = stoppedResult;
+    const offset = this.#findOffset((record) =>
+      call ? record === call : record.type === "tool-input-available" && record.toolCallId === toolCallId,
+    );
+    const pageResult = this.#pageResults.find(
+      (result) => result.toolCallId === toolCallId && (result.offset ?? undefined) === offset,
+    );
+    return pageResult ? convertPageResult(pageResult) : stoppedResult;
   }
 
   #isOutdated(preview: Preview, event: StreamEvent<Chunk>): boolean {
@@ -120,6 +164,11 @@ export class ChunkSequencer {
       this.#hasUnusedStep &&= !isContentChunk(chunk) || /^(data|tool-output)-/.test(chunk.type);
       this.#message.addChunk(chunk);
       this.#approvalResults.delete(getPartKey(chunk) ?? "");
+      if (chunk.type === "tool-input-available") {
+        this.#deliveredCalls.set(chunk.toolCallId, chunk);
+      } else if ("toolCallId" in chunk) {
+        this.#deliveredCalls.delete(chunk.toolCallId);
+      }
       // The SDK keeps a data chunk as the part, and modifies it.
       yield isDataChunk(chunk) ? { ...chunk } : chunk;
     }
@@ -127,10 +176,33 @@ export class ChunkSequencer {
 }
 
 /** Ends the open calls from `startIndex` to before `endIndex`, ahead of that range's final `finish` and `abort` chunks. */
-function insertStoppedResults(chunks: Chunk[], startIndex: number, endIndex: number): void {
+function insertStoppedResults(
+  chunks: Chunk[],
+  startIndex: number,
+  endIndex: number,
+  convertResult = (result: Chunk) => result,
+): void {
   const range = chunks.slice(startIndex, endIndex);
   const contentLength = range.findLastIndex(({ type }) => type !== "finish" && type !== "abort") + 1;
-  chunks.splice(startIndex + contentLength, 0, ...createStoppedResults(range));
+  chunks.splice(startIndex + contentLength, 0, ...createStoppedResults(range).map(convertResult));
+}
+
+/** Ends the open `call` before a later step that reuses its id, because no result reaches it afterwards. */
+function insertResultBeforeIdReuse(
+  chunks: Chunk[],
+  call: Chunk,
+  convertResult: (result: Chunk) => Chunk,
+): void {
+  const hasSameId = (chunk: Chunk) => getPartKey(chunk) === getPartKey(call);
+  const callIndex = chunks.indexOf(call);
+  const reuseIndex = chunks.findIndex(
+    (chunk, index) => index > callIndex && chunk.type.startsWith("tool-input-") && hasSameId(chunk),
+  );
+  const stepIndex = chunks.findLastIndex(({ type }, index) => index < reuseIndex && type === "start-step");
+  if (stepIndex > callIndex) {
+    const results = createStoppedResults(chunks.slice(callIndex, stepIndex)).filter(hasSameId);
+    chunks.splice(stepIndex, 0, ...results.map(convertResult));
+  }
 }
 
 /** Returns the calls that have no final output before an `abort`. `onToolCall` must not run them. */

@@ -54,6 +54,10 @@ export class CommittedMessage {
     return this.#openApprovalRequests.size > 0;
   }
 
+  isApprovalRequestOpen(toolCallId: string): boolean {
+    return this.#openApprovalRequests.has(`tool/${toolCallId}`);
+  }
+
   /** Returns undefined if the message has no data or tool part with `partKey`. */
   getUndoChunks(partKey: string): Chunk[] | null | undefined {
     return this.#undoChunks.get(partKey);

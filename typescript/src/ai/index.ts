@@ -7,3 +7,4 @@ export {
 } from "./chat-transport.js";
 export { isPreviewPart } from "./chunks.js";
 export { closeInterruptedToolCalls } from "./conversation.js";
+export type { PageToolResult } from "./page-results.js";

@@ -13,7 +13,7 @@ export function createPlainChat(transportOptions, { messages = [], ...chatOption
   };
   return new AbstractChat({
     state,
-    transport: new EpochStreamChatTransport(transportOptions),
+    transport: new EpochStreamChatTransport({ getMessages: () => state.messages, ...transportOptions }),
     ...chatOptions,
   });
 }
