@@ -320,6 +320,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
 | [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
 | [reused-forced-term](reused-forced-term.md) | A second forced recovery from one backup reuses the terms of the first |
+| [reused-id-invalid-part](reused-id-invalid-part.md) | A stopped answer that reused a call id replayed as an invalid message |
 | [reused-tool-call-id](reused-tool-call-id.md) | A stop suppressed `onToolCall` for an earlier call with the same id |
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |

@@ -406,6 +406,34 @@ test("a stop keeps the page's result for a continued message's approved call", a
   expect(await replayToolParts(stream, APPROVED_MESSAGE)).toMatchObject([{ output: "paid" }]);
 });
 
+test("a stop keeps that result in a page without getMessages", async () => {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [{ type: "data-a", data: 1 }]);
+  const chat = createPlainChat(
+    { client, startAnswer: () => ({ stream }), getMessages: undefined },
+    { messages: [APPROVED_MESSAGE] },
+  );
+  const answered = chat.sendMessage();
+  await expect.poll(() => chat.lastMessage.parts.at(-1).type).toBe("data-a");
+  await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
+  await stopOpenAnswer({ stream, chat, answered });
+  await expectFailure(
+    "A Stop ignores the tool results and approvals of a page that was written for 0.2.0",
+    () => expect(getToolStates(chat)).toEqual(["output-available"]),
+  );
+});
+
+test("a replay restores a result of over 64 KiB that the page added before the stop", async () => {
+  const answer = await startOpenAnswer([CALL, FINISH_STEP]);
+  await expect.poll(() => answer.onToolCall.mock.calls.length).toBe(1);
+  await answer.chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "x".repeat(65_536) });
+  await stopOpenAnswer(answer);
+  const [part] = await replayToolParts(answer.stream);
+  await expectFailure("A reload shows a large or late result of the page as stopped", () =>
+    expect(part.state).toBe("output-available"),
+  );
+});
+
 /** Replays `stream` in a new page, checks that it runs no call, and returns its tool parts. */
 async function replayToolParts(stream, continuedMessage) {
   const onToolCall = vi.fn();
