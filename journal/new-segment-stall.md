@@ -1,12 +1,15 @@
-# A new log segment can count as a disk stall
+# A new log segment counted as a disk stall
 
-Open. Found by an independent model-run test on real processes. No fix was attempted, for lack of time.
+Found by an independent model-run test on real processes.
 
 **Trigger.** Each sync takes over half of `diskStallTimeout`, and the log starts a segment. At 600 ms, one run had four elections and no
 failed append. Release 0.2.0 has the bug too.
 
 **Cause.** `BlockWriter.writeBlock` syncs the block and then the directory, within one interval of the [stall timer](sync-stall-timeout.md).
 
-**Fix left to try.** Restart the timer before `Segment.publishFile`.
+**Fix.** `BlockWriter` restarts the timer after each sync.
 
-**Test.** `SyncDelayTest`, expected to fail.
+**Cost.** A segment's first commit can take three times the timeout before the leader reacts.
+
+**Test.** `SyncDelayTest.syncDelayCoversOneSyncOfANewSegment`. As an expected failure, it counted the directory's sync twice and checked only the
+first two delays. It now checks all three syncs.

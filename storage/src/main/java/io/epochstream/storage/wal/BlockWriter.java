@@ -10,13 +10,16 @@ final class BlockWriter {
   private static final int MAX_BUFFER_BYTES = 512 << 10;
 
   private final Disk disk;
+  private final Runnable syncListener;
   private final ByteBuffer buffer;
   private final byte[] zeros;
   private long fileOffset;
   private @Nullable Segment lastSegment;
 
-  BlockWriter(Disk disk, long segmentBytes) {
+  /** Runs {@code syncListener} after each sync of a file or of the directory. */
+  BlockWriter(Disk disk, long segmentBytes, Runnable syncListener) {
     this.disk = disk;
+    this.syncListener = syncListener;
     zeros = new byte[disk.getBlockBytes()];
     buffer =
         disk.allocateWriteBuffer(
@@ -43,8 +46,10 @@ final class BlockWriter {
     writeBytes(file, zeros, paddingBytes);
     flushBuffer(file);
     file.sync();
+    syncListener.run();
     if (block.isFirstInSegment()) {
       segment.publishFile(disk);
+      syncListener.run();
       if (lastSegment != null) {
         lastSegment.finishWriting(disk);
       }

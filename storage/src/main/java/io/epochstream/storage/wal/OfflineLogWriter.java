@@ -18,7 +18,7 @@ public final class OfflineLogWriter implements Closeable {
   public OfflineLogWriter(Disk disk, StorageOwner owner) {
     this.disk = disk;
     segment = new Segment(0, ThreadLocalRandom.current().nextLong(), owner.stamp(), null);
-    writer = new BlockWriter(disk, BLOCK_BYTES);
+    writer = new BlockWriter(disk, BLOCK_BYTES, () -> {});
     block = new Block(segment, Segment.HEADER_BYTES, disk.getBlockBytes());
   }
 

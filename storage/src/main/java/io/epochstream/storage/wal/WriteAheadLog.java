@@ -87,7 +87,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
     ownerStamp = owner.stamp();
     endFile = new LogEndFile(disk, ownerStamp, recovery.endPosition);
-    writer = new BlockWriter(disk, segmentBytes);
+    writer = new BlockWriter(disk, segmentBytes, () -> writeStartNanos = loop.nanoTime());
     spareFiles = new SpareFiles(disk, readExecutor);
     pacer = new CommitPacer(loop, this::startWrite);
     segments =
@@ -467,11 +467,7 @@ public final class WriteAheadLog implements AutoCloseable {
     writing = true;
     writeStartNanos = loop.nanoTime();
     writeExecutor.submit(
-        () -> {
-          long position = writer.writeBlock(block);
-          writeStartNanos = loop.nanoTime();
-          return endFile.writePosition(position);
-        },
+        () -> endFile.writePosition(writer.writeBlock(block)),
         endPosition -> {
           writing = false;
           durablePosition = endPosition;

@@ -2,54 +2,35 @@ package io.epochstream.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
 import io.epochstream.runtime.BlockingExecutor;
-import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class SyncDelayTest {
   private static final long SYNC_NANOS = 550_000_000;
 
   @Test
-  void syncDelayCoversOneSyncOfANewSegment() throws Exception {
+  void syncDelayCoversOneSyncOfANewSegment() {
     MemoryDisk disk = new MemoryDisk();
     ManualLoop loop = new ManualLoop();
     BlockingExecutor executor = loop.createExecutor(loop);
-    AtomicReference<Runnable> syncListener = new AtomicReference<>(() -> {});
-    Disk observedDisk =
-        Reflection.newProxy(
-            Disk.class,
-            (proxy, method, arguments) -> {
-              if (method.getName().equals("syncDirectory")) {
-                syncListener.get().run();
-              }
-              return method.invoke(disk, arguments);
-            });
     WriteAheadLog log =
-        WriteAheadLog.open(
-            observedDisk, StorageOwner.of("cluster", 1), loop, executor, executor, 1 << 20);
+        WriteAheadLog.open(disk, StorageOwner.of("cluster", 1), loop, executor, executor, 1 << 20);
     List<Long> delays = new ArrayList<>();
-    syncListener.set(
+    disk.setSyncListener(
         () -> {
           loop.advanceClocks(SYNC_NANOS);
           delays.add(log.getSyncDelayNanos());
         });
-    disk.setSyncListener(syncListener.get());
 
     log.saveHardState(1, new HardState(1, HardState.NO_VOTE));
     loop.runAllTimers();
 
-    assertThat(delays).hasSizeGreaterThanOrEqualTo(3).startsWith(SYNC_NANOS);
-    KnownIssues.expectFailure(
-        "A new log segment can count as a disk stall",
-        () -> assertThat(delays.subList(0, 2)).containsOnly(SYNC_NANOS));
+    assertThat(delays).hasSizeGreaterThanOrEqualTo(3).containsOnly(SYNC_NANOS);
   }
 
   @Test
