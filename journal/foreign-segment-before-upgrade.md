@@ -11,6 +11,7 @@ version 4, and a relocation derives one of version 3.
 **Cost.** None measured.
 
 **Limits.** A store that 0.2.0 did relocate still accepts such a file until the upgrade's first start. The former id cannot be computed from
-the new one, and refusing unknown stamps there drops the store's own truncated segments.
+the new one, and refusing unknown stamps there drops the store's own truncated segments. No rule separates the two cases: the files differ only in a stamp
+that the index does not hold, and in row values of which it has no checksum.
 
 **Test.** `SegmentDamageTest`. The limit is an expected failure there.

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -52,6 +53,11 @@ public final class SegmentRepair {
     try (BlockCodec codec = new BlockCodec(/* compression= */ false)) {
       Supplier<Set<Long>> ownStamps =
           Suppliers.memoize(() -> listOwnStamps(index, disk, owner, codec));
+      Predicate<Long> mayBeOwnStamp =
+          stamp ->
+              ((isRelocated || stamp == StorageOwner.NO_STAMP)
+                      && StoreRecovery.mayBeFormerOwner(index, stamp))
+                  || ownStamps.get().contains(stamp);
       for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
         String name = SegmentFiles.getFileName(segment.segmentId());
         byte[] contents = readSegment(disk, segment);
@@ -59,13 +65,11 @@ public final class SegmentRepair {
             blockOffsets.getOrDefault(segment.segmentId(), new TreeSet<>());
         List<Long> stamps = new ArrayList<>();
         int damageEndOffset = padDamagedBlocks(contents, offsets, owner, codec, stamps);
-        long lastStamp = stamps.isEmpty() ? StorageOwner.NO_STAMP : stamps.get(stamps.size() - 1);
         boolean isForeign =
             damageEndOffset < contents.length
                 ? !hasAcceptedEnd(contents, owner)
                 : !offsets.isEmpty()
-                    && !(((isRelocated && StoreRecovery.mayBeFormerOwner(index, lastStamp))
-                            || ownStamps.get().contains(lastStamp))
+                    && !(mayBeOwnFile(stamps, mayBeOwnStamp)
                         && hasIndexedRows(index, segment, contents, offsets, codec));
         if (isForeign) {
           Arrays.fill(contents, (byte) 0);
@@ -90,6 +94,18 @@ public final class SegmentRepair {
     return lostKeys;
   }
 
+  /** {@code stamps} are those of a file's intact padding blocks, in file order. */
+  private static boolean mayBeOwnFile(List<Long> stamps, Predicate<Long> mayBeOwnStamp) {
+    if (stamps.isEmpty()) {
+      return true;
+    }
+    long lastStamp = stamps.get(stamps.size() - 1);
+    // A repair by release 0.2.0 turned a zeroed range into padding without a stamp.
+    return lastStamp == StorageOwner.NO_STAMP
+        ? stamps.stream().anyMatch(mayBeOwnStamp)
+        : mayBeOwnStamp.test(lastStamp);
+  }
+
   private static byte[] readSegment(Disk disk, SegmentUsage segment) {
     byte[] contents = disk.readFile(SegmentFiles.getFileName(segment.segmentId()));
     return Arrays.copyOf(Objects.requireNonNullElse(contents, new byte[0]), segment.fileBytes());
@@ -102,7 +118,7 @@ public final class SegmentRepair {
   /** Includes the stamps from before a relocation, which precede the owner's in its files. */
   private static Set<Long> listOwnStamps(
       KeyValueStore index, Disk disk, StorageOwner owner, BlockCodec codec) {
-    Set<Long> stamps = Sets.newHashSet(StorageOwner.NO_STAMP, owner.stamp(), owner.previousStamp());
+    Set<Long> stamps = Sets.newHashSet(owner.stamp(), owner.previousStamp());
     for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
       byte[] contents = readSegment(disk, segment);
       if (BlockCodec.getStamp(ByteBuffer.wrap(contents), contents.length) == owner.stamp()) {

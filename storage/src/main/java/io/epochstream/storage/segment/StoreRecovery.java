@@ -55,6 +55,11 @@ final class StoreRecovery {
         segment -> indexChanges.add(appendStamp(disk, segment, owner.stamp()).toMutation()));
     byte[] storedStamp = IndexSpace.OWNER.get(index, EMPTY_KEY);
     if (storedStamp == null) {
+      if (!SegmentUsage.readAll(index).isEmpty()) {
+        indexChanges.add(
+            IndexSpace.FORMER_OWNERS.createPut(
+                Longs.toByteArray(StorageOwner.NO_STAMP), EMPTY_VALUE));
+      }
       indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(EMPTY_KEY, EMPTY_VALUE));
     } else if (Longs.fromByteArray(storedStamp) != owner.stamp()) {
       indexChanges.add(IndexSpace.FORMER_OWNERS.createPut(storedStamp, EMPTY_VALUE));

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentDamageTest {
@@ -231,9 +232,46 @@ class SegmentDamageTest {
         () -> assertThat(lostKeys).contains("a"));
   }
 
-  @Test
-  void repairRejectsUnstampedFileWithEqualKeys() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairRejectsUnstampedFileWithEqualKeys(boolean isUpgraded) {
     writeRows(openStore(index, disk, OWNER), "a", "b");
+    if (isUpgraded) {
+      deleteFormerOwners();
+      openStore(index, disk, OWNER);
+    }
+    disk.replaceFile(FILE_NAME, createForeignFile(UNSTAMPED_OWNER, "a"));
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
+        .hasSize(2);
+  }
+
+  /** A directory of release 0.2.0 lacks the former stamps, until its first start. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void repairKeepsOwnTruncatedUnstampedFile(boolean lacksFormerStamps, boolean isRestarted) {
+    writeUnstampedStore();
+    if (lacksFormerStamps) {
+      deleteFormerOwners();
+    }
+    if (isRestarted) {
+      openStore(index, disk, OWNER);
+    }
+    disk.openFile(FILE_NAME).truncate(15_000);
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
+        .containsExactly("b".getBytes(UTF_8));
+  }
+
+  /** Writes rows "a" and "b" as release 0.1.0 did, and upgrades the store. */
+  private void writeUnstampedStore() {
+    writeRows(openStore(index, disk, UNSTAMPED_OWNER), "a", "b");
+    deleteFormerOwners();
+    index.write(List.of(IndexSpace.OWNER.createDelete(new byte[0])));
+    openStore(index, disk, new StorageOwner(OWNER.stamp(), StorageOwner.NO_STAMP));
+  }
+
+  @Test
+  void repairOfUnstampedStoreRejectsUnstampedFileWithEqualKeys() throws Exception {
+    writeUnstampedStore();
     disk.replaceFile(FILE_NAME, createForeignFile(UNSTAMPED_OWNER, "a"));
     List<byte[]> lostKeys =
         SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false);
