@@ -1,6 +1,6 @@
-# A relocation directly after a salvage can block the start
+# A relocation directly after a salvage blocked the start
 
-Open. Found by an independent model-run test on real processes. No fix was attempted, for lack of time.
+Found by an independent model-run test on real processes.
 
 **Trigger.** A directory is relocated, salvaged and relocated again, without a start between them. For a directory of 0.1.0, a salvage and
 one relocation suffice. The start and a further salvage exit with "store/ was not written by the cluster and node that node.json names".
@@ -9,8 +9,12 @@ Release 0.2.0 has the bug too.
 **Cause.** The salvage writes the current stamp, but leaves `previousStamp` in `node.json`. The next relocation keeps that value, so the
 files match neither accepted stamp.
 
-**Fix left to try.** Clear `previousStamp` in `DirectorySalvage.completeInstallation`, and rewrite the map, as a start does.
-`ClusterRelocation` also uses that field to detect a repeated command, so it needs another marker. Check that the files in quarantine stay
-readable.
+**Fix.** The installation sets `previousStamp` to the current stamp, and stamps a map of 0.1.0. The field stays set, so a repeated relocation
+is still detected.
 
-**Test.** `SalvageHistoryTest`, expected to fail.
+A quarantine entry had a similar bug: a start that finds damage after a relocation leaves two stamps, and a further relocation made the salvage refuse
+one of them. An entry is now read with both stamps of its own `node.json`.
+
+**Cost.** The copy of such an entry's store is scanned twice.
+
+**Test.** `SalvageHistoryTest.salvageBetweenTwoRelocationsLeavesAcceptedStamps`, and `quarantineEntryWithTwoStampsIsReadAfterARelocation`.

@@ -1,6 +1,6 @@
-# A second salvage can select a discarded stored state
+# A second salvage selected a discarded stored state
 
-Open. Found by an independent model-run test on real processes. No fix was attempted, for lack of time.
+Found by an independent model-run test on real processes.
 
 **Trigger.** A salvage omits damaged states, and the shard continues. After SIGKILL, one log loses the first entry of the new term, and its
 node is salvaged with `--keep-damaged-shards`. It takes the state in quarantine, falsely reports lost writes and is not ready. `cluster
@@ -9,6 +9,9 @@ recover --accept-data-loss` repaired it without loss in two runs.
 **Cause.** `DirectorySalvage.contradictsState` needs a newer stored state. It ignores the entries of a later term after the gap in the
 current log.
 
-**Fix left to try.** Also reject a replaced candidate if a newer log has a later term at or below the index of the candidate's state.
+**Fix.** The state beside a [superseded log](salvage-gap-before-later-term.md) is ignored if a later log contradicts its term. A damaged state
+must also lie in that log's usable prefix, or be the start of a later log.
 
-**Test.** `SalvageHistoryTest`, expected to fail.
+**Cost.** `--keep-damaged-shards` does not restore an omitted state that nothing confirms, once the shard may have continued.
+
+**Test.** `SalvageHistoryTest.secondSalvageOmitsADiscardedStateDespiteAGap`.

@@ -10,8 +10,9 @@ the term of the entries after the gap, so the second salvage took two histories 
 already have reused a term. So the salvage also compares each pair of logs at their last common entry of each term. If the payloads
 differ, it ignores the log of [lower precedence](salvage-log-precedence.md) from that term on.
 
-**Cost.** Two reads per common term and pair of logs, not measured.
+That missed a reused term if the two logs shared no entry of it, or their last common one was equal. The salvage now compares all common
+entries, and takes an entry of such a term from a [superseded log](salvage-gap-before-later-term.md) only at or below an equal one.
 
-**Limits.** A term that an earlier release reused is not detected if the two logs share no entry of it, or their last common one is equal.
+**Cost.** Two reads per common entry and comparison of two logs, not measured.
 
-**Test.** `SalvageHistoryTest.secondSalvageOmitsTheEntriesThatTheFirstDiscarded`, `GroupSalvageTest`. The limit is an expected failure there.
+**Test.** `SalvageHistoryTest.secondSalvageOmitsTheEntriesThatTheFirstDiscarded`, `GroupSalvageTest`.

@@ -33,7 +33,9 @@ public final class GroupSalvage {
   private final List<ScannedGroup> localGroups;
 
   /** The most up-to-date first, because another may hold entries that the group has discarded. */
-  private final List<ScannedGroup> sources;
+  private final List<ScannedLog> sources;
+
+  private final SupersededLogs supersededLogs;
 
   /** By source: the term from which its entries belong to a discarded history. */
   private final Map<ScannedGroup, Long> firstDiscardedTerms = new HashMap<>();
@@ -59,22 +61,34 @@ public final class GroupSalvage {
    * @param replacedLogs those that a salvage has replaced, which may hold a discarded history
    */
   public record NodeLogs(List<ScannedLog> currentLogs, List<ScannedLog> replacedLogs) {
+    List<ScannedLog> listLogs() {
+      return Stream.concat(currentLogs.stream(), replacedLogs.stream()).toList();
+    }
+
     private List<ScannedGroup> listGroups(int groupId) {
-      return Stream.concat(currentLogs.stream(), replacedLogs.stream())
-          .map(log -> log.getGroup(groupId))
-          .toList();
+      return listLogs().stream().map(log -> log.getGroup(groupId)).toList();
     }
   }
 
   /**
-   * Prepares to rebuild {@code groupId} from this node's {@code localLogs}.
+   * The group's state in the store beside a log.
    *
+   * @param appliedIndex 0 if the store has no state
+   * @param isAlwaysRetained whether a salvage keeps the state regardless of its options
+   */
+  public record StoredState(long appliedIndex, boolean isAlwaysRetained) {}
+
+  /**
+   * Prepares to rebuild {@code groupId} from this node's {@code localLogs}. Blocks.
+   *
+   * @param localStates the states beside {@code localLogs}
    * @param peerLogs fill the gaps
    * @param knownMembership used if the log has lost the membership, as is {@code knownGeneration}
    */
   public GroupSalvage(
       int groupId,
       NodeLogs localLogs,
+      Map<ScannedLog, StoredState> localStates,
       List<NodeLogs> peerLogs,
       Membership knownMembership,
       long knownGeneration) {
@@ -83,10 +97,11 @@ public final class GroupSalvage {
     List<NodeLogs> nodes = Stream.concat(Stream.of(localLogs), peerLogs.stream()).toList();
     sources =
         nodes.stream()
-            .flatMap(node -> node.listGroups(groupId).stream())
-            .sorted(BY_LAST_POSITION.reversed())
+            .flatMap(node -> node.listLogs().stream())
+            .sorted(Comparator.comparing(log -> log.getGroup(groupId), BY_LAST_POSITION.reversed()))
             .toList();
-    recordDiscardedTerms(rankGroups(groupId, nodes));
+    supersededLogs = new SupersededLogs(groupId, nodes, localStates);
+    recordDiscardedTerms(rankGroups(nodes));
     knownConfiguration = new Configuration(knownMembership).withGeneration(knownGeneration);
   }
 
@@ -134,6 +149,22 @@ public final class GroupSalvage {
                 local, appliedIndex, AppliedHistory.readMarker(store, groupId, appliedIndex))
             : createMarker(local, markers.isEmpty() ? 0 : markers.firstKey(), null);
     return new Plan(start, readEntries(start, entry -> {}));
+  }
+
+  /**
+   * Returns whether {@code plan}, which was created from {@code log}, may start in a history that
+   * an earlier salvage discarded and without which the group has continued.
+   */
+  public boolean mayStartInDiscardedHistory(Plan plan, ScannedLog log) {
+    SnapshotMarker start = plan.start();
+    return !supersededLogs.acceptsStart(log, new LogPosition(start.term(), start.index()));
+  }
+
+  /** Returns whether a log continues {@code plan} with an entry that may be discarded. Blocks. */
+  public boolean hasOmittedSuccessor(Plan plan) {
+    LogPosition last = plan.last();
+    return sources.stream()
+        .anyMatch(log -> log.getGroup(groupId).readSuccessor(last.index(), last.term()) != null);
   }
 
   /** Visits the entries of {@code plan} that its state machine proposed. Blocks. */
@@ -218,7 +249,7 @@ public final class GroupSalvage {
         local.readLastEntry(
             ReplicaLog.MEMBERSHIP_ENTRY, previous == null ? 0 : previous.getKey(), index);
     long term =
-        Stream.concat(Stream.of(local), sources.stream())
+        Stream.concat(Stream.of(local), sources.stream().map(log -> log.getGroup(groupId)))
             .filter(source -> source.hasTerm(index))
             .findFirst()
             .orElse(local)
@@ -239,11 +270,10 @@ public final class GroupSalvage {
   /**
    * Orders the logs of {@code nodes}, of which the first is this node, by precedence in a conflict:
    * this node's current logs, each log that contradicts an older one of its node and so has the
-   * later history, the peers' current logs, and the replaced logs.
+   * later history, the peers' current logs, and the replaced logs. Superseded logs come last.
    */
-  private static List<ScannedGroup> rankGroups(int groupId, List<NodeLogs> nodes) {
-    Set<ScannedGroup> rankedGroups = new LinkedHashSet<>();
-    nodes.get(0).currentLogs().forEach(log -> rankedGroups.add(log.getGroup(groupId)));
+  private List<ScannedGroup> rankGroups(List<NodeLogs> nodes) {
+    Set<ScannedLog> rankedLogs = new LinkedHashSet<>(nodes.get(0).currentLogs());
     for (NodeLogs node : nodes) {
       List<ScannedGroup> groups = node.listGroups(groupId);
       for (int i = 0; i < groups.size(); i++) {
@@ -251,15 +281,16 @@ public final class GroupSalvage {
         if (groups.stream()
             .skip(i + 1L)
             .anyMatch(older -> group.findConflictingTerm(older).isPresent())) {
-          rankedGroups.add(group);
+          rankedLogs.add(node.listLogs().get(i));
         }
       }
     }
-    for (NodeLogs node : nodes) {
-      node.currentLogs().forEach(log -> rankedGroups.add(log.getGroup(groupId)));
-    }
-    nodes.forEach(node -> rankedGroups.addAll(node.listGroups(groupId)));
-    return List.copyOf(rankedGroups);
+    nodes.forEach(node -> rankedLogs.addAll(node.currentLogs()));
+    nodes.forEach(node -> rankedLogs.addAll(node.replacedLogs()));
+    return rankedLogs.stream()
+        .sorted(Comparator.comparing(supersededLogs::isSuperseded))
+        .map(log -> log.getGroup(groupId))
+        .toList();
   }
 
   /** If two of {@code groups} have different entries of one term, the earlier element wins. */
@@ -280,9 +311,12 @@ public final class GroupSalvage {
   }
 
   private @Nullable LogEntry readSuccessor(LogPosition position) {
-    for (ScannedGroup source : sources) {
+    for (ScannedLog log : sources) {
+      ScannedGroup source = log.getGroup(groupId);
       LogEntry entry = source.readSuccessor(position.index(), position.term());
-      if (entry != null && !isDiscarded(source, entry.term())) {
+      if (entry != null
+          && entry.index() <= supersededLogs.getLastUsableIndex(log)
+          && !isDiscarded(source, entry.term())) {
         return entry;
       }
     }

@@ -11,9 +11,9 @@ import io.epochstream.storage.wal.OfflineLogWriter;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -90,7 +90,12 @@ class GroupSalvageTest {
             createEntry(4, 2));
     GroupSalvage salvage =
         new GroupSalvage(
-            GROUP_ID, createNodeLogs(current, discarded), List.of(), INITIAL.membership(), 0);
+            GROUP_ID,
+            createNodeLogs(current, discarded),
+            Map.of(),
+            List.of(),
+            INITIAL.membership(),
+            0);
 
     assertThat(salvage.createPlan(discarded, store, 1).last()).isEqualTo(new LogPosition(2, 3));
     assertThat(createSalvage(current, List.of(discarded)).createPlan(current, store, 1).last())
@@ -98,7 +103,12 @@ class GroupSalvageTest {
     List<NodeLogs> peerLogs = List.of(createNodeLogs(scanLog(1, 2, 2, 2, 2)));
     assertThat(
             new GroupSalvage(
-                    GROUP_ID, createNodeLogs(current, discarded), peerLogs, INITIAL.membership(), 0)
+                    GROUP_ID,
+                    createNodeLogs(current, discarded),
+                    Map.of(),
+                    peerLogs,
+                    INITIAL.membership(),
+                    0)
                 .createPlan(current, store, 1)
                 .last())
         .isEqualTo(new LogPosition(2, 5));
@@ -127,41 +137,102 @@ class GroupSalvageTest {
   }
 
   @Test
-  void discardedLogWithoutACommonEntryContinuesNoNewerLog() throws Exception {
+  void discardedLogWithoutACommonEntryContinuesNoNewerLog() {
     LogPosition last = findLastPosition(createNodeLogs(scanLog(1, 2), scanDiscardedLog()));
 
-    KnownIssues.expectFailure(
-        "A salvage can restore entries that a salvage by 0.2.0 discarded",
-        () -> assertThat(last).isEqualTo(new LogPosition(2, 2)));
+    assertThat(last).isEqualTo(new LogPosition(2, 2));
   }
 
   /** The current log has lost index 2, the first entry of term 2. */
   @Test
-  void replacedLogFillsNoGapBeforeALaterTerm() throws Exception {
+  void replacedLogFillsNoGapBeforeALaterTerm() {
     ScannedLog current = scanEntries(createEntry(1, 1), createEntry(3, 2));
     LogPosition last = findLastPosition(createNodeLogs(current, scanLog(1, 1, 1, 1)));
 
-    KnownIssues.expectFailure(
-        "A second salvage can restore what the first discarded",
-        () -> assertThat(last.index()).isLessThan(3));
+    assertThat(last).isEqualTo(new LogPosition(1, 1));
   }
 
   /** Two salvages by release 0.2.0 let three histories use term 2. */
   @Test
-  void currentLogOfAPeerOverridesTwoReplacedLogs() throws Exception {
+  void currentLogOfAPeerOverridesTwoReplacedLogs() {
     LogEntry oldestEntry = new LogEntry(3, 2, ReplicaLog.DATA_ENTRY, new byte[] {2});
     LogPosition last =
         findLastPosition(
             createNodeLogs(scanLog(1), scanDiscardedLog(), scanEntries(oldestEntry)),
             createNodeLogs(scanLog(1, 2, 2, 3), scanDiscardedLog(), scanEntries(oldestEntry)));
 
-    KnownIssues.expectFailure(
-        "A salvage can restore entries that a salvage by 0.2.0 discarded",
-        () -> assertThat(last).isEqualTo(new LogPosition(3, 4)));
+    assertThat(last).isEqualTo(new LogPosition(3, 4));
+  }
+
+  @Test
+  void replacedLogFillsAGapWithTheEntriesThatEverySalvageRetains() {
+    ScannedLog replaced =
+        scanEntries(createEntry(1, 1), createEntry(2, 1), createEntry(3, 1), createEntry(5, 1));
+    NodeLogs peer = createNodeLogs(scanEntries(createEntry(6, 2)), scanEntries(createEntry(4, 1)));
+
+    assertThat(findLastPosition(createNodeLogs(scanEntries(createEntry(6, 2)), replaced), peer))
+        .isEqualTo(new LogPosition(1, 3));
+  }
+
+  /** The node copied indexes 2 to 4 from a peer after its first salvage, and then lost index 3. */
+  @Test
+  void replacedLogFillsAGapBelowACommonEntry() {
+    ScannedLog replaced = scanEntries(createEntry(3, 1), createEntry(4, 1), createEntry(5, 1));
+    ScannedLog current =
+        scanEntries(createEntry(1, 1), createEntry(2, 1), createEntry(4, 1), createEntry(6, 2));
+
+    assertThat(findLastPosition(createNodeLogs(current, replaced)))
+        .isEqualTo(new LogPosition(1, 4));
+  }
+
+  /** The first salvage took index 2 from one peer, and the second takes index 3 from another. */
+  @Test
+  void repeatedSalvageUsesAllEntriesIfTheGroupHasNotContinued() {
+    NodeLogs local =
+        createNodeLogs(
+            scanSalvageOutput(1, 1),
+            new ScannedLog(new MemoryDisk(), OWNER),
+            scanEntries(createEntry(4, 1)));
+
+    assertThat(findLastPosition(local, createNodeLogs(scanEntries(createEntry(3, 1)))))
+        .isEqualTo(new LogPosition(1, 4));
+  }
+
+  @Test
+  void replacedLogOfAPeerThatStayedDownFillsNoGapBeforeALaterTerm() {
+    NodeLogs local = createNodeLogs(scanEntries(createEntry(1, 1), createEntry(3, 2)), scanLog(1));
+    NodeLogs peer = createNodeLogs(scanSalvageOutput(1), scanEntries(createEntry(2, 1)));
+
+    assertThat(findLastPosition(local, peer)).isEqualTo(new LogPosition(1, 1));
+  }
+
+  @Test
+  void conflictBeforeAnEqualEntryDiscardsTheTerm() {
+    ScannedLog current =
+        scanEntries(createEntry(1, 1), createEntry(2, 2), createEntry(4, 2), createEntry(5, 2));
+    ScannedLog replaced =
+        scanEntries(
+            createEntry(3, 2),
+            new LogEntry(4, 2, ReplicaLog.DATA_ENTRY, new byte[] {1}),
+            createEntry(5, 2));
+
+    assertThat(findLastPosition(createNodeLogs(current, replaced)))
+        .isEqualTo(new LogPosition(2, 2));
+  }
+
+  private static ScannedLog scanSalvageOutput(long... terms) {
+    ScannedLog log = scanLog(terms);
+    GroupSalvage salvage = createSalvage(log, List.of());
+    MemoryKeyValueStore outputStore = new MemoryKeyValueStore();
+    MemoryDisk disk = new MemoryDisk();
+    try (OfflineLogWriter output = new OfflineLogWriter(disk, OWNER)) {
+      salvage.writeGroup(salvage.createPlan(log, outputStore, 0), output, outputStore, List.of());
+    }
+    return new ScannedLog(disk, OWNER);
   }
 
   private LogPosition findLastPosition(NodeLogs local, NodeLogs... peers) {
-    return new GroupSalvage(GROUP_ID, local, List.of(peers), INITIAL.membership(), 0)
+    return new GroupSalvage(GROUP_ID, local, Map.of(), List.of(peers), INITIAL.membership(), 0)
         .createPlan(local.currentLogs().get(0), store, 1)
         .last();
   }
@@ -180,6 +251,7 @@ class GroupSalvageTest {
     return new GroupSalvage(
         GROUP_ID,
         createNodeLogs(local),
+        Map.of(),
         peerLogs.stream().map(GroupSalvageTest::createNodeLogs).toList(),
         INITIAL.membership(),
         0);

@@ -80,6 +80,7 @@ public final class DirectorySalvage {
 
   private final List<GroupSalvage.NodeLogs> peerLogs = new ArrayList<>();
   private final GroupSalvage.NodeLogs localLogs = createNodeLogs();
+  private final Map<Integer, GroupSalvage> groupSalvages = new TreeMap<>();
   private final Map<Integer, Candidate> selections = new TreeMap<>();
 
   /** The shards that the node rebuilds from their logs by repeating splits. */
@@ -171,9 +172,31 @@ public final class DirectorySalvage {
       DataDirectory.moveLogAndStore(output, dataDirectory);
       Disk disk = new FileDisk(dataDirectory);
       LostLogFile.deleteFrom(disk);
+      updatePreviousStamp(disk);
       deleteDirectory(output);
       disk.syncDirectory();
     }
+  }
+
+  /**
+   * Records that all files have the current stamp, which a relocation keeps as the previous one.
+   * {@code previousStamp} stays non-null, by which a repeated relocation detects that the node has
+   * not started.
+   */
+  private static void updatePreviousStamp(Disk disk) {
+    NodeIdentity identity = NodeIdentity.readFrom(disk);
+    if (identity == null || identity.previousStamp() == null) {
+      return;
+    }
+    StorageOwner owner = identity.toStorageOwner();
+    ClusterMapFile.Contents mapFile = ClusterMapFile.Contents.readFrom(disk);
+    if (mapFile != null
+        && mapFile.clusterId().isEmpty()
+        && owner.acceptsStamp(StorageOwner.NO_STAMP)) {
+      new ClusterMapFile.Contents(identity.clusterId(), identity.nodeId(), mapFile.records())
+          .writeTo(disk);
+    }
+    identity.withPreviousStamp(owner.stamp()).writeTo(disk);
   }
 
   private void writeOutput() throws IOException {
@@ -189,7 +212,7 @@ public final class DirectorySalvage {
           resources.register(
               new OfflineLogWriter(new FileDisk(outputDirectory), identity.toStorageOwner()));
       for (Candidate selection : selections.values()) {
-        createGroupSalvage(selection.groupId())
+        getGroupSalvage(selection.groupId())
             .writeGroup(
                 selection.plan(),
                 output,
@@ -215,6 +238,7 @@ public final class DirectorySalvage {
               new SalvageSource(
                   directory,
                   readOwner(identity, directory),
+                  identity.toStorageOwner().stamp(),
                   ClusterRelocation.isRelocated(identity.clusterId()),
                   outputDirectory.resolve("store-" + sources.size()),
                   report));
@@ -282,12 +306,16 @@ public final class DirectorySalvage {
   /** Visits a parent before its children, whose ranges it may cover in another source. */
   private void selectCandidates(SalvageSource source) {
     for (int groupId : listGroupIds(source)) {
-      boolean keepsState =
-          source.listDamagedStreams(groupId).isEmpty()
-              || request.keepsDamagedShards()
-              || map.getReplicationFactor() == 1;
+      boolean keepsState = isAlwaysRetained(source, groupId) || request.keepsDamagedShards();
       Candidate candidate =
           createCandidate(groupId, source, keepsState ? source.getAppliedIndex(groupId) : 0);
+      if (candidate != null && mayStartInDiscardedHistory(candidate)) {
+        report.accept(
+            "Shard %d has another history in %s, or no later log confirms it, so its state at index %d is ignored"
+                .formatted(groupId, source.directory, candidate.plan().start().index()));
+        Candidate replay = createCandidate(groupId, source, 0);
+        candidate = replay == null || mayStartInDiscardedHistory(replay) ? null : replay;
+      }
       Candidate previous = selections.get(groupId);
       if (candidate == null || (previous != null && BY_QUALITY.compare(candidate, previous) <= 0)) {
         continue;
@@ -302,6 +330,15 @@ public final class DirectorySalvage {
         selections.put(groupId, candidate);
       }
     }
+  }
+
+  private boolean isAlwaysRetained(SalvageSource source, int groupId) {
+    return source.listDamagedStreams(groupId).isEmpty() || map.getReplicationFactor() == 1;
+  }
+
+  private boolean mayStartInDiscardedHistory(Candidate candidate) {
+    return getGroupSalvage(candidate.groupId())
+        .mayStartInDiscardedHistory(candidate.plan(), candidate.source().log);
   }
 
   /**
@@ -334,7 +371,7 @@ public final class DirectorySalvage {
   private @Nullable Candidate createCandidate(
       int groupId, SalvageSource source, long appliedIndex) {
     GroupSalvage.Plan plan =
-        createGroupSalvage(groupId).createPlan(source.log, source.store, appliedIndex);
+        getGroupSalvage(groupId).createPlan(source.log, source.store, appliedIndex);
     boolean hasStart =
         plan.last().index() > 0 || !source.log.getGroup(groupId).getMarkers().isEmpty();
     return hasStart
@@ -409,7 +446,7 @@ public final class DirectorySalvage {
         .ifPresent(
             replay -> {
               replays.put(shardId, replay);
-              createGroupSalvage(shardId)
+              getGroupSalvage(shardId)
                   .forEachDataEntry(
                       replay.plan(),
                       entry ->
@@ -476,11 +513,22 @@ public final class DirectorySalvage {
     writer.finish(row.appliedIndex());
   }
 
+  private GroupSalvage getGroupSalvage(int groupId) {
+    return groupSalvages.computeIfAbsent(groupId, this::createGroupSalvage);
+  }
+
   private GroupSalvage createGroupSalvage(int groupId) {
     ShardDescriptor shard = map.findShard(groupId);
     return new GroupSalvage(
         groupId,
         localLogs,
+        sources.stream()
+            .collect(
+                Collectors.toMap(
+                    source -> source.log,
+                    source ->
+                        new GroupSalvage.StoredState(
+                            source.getAppliedIndex(groupId), isAlwaysRetained(source, groupId)))),
         peerLogs,
         shard == null ? new Membership(List.of(), List.of()) : shard.membership(),
         shard == null ? 0 : shard.generation());
@@ -512,6 +560,11 @@ public final class DirectorySalvage {
                           .formatted(groupId, streamCount)));
     }
     long lastIndex = selection.plan().last().index();
+    if (getGroupSalvage(groupId).hasOmittedSuccessor(selection.plan())) {
+      report.accept(
+          "Shard %d may have continued without the entries after index %d that an earlier salvage replaced, so they are left out"
+              .formatted(groupId, lastIndex));
+    }
     long lastSeenIndex = selection.source().log.getGroup(groupId).getLastIndex();
     long requiredIndex = Math.max(selection.plan().start().index(), getRangeIndex(groupId));
     boolean canStart =
@@ -541,11 +594,11 @@ public final class DirectorySalvage {
     return new ScannedLog(new FileDisk(directory), readOwner(identity, directory));
   }
 
-  /** Also accepts the stamp that the files in {@code directory} had when they were put there. */
+  /** Returns the owner that the files in {@code directory} had when they were put there. */
   private static StorageOwner readOwner(NodeIdentity identity, Path directory) {
     NodeIdentity earlier =
         Objects.requireNonNullElse(NodeIdentity.readFrom(new FileDisk(directory)), identity);
-    return identity.withPreviousStamp(earlier.toStorageOwner().previousStamp()).toStorageOwner();
+    return earlier.toStorageOwner();
   }
 
   private static void renameDirectory(Path directory, String name) throws IOException {

@@ -40,10 +40,14 @@ final class SalvageSource implements Closeable {
   private final Map<Integer, ShardRow> rows = new TreeMap<>();
   private final List<String> damagedStreams;
 
-  /** Changes nothing in {@code directory}. The copy of a store whose index is unusable is empty. */
+  /**
+   * Changes nothing in {@code directory}, whose files belong to {@code owner}. The copy of the
+   * store has {@code outputStamp}, and is empty if the index is unusable.
+   */
   SalvageSource(
       Path directory,
       StorageOwner owner,
+      long outputStamp,
       boolean isRelocated,
       Path storeCopyPath,
       Consumer<String> report)
@@ -52,7 +56,12 @@ final class SalvageSource implements Closeable {
     this.storeCopyPath = storeCopyPath;
     store =
         copyStore(
-            directory.resolve(DataDirectory.STORE_NAME), storeCopyPath, owner, isRelocated, report);
+            directory.resolve(DataDirectory.STORE_NAME),
+            storeCopyPath,
+            owner,
+            outputStamp,
+            isRelocated,
+            report);
     try {
       ShardRow.readAll(store).forEach(row -> rows.put(row.route().id(), row));
       damagedStreams =
@@ -98,6 +107,7 @@ final class SalvageSource implements Closeable {
       Path sourcePath,
       Path copyPath,
       StorageOwner owner,
+      long outputStamp,
       boolean isRelocated,
       Consumer<String> report)
       throws IOException {
@@ -109,16 +119,17 @@ final class SalvageSource implements Closeable {
       }
     }
     try {
-      return repairStore(copyPath, owner, isRelocated);
+      return repairStore(copyPath, owner, outputStamp, isRelocated);
     } catch (CorruptStorageException e) {
       report.accept(
           "The store's index is unusable, so only the log is salvaged: " + e.getMessage());
       MoreFiles.deleteRecursively(copyPath, RecursiveDeleteOption.ALLOW_INSECURE);
-      return repairStore(copyPath, owner, isRelocated);
+      return repairStore(copyPath, owner, outputStamp, isRelocated);
     }
   }
 
-  private static KeyValueStore repairStore(Path path, StorageOwner owner, boolean isRelocated) {
+  private static KeyValueStore repairStore(
+      Path path, StorageOwner owner, long outputStamp, boolean isRelocated) {
     Disk disk = new FileDisk(path);
     KeyValueStore index = RocksDbStore.open(path, RocksDbStore.Settings.DEFAULT);
     try {
@@ -129,10 +140,17 @@ final class SalvageSource implements Closeable {
       List<byte[]> lostKeys = SegmentRepair.repairSegments(index, disk, owner, isRelocated);
       KeyValueStore store = SegmentedStore.open(index, disk, owner, SegmentSettings.DEFAULT);
       RecordRows.markLostRows(store, lostKeys);
-      return store;
+      if (owner.stamp() == outputStamp) {
+        return store;
+      }
+      store.flush();
+      store.close();
     } catch (RuntimeException e) {
       index.close();
       throw e;
     }
+    // The node was relocated after these files were quarantined. They now have only one stamp.
+    return repairStore(
+        path, new StorageOwner(outputStamp, owner.stamp()), outputStamp, isRelocated);
   }
 }

@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -21,7 +22,10 @@ class DirectoryVersionTest {
   @ValueSource(strings = {"0.1.0", "0.2.0"})
   void salvageRaisesTheVersionOnlyIfItInstallsItsResult(String release) throws IOException {
     Path node = ReleasedData.extractArchive(release, directory).get(0);
-    NodeIdentity expected = NodeIdentity.readFrom(new FileDisk(node));
+    NodeIdentity expected = requireNonNull(NodeIdentity.readFrom(new FileDisk(node)));
+    if (release.equals("0.1.0")) {
+      expected = expected.withPreviousStamp(expected.toStorageOwner().stamp());
+    }
 
     DirectorySalvage.salvageDirectory(
         new DirectorySalvage.Request(node, List.of(), false, false), line -> {});

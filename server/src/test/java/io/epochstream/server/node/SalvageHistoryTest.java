@@ -7,7 +7,6 @@ import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
@@ -18,9 +17,11 @@ import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.replication.Membership;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.RocksDbStore;
+import io.epochstream.storage.segment.SegmentSettings;
+import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
-import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +117,7 @@ class SalvageHistoryTest {
 
   /** The current log has a later term after a gap, and the current store has no state. */
   @Test
-  void secondSalvageOmitsADiscardedStateDespiteAGap() throws Exception {
+  void secondSalvageOmitsADiscardedStateDespiteAGap() throws IOException {
     List<Path> nodes = writeCluster(directory.resolve("replicated"), 3, "own");
     List<Path> copies = copyDirectories(nodes, directory.resolve("copies"));
     appendRecords(copies, "discarded", 30);
@@ -143,27 +144,63 @@ class SalvageHistoryTest {
 
     List<String> report = salvageNode(target, /* keepsDamagedShards= */ true);
 
-    KnownIssues.expectFailure(
-        "A second salvage can restore what the first discarded",
-        () ->
-            assertThat(report)
-                .noneMatch(line -> line.startsWith("Stream \"s0\" has lost records")));
+    assertThat(report).noneMatch(line -> line.startsWith("Stream \"s0\" has lost records"));
   }
 
   @Test
-  void salvageBetweenTwoRelocationsLeavesAcceptedStamps() throws Exception {
+  void salvageBetweenTwoRelocationsLeavesAcceptedStamps() throws IOException {
     relocateNode(1);
     salvageNode();
-    relocateNode(2);
+    relocateNode(LoopbackPorts.reserveFreePort());
 
-    Throwable failure = catchThrowable(this::salvageNode);
+    assertFirstRecordIsServed();
+    assertThat(salvageNode()).anyMatch(line -> line.startsWith("Shard 1 is intact"));
+  }
 
-    if (failure != null) {
-      assertThat(failure).hasMessageContaining("was not written by the cluster and node");
+  @Test
+  void repeatedRelocationAfterASalvageChangesNothing() throws IOException {
+    HostAndPort address =
+        requireNonNull(NodeIdentity.readFrom(new FileDisk(node))).node().address();
+    Map<HostAndPort, HostAndPort> addresses =
+        Map.of(address, HostAndPort.fromParts("127.0.0.1", 1));
+    String clusterId =
+        ClusterRelocation.relocateDirectory(node, addresses, /* allowsUnknownAddresses= */ false)
+            .clusterId();
+    salvageNode();
+
+    assertThat(
+            ClusterRelocation.relocateDirectory(
+                    node, addresses, /* allowsUnknownAddresses= */ false)
+                .clusterId())
+        .isEqualTo(clusterId);
+  }
+
+  /** A start replaces the store's stamp before it finds the damage in the log. */
+  @Test
+  void quarantineEntryWithTwoStampsIsReadAfterARelocation() throws IOException {
+    relocateNode(1);
+    try (DataDirectory data = new DataDirectory(node)) {
+      Path store = node.resolve("store");
+      SegmentedStore.open(
+              RocksDbStore.open(store, RocksDbStore.Settings.DEFAULT),
+              new FileDisk(store),
+              data.readIdentity().toStorageOwner(),
+              SegmentSettings.DEFAULT)
+          .close();
+      data.getQuarantine().addEntry(Quarantine.Kind.DAMAGED, "damage");
     }
-    KnownIssues.expectFailure(
-        "A relocation directly after a salvage can block the start",
-        () -> assertThat(failure).isNull());
+    relocateNode(LoopbackPorts.reserveFreePort());
+
+    salvageNode();
+
+    assertFirstRecordIsServed();
+  }
+
+  private void assertFirstRecordIsServed() throws IOException {
+    try (EmbeddedCluster cluster = startNode(node)) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "GET", "/v1/stream/s0", "").body())
+          .isEqualTo("<own0>");
+    }
   }
 
   private void relocateNode(int port) throws IOException {

@@ -1,7 +1,9 @@
 package io.epochstream.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -13,8 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class ScannedGroup {
   private final NavigableMap<Long, Slot> slots = new TreeMap<>();
   private final NavigableMap<Long, SnapshotMarker> markers = new TreeMap<>();
+  private final Map<ScannedGroup, OptionalLong> conflictingTerms = new HashMap<>();
   private HardState hardState = HardState.INITIAL;
   private long highestTerm;
+  private int resetCount;
+  private boolean hasHardState;
+  private boolean hasChangeAfterHardState;
 
   /**
    * An index whose term is known.
@@ -30,14 +36,20 @@ public final class ScannedGroup {
     highestTerm = Math.max(highestTerm, record.term());
     switch (record.type()) {
       case ENTRY -> {
+        hasChangeAfterHardState |= hasHardState;
         slots.tailMap(record.index()).clear();
         slots.put(
             record.index(), new Slot(record.term(), (byte) record.argument(), gapCount, location));
       }
       case TRUNCATE_SUFFIX -> slots.tailMap(record.index()).clear();
-      case HARD_STATE -> hardState = new HardState(record.term(), record.argument());
+      case HARD_STATE -> {
+        hasHardState = true;
+        hardState = new HardState(record.term(), record.argument());
+      }
       case SNAPSHOT_MARKER -> addMarker(record, gapCount);
       case RESET -> {
+        resetCount++;
+        hasChangeAfterHardState |= hasHardState;
         slots.clear();
         markers.clear();
         addMarker(record, gapCount);
@@ -115,29 +127,46 @@ public final class ScannedGroup {
   }
 
   /**
-   * Returns the lowest term that two histories have used: the last index at which both this log and
-   * {@code other} have an entry of that term has two different payloads.
+   * Returns the lowest term that two histories have used: this log and {@code other} have entries
+   * of that term with one index and different payloads.
    */
   public OptionalLong findConflictingTerm(ScannedGroup other) {
-    NavigableMap<Long, List<EntryLocation>> lastPairsByTerm = new TreeMap<>();
-    slots.forEach(
-        (index, slot) -> {
-          Slot otherSlot = other.slots.get(index);
-          if (otherSlot != null
-              && otherSlot.term() == slot.term()
-              && slot.location() != null
-              && otherSlot.location() != null) {
-            lastPairsByTerm.put(slot.term(), List.of(slot.location(), otherSlot.location()));
-          }
-        });
-    return lastPairsByTerm.entrySet().stream()
-        .filter(
-            pair ->
-                !Arrays.equals(
-                    pair.getValue().get(0).readEntry().payload(),
-                    pair.getValue().get(1).readEntry().payload()))
-        .mapToLong(Map.Entry::getKey)
-        .findFirst();
+    return conflictingTerms.computeIfAbsent(
+        other,
+        unused ->
+            slots.keySet().stream()
+                .filter(index -> hasCommonPosition(other, index) && !hasEqualEntry(other, index))
+                .mapToLong(this::estimateTerm)
+                .findFirst());
+  }
+
+  /** Returns whether both logs have an entry at {@code index}, with equal terms and payloads. */
+  public boolean hasEqualEntry(ScannedGroup other, long index) {
+    return hasCommonPosition(other, index)
+        && Arrays.equals(readPayload(index), other.readPayload(index));
+  }
+
+  /**
+   * Returns whether the group has only the entries that an {@link OfflineLogWriter} wrote, which
+   * lie between a reset and the first hard state.
+   */
+  public boolean isUnchangedSalvageOutput() {
+    return resetCount == 1 && hasHardState && !hasChangeAfterHardState;
+  }
+
+  private boolean hasCommonPosition(ScannedGroup other, long index) {
+    return findLocation(index) != null
+        && other.findLocation(index) != null
+        && estimateTerm(index) == other.estimateTerm(index);
+  }
+
+  private byte[] readPayload(long index) {
+    return requireNonNull(findLocation(index)).readEntry().payload();
+  }
+
+  private @Nullable EntryLocation findLocation(long index) {
+    Slot slot = slots.get(index);
+    return slot == null ? null : slot.location();
   }
 
   private void addMarker(LogRecord record, int gapCount) {

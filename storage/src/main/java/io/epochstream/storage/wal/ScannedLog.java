@@ -17,14 +17,17 @@ import java.util.TreeMap;
 public final class ScannedLog implements Closeable {
   private final List<DiskFile> files = new ArrayList<>();
   private final SortedMap<Integer, ScannedGroup> groups = new TreeMap<>();
+  private final boolean isAbsent;
   private long endPosition = -1;
   private int gapCount;
+  private boolean hasRecoveredHeader;
 
   /** Throws {@link IllegalStateException} if a segment does not belong to {@code owner}. */
   public ScannedLog(Disk disk, StorageOwner owner) {
     try {
       List<String> names = Segment.listFileNames(disk);
       long durablePosition = LogEndFile.readPosition(disk, owner);
+      isAbsent = names.isEmpty() && durablePosition == 0;
       for (int i = 0; i < names.size(); i++) {
         scanSegment(
             names.get(i),
@@ -44,6 +47,18 @@ public final class ScannedLog implements Closeable {
     return gapCount;
   }
 
+  /**
+   * Returns whether the log has neither a segment nor a recorded end, as before its first write.
+   */
+  public boolean isAbsent() {
+    return isAbsent;
+  }
+
+  /** Returns whether a segment was read although its header is damaged. */
+  public boolean hasRecoveredHeader() {
+    return hasRecoveredHeader;
+  }
+
   public Set<Integer> getGroupIds() {
     return groups.keySet();
   }
@@ -61,6 +76,7 @@ public final class ScannedLog implements Closeable {
   private void scanSegment(String fileName, DiskFile file, StorageOwner owner, long knownPosition) {
     files.add(file);
     Segment segment = Segment.readHeader(fileName, file);
+    boolean isHeaderDamaged = segment == null;
     if (segment == null) {
       segment = Segment.recoverHeader(fileName, file, owner);
     }
@@ -71,6 +87,7 @@ public final class ScannedLog implements Closeable {
       gapCount++;
       return;
     }
+    hasRecoveredHeader |= isHeaderDamaged;
     owner.checkStamp("log segment " + fileName, segment.getOwnerStamp());
     long fileSize = file.getSize();
     endPosition = endPosition < 0 ? segment.basePosition : endPosition;
